@@ -1,0 +1,26 @@
+package recantpb
+
+// Limits on what a caller may send.
+const (
+	MaxKeyBytes    = 1024
+	MaxValueBytes  = 1 << 20
+	MaxValueDepth  = 100
+	MaxReads       = 1000
+	MaxBatchItems  = 10_000
+	MaxBatchBytes  = 32 << 20
+	MaxNameBytes   = 256 // an actor, a run or an idempotency key
+	MaxReasonBytes = 4096
+
+	// MaxMessageBytes leaves room for a full batch's keys and framing.
+	MaxMessageBytes = 2 * MaxBatchBytes
+)
+
+// Limits on a page of any list. A page also ends once its values pass MaxPageBytes.
+const (
+	DefaultPageRows = 100
+	MaxPageRows     = 10_000
+	MaxPageBytes    = 8 << 20
+)
+
+// SystemPrefix begins the keys that belong to the system.
+const SystemPrefix = "_"

@@ -1,0 +1,68 @@
+// Package jsondoc works on JSON values as text, so that a value comes back as it was written: no
+// number is rounded, no escape respelled and no member moved.
+//
+// Compact is the gate. It alone takes untrusted bytes, and Patch and Fields rely on having its
+// output: valid JSON with unique names and no white space between tokens.
+package jsondoc
+
+import (
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Compact checks that doc is one JSON value within the limits, and removes the white space between
+// its tokens, in place. That white space does not count toward the size limit. If doc is refused, or
+// is compact already, it is not written to. Errors are a *recantpb.Error: invalid or too_large.
+func Compact(doc []byte) ([]byte, error) {
+	size, err := measure(doc)
+	if err != nil {
+		return nil, err
+	}
+	if !jsontext.Value(doc).IsValid() {
+		// Only the slower call says why. Its message can quote the input, hence the cap.
+		_, err := jsontext.AppendFormat(nil, doc)
+		return nil, recantpb.Invalidf("not valid JSON: %.300s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	if size == len(doc) {
+		return doc, nil
+	}
+	out := doc[:0]
+	for i := 0; i < len(doc); {
+		next := i + 1
+		if doc[i] == '"' {
+			next = skipString(doc, i)
+		}
+		if classes[doc[i]] != space {
+			out = append(out, doc[i:next]...)
+		}
+		i = next
+	}
+	return out, nil
+}
+
+// measure returns the compact size of doc, which need not be valid, and stops at the first limit.
+func measure(doc []byte) (int, error) {
+	spaces, depth := 0, 0
+	for i := 0; i < len(doc) && i-spaces <= recantpb.MaxValueBytes; i++ {
+		switch classes[doc[i]] {
+		case quote:
+			i = skipString(doc, i) - 1
+		case space:
+			spaces++
+		case opener:
+			if depth++; depth > recantpb.MaxValueDepth {
+				return 0, recantpb.Invalidf("the JSON is nested more than %d levels deep", recantpb.MaxValueDepth)
+			}
+		case closer:
+			depth--
+		}
+	}
+	if len(doc)-spaces > recantpb.MaxValueBytes {
+		return 0, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+			"the JSON is %d bytes, and the limit is %d; split it across keys", len(doc), recantpb.MaxValueBytes)
+	}
+	return len(doc) - spaces, nil
+}

@@ -1,0 +1,78 @@
+package jsondoc_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+)
+
+func checkDiff(t *testing.T, from, to []byte, maxBytes int) {
+	t.Helper()
+	d := jsondoc.Diff([]byte("stale"), from, to)
+	wantApplies(t, from, d, to)
+	if len(d) > maxBytes {
+		t.Fatalf("the delta has %d bytes, want at most %d: %.300q", len(d), maxBytes, d)
+	}
+}
+
+// oneHeader is the most that an edit to a value within the size limit adds to its text.
+const oneHeader = 10
+
+func TestDiffOfFieldEditsIsSmall(t *testing.T) {
+	checkDiff(t, claim(1, 1, 1, 1), claim(1, 1, 1, 1), 0)
+	checkDiff(t, claim(1, 1, 1, 1), claim(1, 2, 2, 2), 11)
+	checkDiff(t, claim(1, 1, 123456, 1), claim(1, 98765, 7, 55), 20)
+}
+
+func TestDiffRecoversAfterEditsOfAnySize(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		noise := func(n int) []byte {
+			text := make([]byte, n)
+			for i := range text {
+				text[i] = byte(rng.Uint32())
+			}
+			return text
+		}
+		var from, to []byte
+		budget := 0
+		for range 1 + rng.IntN(5) {
+			same, added := noise(100+rng.IntN(2000)), noise(rng.IntN(1<<rng.IntN(14)))
+			from = slices.Concat(from, noise(rng.IntN(1<<rng.IntN(14))), same)
+			to = slices.Concat(to, added, same)
+			budget += len(added) + oneHeader
+		}
+		checkDiff(t, from, to, budget)
+	}
+}
+
+func TestDiffOfAnyPairIsExact(t *testing.T) {
+	for seed := range uint64(3000) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		from, to := []byte(randomJSON(rng, 3, "")), []byte(randomJSON(rng, 3, ""))
+		checkDiff(t, from, to, len(to)+oneHeader)
+	}
+}
+
+func FuzzDiff(f *testing.F) {
+	f.Add([]byte("a 0123456789abcdefgh b 0123456789abcdefgh c"), []byte("xx 0123456789abcdefgh y"))
+	f.Fuzz(func(t *testing.T, from, to []byte) { checkDiff(t, from, to, len(to)+oneHeader) })
+}
+
+func BenchmarkDiff(b *testing.B) {
+	from, buf := claim(1, 1, 1, 1), make([]byte, 0, 4096)
+	for _, c := range []struct {
+		name string
+		to   []byte
+	}{{"one", claim(1, 1, 22, 1)}, {"three", claim(1, 22, 22, 22)}, {"unrelated", claim(2, 1, 1, 1)}} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				buf = jsondoc.Diff(buf, from, c.to)
+			}
+			b.ReportMetric(float64(len(buf)), "delta-bytes")
+		})
+	}
+}

@@ -29,27 +29,20 @@ func Compact(doc []byte) ([]byte, error) {
 	if size == len(doc) {
 		return doc, nil
 	}
-	out := doc[:0]
-	for i := 0; i < len(doc); {
-		next := i + 1
-		if doc[i] == '"' {
-			next = skipString(doc, i)
+	out, copied := doc[:0], 0
+	for i := nextMark(doc, 0); i < len(doc); i = nextMark(doc, i+1) {
+		if classes[doc[i]] == space {
+			out, copied = append(out, doc[copied:i]...), i+1
 		}
-		if classes[doc[i]] != space {
-			out = append(out, doc[i:next]...)
-		}
-		i = next
 	}
-	return out, nil
+	return append(out, doc[copied:]...), nil
 }
 
 // measure returns the compact size of doc, which need not be valid, and stops at the first limit.
 func measure(doc []byte) (int, error) {
 	spaces, depth := 0, 0
-	for i := 0; i < len(doc) && i-spaces <= recantpb.MaxValueBytes; i++ {
+	for i := nextMark(doc, 0); i < len(doc) && i-spaces <= recantpb.MaxValueBytes; i = nextMark(doc, i+1) {
 		switch classes[doc[i]] {
-		case quote:
-			i = skipString(doc, i) - 1
 		case space:
 			spaces++
 		case opener:

@@ -57,11 +57,10 @@ func FuzzCompact(f *testing.F) {
 }
 
 func BenchmarkCompact(b *testing.B) {
-	doc := claim(1, 1, 1, 1)
-	b.SetBytes(int64(len(doc)))
+	docs := claims()
 	b.ReportAllocs()
-	for b.Loop() {
-		if _, err := jsondoc.Compact(doc); err != nil {
+	for i := 0; b.Loop(); i++ {
+		if _, err := jsondoc.Compact(docs[i%len(docs)]); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -93,13 +93,21 @@ func claim(seed uint64, first, middle, last int) []byte {
 	items := func() string {
 		var parts []string
 		for range 7 {
-			parts = append(parts, fmt.Sprintf(`{"id":"%016x","amount":%d.%02d,"status":"approved","note":"reviewed by desk %d","paid":true}`,
-				rng.Uint64(), rng.IntN(9000), rng.IntN(100), rng.IntN(500)))
+			parts = append(parts, fmt.Sprintf(`{"id":"%016x","amount":%d.%02d,"status":"%s","note":"%s","paid":true}`,
+				rng.Uint64(), rng.IntN(9000), rng.IntN(100), "awaiting approval"[rng.IntN(14):], "reviewed by the second claims desk"[rng.IntN(30):]))
 		}
 		return "[" + strings.Join(parts, ",") + "]"
 	}
 	return fmt.Appendf(nil, `{"first":%d,"policy":"P-%d","lines":%s,"holder":{"name":"holder %d","middle":%d},"payments":%s,"events":%s,"last":%d}`,
 		first, rng.Uint32(), items(), rng.Uint32(), middle, items(), items(), last)
+}
+
+// claims returns enough different records that the processor cannot learn their branches.
+func claims() (docs [][]byte) {
+	for seed := range uint64(200) {
+		docs = append(docs, claim(seed, 1, 1, 1))
+	}
+	return docs
 }
 
 func wantApplies(t testing.TB, base []byte, d delta.Delta, want []byte) {

@@ -87,25 +87,26 @@ func FuzzPatch(f *testing.F) {
 }
 
 func BenchmarkPatch(b *testing.B) {
-	doc, buf := claim(1, 1, 1, 1), make([]byte, 0, 1<<20)
+	docs, buf := claims(), make([]byte, 0, 1<<20)
 	wideDoc, widePatch, _ := wide()
 	nest := func(leaf string) []byte {
 		return []byte(strings.Repeat(`{"a":`, 99) + "[" + strings.Repeat("1,", 500_000) + leaf + "]" + strings.Repeat(`,"b":1}`, 99))
 	}
 	for _, c := range []struct {
-		name       string
-		doc, patch []byte
+		name  string
+		docs  [][]byte
+		patch []byte
 	}{
-		{"first", doc, []byte(`{"first":2}`)},
-		{"middle", doc, []byte(`{"holder":{"middle":2}}`)},
-		{"three", doc, []byte(`{"first":2,"holder":{"middle":2},"last":2}`)},
-		{"wide", []byte(wideDoc), []byte(widePatch)},
-		{"deep", nest("1"), nest("2")},
+		{"first", docs, []byte(`{"first":2}`)},
+		{"middle", docs, []byte(`{"holder":{"middle":2}}`)},
+		{"three", docs, []byte(`{"first":2,"holder":{"middle":2},"last":2}`)},
+		{"wide", [][]byte{[]byte(wideDoc)}, []byte(widePatch)},
+		{"deep", [][]byte{nest("1")}, nest("2")},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()
-			for b.Loop() {
-				jsondoc.Patch(buf, c.doc, c.patch)
+			for i := 0; b.Loop(); i++ {
+				jsondoc.Patch(buf, c.docs[i%len(c.docs)], c.patch)
 			}
 		})
 	}
@@ -114,15 +115,15 @@ func BenchmarkPatch(b *testing.B) {
 // BenchmarkSpliceWithDecoder is the yardstick for Patch: the least that a splice built on
 // jsontext must do, which is to find one top-level member and replace its value.
 func BenchmarkSpliceWithDecoder(b *testing.B) {
-	doc, buf := claim(1, 1, 1, 1), make([]byte, 0, 100)
+	docs, buf := claims(), make([]byte, 0, 100)
 	for _, name := range []string{`"first"`, `"holder"`, `"last"`} {
 		b.Run(strings.Trim(name, `"`), func(b *testing.B) {
 			var dec jsontext.Decoder
 			var in bytes.Buffer
 			var out delta.Builder
 			trusting := []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
-			for b.Loop() {
-				in = *bytes.NewBuffer(doc)
+			for i := 0; b.Loop(); i++ {
+				in = *bytes.NewBuffer(docs[i%len(docs)])
 				dec.Reset(&in, trusting...)
 				_, _ = dec.ReadToken()
 				var value jsontext.Value

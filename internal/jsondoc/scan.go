@@ -12,9 +12,9 @@ import (
 const (
 	plain = iota
 	quote
-	opener
-	closer
 	comma
+	opener // nextMark stops at this class and those after it
+	closer
 	space
 )
 
@@ -23,27 +23,57 @@ var classes = [256]uint8{
 	' ': space, '\t': space, '\n': space, '\r': space,
 }
 
-// skipString returns the offset after the string that opens at doc[i], or len(doc) if it never ends.
-// Most strings are short, so eight bytes a step beats the cost of calling bytes.IndexByte.
+// skipString returns the offset after the string that opens at doc[i].
 func skipString(doc []byte, i int) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
-	for i++; i < len(doc); {
+	for i++; doc[i] != '"'; i++ {
+		if doc[i] == '\\' {
+			i++
+		}
+	}
+	return i + 1
+}
+
+// For working on the eight bytes of a word at once. A set of bytes is a word of their high bits.
+const (
+	ones  = 0x0101010101010101
+	lows  = 0x7f * ones
+	highs = 0x80 * ones
+)
+
+func bytesEqual(word uint64, c byte) uint64 {
+	word ^= ones * uint64(c)
+	return ^(word&lows + lows | word) & highs
+}
+
+// nextMark returns the offset of the first bracket, brace or white space from doc[i] on that is
+// outside strings, or len(doc). doc[i] must not be inside a string. In invalid JSON it may also stop at
+// other bytes.
+//
+// Strings are too short and too varied for a loop over each: its exit is mispredicted every time.
+// So this takes a word a step, and tells inside from outside by counting quotes.
+func nextMark(doc []byte, i int) int {
+	var inString uint64 // 0 or 1
+	for i < len(doc) {
 		if i+8 <= len(doc) {
-			word := binary.LittleEndian.Uint64(doc[i:])
-			quotes, slashes := word^(ones*'"'), word^(ones*'\\')
-			// The lowest bit set marks the first zero byte of either word.
-			found := ((quotes-ones)&^quotes | (slashes-ones)&^slashes) & highs
-			if found == 0 {
-				i += 8
+			if word := binary.LittleEndian.Uint64(doc[i:]); bytesEqual(word, '\\') == 0 {
+				// The product sums each byte with those before it, so odd sums are inside strings.
+				inside := (bytesEqual(word, '"')>>7 + inString) * ones << 7
+				// Outside strings, only []{} have bits 6, 4 and 3, and only white space is below '!'.
+				brackets, spaces := word<<1&(word<<3)&(word<<4), ^(word&lows + (0x80-'!')*ones)
+				if marks := (brackets | spaces) &^ inside & highs; marks != 0 {
+					return i + bits.TrailingZeros64(marks)/8
+				}
+				i, inString = i+8, inside>>63
 				continue
 			}
-			i += bits.TrailingZeros64(found) / 8
 		}
-		switch doc[i] {
-		case '"':
-			return i + 1
-		case '\\':
+		switch c := doc[i]; {
+		case c == '"':
+			inString ^= 1
+		case c == '\\':
 			i++
+		case inString == 0 && classes[c] >= opener:
+			return i
 		}
 		i++
 	}
@@ -68,10 +98,8 @@ func skipValue(doc []byte, i int) int {
 // not be inside a string.
 func skipOut(doc []byte, i, depth int) int {
 	for depth > 0 {
+		i = nextMark(doc, i)
 		switch classes[doc[i]] {
-		case quote:
-			i = skipString(doc, i)
-			continue
 		case opener:
 			depth++
 		case closer:

@@ -1,0 +1,77 @@
+package hlc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxLead is how far ahead of this node a caller's timestamp may be. The caller then waits for it:
+// nothing that a caller sends ever moves the clock.
+const maxLead = 250 * time.Millisecond
+
+// Clock is a node's hybrid logical clock. Its physical part is the agreed time: the monotonic
+// clock plus an offset that an Agreement sets. It never reads the node's own wall clock.
+type Clock struct {
+	origin time.Time
+	offset atomic.Int64 // agreed time less monotonic time; zero until known
+	latest atomic.Uint64
+}
+
+// NewClock returns a clock that does not know the time yet.
+func NewClock() *Clock { return &Clock{origin: time.Now()} }
+
+// Known reports whether the clock has learned the agreed time. Nothing is stamped before that.
+func (c *Clock) Known() bool { return c.offset.Load() != 0 }
+
+// Now returns a timestamp above every one that the clock has issued or observed.
+func (c *Clock) Now() Timestamp {
+	agreed := uint64(c.agreed())
+	for {
+		latest := c.latest.Load()
+		if next := max(latest+1, agreed); c.latest.CompareAndSwap(latest, next) {
+			return Timestamp(next)
+		}
+	}
+}
+
+// Latest returns the highest timestamp issued or observed.
+func (c *Clock) Latest() Timestamp { return Timestamp(c.latest.Load()) }
+
+// Observe moves the clock up to a timestamp from a log or a peer. Callers' timestamps go to Admit.
+func (c *Clock) Observe(t Timestamp) {
+	for {
+		latest := c.latest.Load()
+		if uint64(t) <= latest || c.latest.CompareAndSwap(latest, uint64(t)) {
+			return
+		}
+	}
+}
+
+// Admit returns nil once a caller's timestamp is not in the future. It waits a moment for one that
+// another node may have issued, and refuses the rest.
+func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
+	if !c.Known() {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned the time from its peers")
+	}
+	if t <= c.Latest() {
+		return nil
+	}
+	if t > c.agreed().Add(maxLead) {
+		return recantpb.Invalidf("%s (%s) is in the future", t, min(t, Max).Time().Format(time.RFC3339Nano))
+	}
+	for t > c.Now() {
+		select {
+		case <-time.After(min(time.Duration(t-c.agreed()), maxLead)):
+		case <-ctx.Done():
+			return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
+		}
+	}
+	return nil
+}
+
+func (c *Clock) monotonic() time.Duration { return time.Since(c.origin) }
+
+func (c *Clock) agreed() Timestamp { return Timestamp(c.offset.Load()).Add(c.monotonic()) }

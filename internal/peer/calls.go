@@ -1,0 +1,115 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/vtcodec"
+)
+
+const (
+	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
+	lateAfter   = 300 * time.Millisecond
+	pingTimeout = 700 * time.Millisecond
+)
+
+// UnreachableError says that a call was certainly not sent.
+type UnreachableError struct{ Node string }
+
+func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be reached", e.Node) }
+
+// Call runs a gRPC call on any node of the cluster. The call may take as long as it needs, but
+// fails within about a second if the node is paused or cut off.
+func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
+	conn, err := t.conn(to)
+	if err != nil || !awaitReady(ctx, conn) {
+		return UnreachableError{t.layout.Node(to).Name}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watch := time.AfterFunc(lateAfter, func() {
+		for ; ctx.Err() == nil; sleep(ctx, lateAfter) {
+			if !answers(ctx, conn) && ctx.Err() == nil {
+				t.dropConn(to, conn)
+			}
+		}
+	})
+	defer watch.Stop()
+	return call(ctx, conn)
+}
+
+func answers(ctx context.Context, conn *grpc.ClientConn) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err == nil
+}
+
+func awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
+	state := conn.GetState()
+	if state == connectivity.Ready {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for ; state == connectivity.Idle || state == connectivity.Connecting; state = conn.GetState() {
+		if conn.Connect(); !conn.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+	return state == connectivity.Ready
+}
+
+func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.conns == nil {
+		return nil, net.ErrClosed
+	}
+	if conn := t.conns[to]; conn != nil {
+		return conn, nil
+	}
+	node := t.layout.Node(to)
+	conn, err := grpc.NewClient("passthrough:///"+node.Peer,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.dial(ctx, node, callProtocol) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer has done TLS already
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 1, MaxDelay: redialAfter},
+			MinConnectTimeout: 2 * dialTimeout,
+		}),
+		grpc.WithStaticStreamWindowSize(callWindowBytes), grpc.WithStaticConnWindowSize(4*callWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+	if err == nil {
+		t.conns[to] = conn
+	}
+	return conn, err
+}
+
+// dropConn fails every call on a connection. The next call dials again.
+func (t *Transport) dropConn(to cluster.NodeID, conn *grpc.ClientConn) {
+	t.mu.Lock()
+	if t.conns[to] == conn {
+		delete(t.conns, to)
+	}
+	t.mu.Unlock()
+	conn.Close()
+}
+
+func (t *Transport) closeConns() {
+	t.mu.Lock()
+	conns := t.conns
+	t.conns = nil
+	t.mu.Unlock()
+	for _, conn := range conns {
+		conn.Close()
+	}
+}

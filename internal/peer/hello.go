@@ -1,0 +1,68 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+const (
+	helloEvery = 100 * time.Millisecond
+	// silentAfter is when a peer stops being anyone's first choice.
+	silentAfter  = 600 * time.Millisecond
+	unheardAfter = 3 * time.Second
+)
+
+// greet sends every peer a heartbeat with this node's clocks, and keeps the agreed time, until ctx ends.
+func (t *Transport) greet(ctx context.Context) {
+	for ctx.Err() == nil {
+		t.agreement.Settle()
+		for _, l := range t.links {
+			t.sendHello(l)
+			l.redialIfUnheard(unheardAfter)
+		}
+		if t.Clock.Known() {
+			sleep(ctx, helloEvery)
+		} else {
+			sleep(ctx, helloEvery/5)
+		}
+	}
+}
+
+func (t *Transport) sendHello(l *link) {
+	r := t.agreement.ReadingFor(l.node.Name)
+	t.Send(l.node.ID, hello, Encode(&wire.Hello{
+		Start: r.Start, SentNs: int64(r.Sent), WallNs: int64(r.Wall), AgreedNs: int64(r.Agreed),
+		EchoStart: r.EchoStart, EchoSentNs: int64(r.EchoSent), HeldNs: int64(r.Held),
+	}))
+}
+
+func (t *Transport) receiveHello(l *link, payload []byte) error {
+	var h wire.Hello
+	if err := h.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	now := time.Now()
+	l.heard.Store(&now)
+	age, echoed := t.agreement.Receive(l.node.Name, hlc.Reading{
+		Start: h.Start, Sent: time.Duration(h.SentNs), Wall: time.Duration(h.WallNs), Agreed: time.Duration(h.AgreedNs),
+		EchoStart: h.EchoStart, EchoSent: time.Duration(h.EchoSentNs), Held: time.Duration(h.HeldNs),
+	})
+	if echoed {
+		l.echoed.Store(new(now.Add(-age)))
+	}
+	return nil
+}
+
+// Silent reports whether a node that should be sending this one heartbeats has stopped.
+func (t *Transport) Silent(id cluster.NodeID) bool {
+	l := t.links[id]
+	if l == nil {
+		return false
+	}
+	heard := l.heard.Load()
+	return heard == nil || time.Since(*heard) > silentAfter
+}

@@ -1,0 +1,131 @@
+// Package peer connects a node to the others, always over mutual TLS. Nodes that share a group keep
+// a link for small, ordered, droppable frames: Raft's messages and heartbeats. Everything else is
+// gRPC on connections of its own, so bulk data never delays a vote. Both use one port.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/vtcodec"
+)
+
+// The protocols are told apart by ALPN. A change to the wire format changes their number.
+const (
+	linkProtocol = "recant-link/1"
+	callProtocol = "recant-call/1"
+)
+
+const (
+	dialTimeout = time.Second
+	// maxMessageBytes fits a caller's largest batch, or the log entry that it turns into.
+	maxMessageBytes = 128 << 20
+	callWindowBytes = 8 << 20
+)
+
+// DialFunc opens a connection to host:port.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Config is what a Transport needs.
+type Config struct {
+	Identity *cluster.Identity
+	Clock    *hlc.Clock
+	// Wall reads the machine's wall clock, which may be wrong.
+	Wall func() time.Time
+	Dial DialFunc
+	Log  *slog.Logger
+}
+
+// Receiver takes what arrives on links. Its methods must not block.
+type Receiver interface {
+	// Receive may keep payload only until it returns.
+	Receive(from cluster.NodeID, kind Kind, payload []byte) error
+	// Disconnected hints that a peer's process has ended.
+	Disconnected(from cluster.NodeID)
+}
+
+// Transport is a node's end of all its peer connections.
+type Transport struct {
+	Config
+	layout    *cluster.Layout
+	tls       *tls.Config
+	agreement *hlc.Agreement
+	links     map[cluster.NodeID]*link
+	server    *grpc.Server
+
+	mu    sync.Mutex
+	conns map[cluster.NodeID]*grpc.ClientConn // nil once closed
+}
+
+// New returns a transport that does nothing until Run.
+func New(c Config) (*Transport, error) {
+	config, err := c.Identity.TLS()
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		Config: c, layout: c.Identity.Layout, tls: config,
+		links: map[cluster.NodeID]*link{}, conns: map[cluster.NodeID]*grpc.ClientConn{},
+		server: grpc.NewServer(
+			grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
+			grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes)),
+	}
+	grpc_health_v1.RegisterHealthServer(t.server, health.NewServer())
+	zones := map[string]string{}
+	for _, id := range t.layout.PeersOf(c.Identity.Self) {
+		node := t.layout.Node(id)
+		t.links[id], zones[node.Name] = newLink(t, node), node.Zone
+	}
+	t.agreement = hlc.NewAgreement(c.Clock, c.Wall, t.layout.Node(c.Identity.Self).Zone, zones)
+	return t, nil
+}
+
+// Services is where gRPC services for peers are registered, before Run.
+func (t *Transport) Services() grpc.ServiceRegistrar { return t.server }
+
+// WallOffset returns this node's wall clock less the agreed time.
+func (t *Transport) WallOffset() time.Duration { return t.agreement.WallOffset() }
+
+// Run serves peers on the listener and keeps the links up, until ctx ends.
+func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Receiver) {
+	var wg sync.WaitGroup
+	calls := newHandoverListener(listener.Addr())
+	wg.Go(func() { _ = t.server.Serve(calls) }) // it fails only once it is stopped
+	wg.Go(func() { t.accept(ctx, listener, calls, receiver) })
+	for _, l := range t.links {
+		wg.Go(func() { l.run(ctx) })
+	}
+	t.greet(ctx)
+
+	listener.Close()
+	t.closeConns()
+	t.server.Stop()
+	wg.Wait()
+}
+
+func (t *Transport) dial(ctx context.Context, node cluster.Node, protocol string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := t.Dial(ctx, node.Peer)
+	if err != nil {
+		return nil, err
+	}
+	config := t.tls.Clone()
+	config.ServerName, config.NextProtos = node.TLSName(), []string{protocol}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}

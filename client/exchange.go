@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxInteractiveItems is the largest call that still counts as one person's read or save.
+const maxInteractiveItems = 8
+
+func laneFor(items int) lane {
+	if items <= maxInteractiveItems {
+		return interactive
+	}
+	return bulk
+}
+
+// splitter sorts one attempt's items into parts by destination. Items of one group stay in one
+// part, in order, even if a node goes down or comes back meanwhile.
+type splitter struct {
+	client *Client
+	routes *routes
+	items  int
+	parts  []*part
+	groups map[*ring]*part
+}
+
+func (c *Client) newSplitter(items int) splitter {
+	s := splitter{client: c, routes: c.routes.Load(), items: items}
+	if items > 1 {
+		s.groups = map[*ring]*part{}
+	}
+	return s
+}
+
+// add returns the part for key, with the item's index noted in it.
+func (s *splitter) add(index int, key string) *part {
+	group := s.routes.groupOf(key)
+	p := s.groups[group]
+	if p == nil {
+		p = s.partFor(s.client.destinationOf(group))
+		if s.groups != nil {
+			s.groups[group] = p
+		}
+	}
+	p.index = append(p.index, index)
+	return p
+}
+
+func (s *splitter) partFor(to destination) *part {
+	for _, p := range s.parts {
+		if p.destination == to {
+			return p
+		}
+	}
+	p := &part{destination: to, index: make([]int, 0, 2*s.items/len(s.routes.all.nodes))}
+	s.parts = append(s.parts, p)
+	return p
+}
+
+// exchange sends the parts and hands each one's answer to handle. Once it returns, nothing reads
+// the caller's buffers.
+func exchange(ctx context.Context, which lane, parts []*part, handle func(answer)) {
+	done := make(chan answer, len(parts))
+	for _, p := range parts {
+		p.done = done
+		if ctx.Err() != nil {
+			done <- answer{part: p, err: recantpb.Errorf(CodeUnavailable, "the call ended before it was sent")}
+		} else if l, err := p.node.link(which); err != nil {
+			done <- answer{part: p, err: err}
+		} else {
+			l.submit(p)
+		}
+	}
+	for range parts {
+		a, ok := nextAnswer(ctx, done)
+		if !ok {
+			break
+		}
+		a.part.answered = true
+		handle(a)
+	}
+	for _, p := range parts {
+		if !p.answered {
+			code := lostCode(p.link.stream.withdraw(p))
+			handle(answer{part: p, err: recantpb.Errorf(code, "%s has not answered", p.node.addr)})
+		}
+	}
+}
+
+// nextAnswer reports false once ctx has ended and no answer is waiting.
+func nextAnswer(ctx context.Context, done <-chan answer) (answer, bool) {
+	select {
+	case a := <-done:
+		return a, true
+	case <-ctx.Done():
+		if len(done) > 0 {
+			return <-done, true
+		}
+		return answer{}, false
+	}
+}
+
+// blame steers key's next attempt away from the node that could not serve it.
+func (c *Client) blame(ctx context.Context, key string, n *node, e *Error) {
+	if unanswered(e) && ctx.Err() == nil && !n.down.Load() {
+		c.avoid(c.routes.Load().groupOf(key), n)
+	}
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// iteratorPageRows is the page size of an iterator whose query sets no limit.
+	iteratorPageRows = 1000
+
+	firstPoll = 10 * time.Millisecond
+	maxPoll   = 200 * time.Millisecond
+)
+
+// paged yields the rows of one page after another. An error is its last item.
+func paged[Row any](first string, limit uint32, fetch func(cursor string, limit uint32) ([]Row, string, error)) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for cursor := first; ; {
+			rows, next, err := fetch(cursor, cmp.Or(limit, iteratorPageRows))
+			if err != nil {
+				var none Row
+				yield(none, err)
+				return
+			}
+			for _, row := range rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			if cursor = next; cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// AuditPage returns one page of changes, in history's order.
+func (c *Client) AuditPage(ctx context.Context, q *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
+	return c.service.Audit(ctx, q)
+}
+
+// Audit yields every matching change up to one cut, in history's order. q.Limit is the page size.
+func (c *Client) Audit(ctx context.Context, q *recantpb.AuditRequest) iter.Seq2[*recantpb.Change, error] {
+	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]*recantpb.Change, string, error) {
+		req := proto.CloneOf(q)
+		req.Cursor, req.Limit = cursor, limit
+		page, err := c.AuditPage(ctx, req)
+		return page.GetChanges(), page.GetCursor(), err
+	})
+}
+
+// CreateRollback fixes a rollback's targets and, unless it is a dry run, starts it.
+func (c *Client) CreateRollback(ctx context.Context, req *recantpb.CreateRollbackRequest) (*recantpb.Rollback, error) {
+	return c.service.CreateRollback(ctx, req)
+}
+
+// ControlRollback starts, pauses, resumes or cancels a rollback.
+func (c *Client) ControlRollback(ctx context.Context, id string, action recantpb.RollbackAction) (*recantpb.Rollback, error) {
+	return c.service.ControlRollback(ctx, &recantpb.ControlRollbackRequest{Id: id, Action: action})
+}
+
+// Rollback returns a rollback's status.
+func (c *Client) Rollback(ctx context.Context, id string) (*recantpb.Rollback, error) {
+	return c.service.GetRollback(ctx, &recantpb.GetRollbackRequest{Id: id})
+}
+
+// WaitRollback returns a rollback's status once it is neither planning nor running. If progress
+// is not nil, it is called with each status before that.
+func (c *Client) WaitRollback(ctx context.Context, id string, progress func(*recantpb.Rollback)) (*recantpb.Rollback, error) {
+	for pause := firstPoll; ; pause = min(2*pause, maxPoll) {
+		status, err := c.Rollback(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if status.State != recantpb.RollbackState_ROLLBACK_STATE_PLANNING && status.State != recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+			return status, nil
+		}
+		if progress != nil {
+			progress(status)
+		}
+		if !c.sleep(ctx, pause) {
+			return nil, callError(ctx, recantpb.Errorf(CodeUnavailable, "stopped waiting for rollback %s, which goes on", id))
+		}
+	}
+}
+
+// Rollbacks yields every rollback's status.
+func (c *Client) Rollbacks(ctx context.Context) iter.Seq2[*recantpb.Rollback, error] {
+	return paged("", recantpb.DefaultPageRows, func(cursor string, limit uint32) ([]*recantpb.Rollback, string, error) {
+		page, err := c.service.ListRollbacks(ctx, &recantpb.ListRollbacksRequest{Cursor: cursor, Limit: limit})
+		return page.GetRollbacks(), page.GetCursor(), err
+	})
+}
+
+// RollbackKeys yields a rollback's targeted keys with their outcomes. q.Limit is the page size.
+func (c *Client) RollbackKeys(ctx context.Context, q *recantpb.ListRollbackKeysRequest) iter.Seq2[*recantpb.KeyOutcome, error] {
+	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]*recantpb.KeyOutcome, string, error) {
+		req := proto.CloneOf(q)
+		req.Cursor, req.Limit = cursor, limit
+		page, err := c.service.ListRollbackKeys(ctx, req)
+		return page.GetKeys(), page.GetCursor(), err
+	})
+}
+
+// ConflictsPage returns one page of a rollback's conflicts, in key order.
+func (c *Client) ConflictsPage(ctx context.Context, q *recantpb.ListConflictsRequest) (*recantpb.ListConflictsResponse, error) {
+	return c.service.ListConflicts(ctx, q)
+}
+
+// Conflicts yields a rollback's conflicts as of one moment, in key order. q.Limit is the page size.
+func (c *Client) Conflicts(ctx context.Context, q *recantpb.ListConflictsRequest) iter.Seq2[*recantpb.Conflict, error] {
+	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]*recantpb.Conflict, string, error) {
+		req := proto.CloneOf(q)
+		req.Cursor, req.Limit = cursor, limit
+		page, err := c.ConflictsPage(ctx, req)
+		return page.GetConflicts(), page.GetCursor(), err
+	})
+}
+
+// Conflict returns one conflict with a page of its flagged changes.
+func (c *Client) Conflict(ctx context.Context, q *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
+	return c.service.GetConflict(ctx, q)
+}

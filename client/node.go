@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// windowBytes lets a few large replies be in flight without waiting for window updates.
+	windowBytes = 32 << 20
+	// socketBufferBytes sets how much one system call moves.
+	socketBufferBytes = 256 << 10
+
+	firstRedial = 20 * time.Millisecond
+	maxRedial   = 250 * time.Millisecond
+)
+
+// lane separates traffic that must not queue together. Each has its own connection to each node.
+type lane int
+
+const (
+	interactive lane = iota
+	bulk
+	laneCount
+)
+
+// node is the client's view of one server.
+type node struct {
+	client *Client
+	addr   string
+	down   atomic.Bool   // from a link's failure until the node answers again
+	epoch  atomic.Uint64 // of the last routes fetched from it
+	// strikes counts, for each lane, the links given up for silence since its last reply.
+	strikes [laneCount]atomic.Uint32
+
+	mu    sync.Mutex
+	links [laneCount]*link // opened on first use, and replaced after a failure
+}
+
+func (c *Client) nodesAt(addrs []string) []*node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	nodes := make([]*node, len(addrs))
+	for i, addr := range addrs {
+		if c.nodes[addr] == nil {
+			c.nodes[addr] = &node{client: c, addr: addr}
+		}
+		nodes[i] = c.nodes[addr]
+	}
+	return nodes
+}
+
+// connect returns a new connection, which dials on first use. The client replaces a connection
+// rather than let it reconnect, since after a partition TCP's own backoff can stall it for minutes.
+func (n *node) connect() (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if config := n.client.config.TLS; config != nil {
+		security = credentials.NewTLS(config)
+	}
+	return grpc.NewClient("passthrough:///"+n.addr, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(2 * windowBytes),
+		grpc.WithReadBufferSize(socketBufferBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		experimental.WithBufferPool(vtcodec.Pool),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDefaultCallOptions(
+			grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(recantpb.MaxMessageBytes),
+		),
+	}, n.client.config.DialOptions...)...)
+}
+
+// link returns the node's link for a lane.
+func (n *node) link(which lane) (*link, *Error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if l := n.links[which]; l != nil && l.ctx.Err() == nil {
+		return l, nil
+	}
+	l, err := openLink(n, which)
+	if err != nil {
+		return nil, recantpb.Errorf(CodeUnavailable, "%s: %v", n.addr, err)
+	}
+	n.links[which] = l
+	return l, nil
+}
+
+// markDown sends the node's calls elsewhere until it answers again.
+func (n *node) markDown() {
+	if n.down.Swap(true) {
+		return
+	}
+	n.client.spawn(n.awaitReturn)
+	n.client.askForRoutes(n.client.anyNode())
+}
+
+func (n *node) awaitReturn() {
+	c := n.client
+	for pause := firstRedial; c.sleep(c.ctx, pause); pause = min(2*pause, maxRedial) {
+		conn, err := n.connect()
+		if err != nil {
+			continue
+		}
+		_, err = c.fetchRoutes(conn, 2*probeTimeout) // the handshakes come first
+		_ = conn.Close()                             // fails only if closed twice
+		if isReply(err) {
+			n.epoch.Store(0)
+			n.down.Store(false)
+			return
+		}
+	}
+}
+
+// fetchRoutes is also the probe: a node answers it from memory, whatever else it waits for.
+func (c *Client) fetchRoutes(conn *grpc.ClientConn, timeout time.Duration) (*recantpb.RoutesResponse, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	return recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), &recantpb.RoutesRequest{})
+}
+
+// isReply reports whether a call's result came from the node, and not from a failed connection.
+func isReply(err error) bool { return err == nil || CodeOf(err) != recantpb.Code_CODE_UNSPECIFIED }
+
+func (c *Client) authorized(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.config.Token)
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// shunFor is how long calls go round a node that could not reach their shards. By then the
+	// routes, fetched from another node, name the new leader.
+	shunFor = 3 * time.Second
+	// refreshGap bounds how often the routes are fetched.
+	refreshGap = 25 * time.Millisecond
+)
+
+// routes is one answer to "who leads what". It can be wrong: any node forwards to the leader.
+type routes struct {
+	all     *ring   // every known node
+	groups  []*ring // each group's replicas
+	byShard []*ring
+}
+
+// ring is a list of nodes that can take a call, the best first.
+type ring struct {
+	nodes   []*node
+	shunned atomic.Pointer[shun]
+}
+
+type shun struct {
+	node  *node
+	until time.Time
+}
+
+// shunning returns the node that calls now go round, if any.
+func (r *ring) shunning() *node {
+	s := r.shunned.Load()
+	if s == nil {
+		return nil
+	}
+	if time.Now().After(s.until) {
+		r.shunned.CompareAndSwap(s, nil)
+		return nil
+	}
+	return s.node
+}
+
+// live returns the first node from start on that is not down. While a node is shunned the search
+// begins after it, so that repeated failures try every node in turn.
+func (r *ring) live(start int) *node {
+	if shunned := r.shunning(); shunned != nil {
+		start = slices.Index(r.nodes, shunned) + 1
+	}
+	for i := range r.nodes {
+		if n := r.nodes[(start+i)%len(r.nodes)]; !n.down.Load() {
+			return n
+		}
+	}
+	return nil
+}
+
+// anyNode returns a live node, or if there is none, one to try regardless.
+func (c *Client) anyNode() *node {
+	all := c.routes.Load().all
+	start := int(c.turn.Add(1) % uint32(len(all.nodes)))
+	if n := all.live(start); n != nil {
+		return n
+	}
+	return all.nodes[start]
+}
+
+func (r *routes) groupOf(key string) *ring {
+	return r.byShard[recantpb.ShardOf(key, uint32(len(r.byShard)))]
+}
+
+// destination is where a key's calls go now.
+type destination struct {
+	node *node
+	// detour is set if the node is not known to be a working leader of the key's group. Such a call
+	// may wait for an election, so it shares its request with no other group's.
+	detour *ring
+}
+
+func (c *Client) destinationOf(group *ring) destination {
+	n := group.live(0)
+	if n == group.nodes[0] && group.shunning() == nil {
+		return destination{node: n}
+	}
+	if n == nil {
+		n = c.anyNode()
+	}
+	return destination{node: n, detour: group}
+}
+
+// avoid sends r's calls round n for a while, because n could not serve one.
+func (c *Client) avoid(r *ring, n *node) {
+	if r.shunning() == n {
+		return
+	}
+	r.shunned.Store(&shun{node: n, until: time.Now().Add(shunFor)})
+	if other := r.live(0); other != nil {
+		c.askForRoutes(other)
+	}
+}
+
+func (c *Client) askForRoutes(n *node) {
+	select {
+	case c.stale <- n:
+	default: // A refresh is due already. If n knows better still, its next reply asks again.
+	}
+}
+
+func (c *Client) refreshRoutes() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case n := <-c.stale:
+			// On any failure the old routes stay, and the next reply asks again.
+			if l, err := n.link(interactive); err == nil {
+				if reply, err := c.fetchRoutes(l.conn, probeTimeout); err == nil && c.adopt(reply) == nil {
+					n.epoch.Store(reply.RoutesEpoch)
+				}
+			}
+			c.sleep(c.ctx, refreshGap)
+		}
+	}
+}
+
+// adopt replaces the routes. One goroutine at a time calls it.
+func (c *Client) adopt(reply *recantpb.RoutesResponse) error {
+	malformed := recantpb.Errorf(CodeUnavailable, "the node sent malformed routes")
+	if reply.Shards == 0 || len(reply.Groups) == 0 || reply.Groups[0].FirstShard != 0 {
+		return malformed
+	}
+	addrs := make([]string, len(reply.Nodes))
+	for i, n := range reply.Nodes {
+		addrs[i] = n.Grpc
+	}
+	// The configured addresses stay in use, since the ones that nodes advertise may be out of reach.
+	for _, addr := range c.config.Addrs {
+		if !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards)}
+	next.all.shunned.Store(old.all.shunned.Load())
+	for i, route := range reply.Groups {
+		end := reply.Shards
+		if i+1 < len(reply.Groups) {
+			end = reply.Groups[i+1].FirstShard
+		}
+		if end > reply.Shards || len(route.Replicas) == 0 || int(slices.Max(route.Replicas)) >= len(reply.Nodes) {
+			return malformed
+		}
+		group := &ring{}
+		for _, replica := range route.Replicas {
+			group.nodes = append(group.nodes, next.all.nodes[replica])
+		}
+		if i < len(old.groups) && old.groups[i].nodes[0] == group.nodes[0] { // a new leader starts afresh
+			group.shunned.Store(old.groups[i].shunned.Load())
+		}
+		next.groups = append(next.groups, group)
+		for shard := route.FirstShard; shard < end; shard++ {
+			next.byShard[shard] = group
+		}
+	}
+	c.routes.Store(next)
+	return nil
+}

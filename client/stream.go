@@ -1,0 +1,297 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Small calls share requests. One leaves at once unless its kind already has a window of shared
+// requests in flight. It then leaves, with all that queued beside it, when one of those returns,
+// so batches grow with the load and an idle client adds no delay.
+const (
+	getWindow   = 2
+	writeWindow = 4
+	// maxHold keeps slow or distant replies from holding up the calls behind them.
+	maxHold = 2 * time.Millisecond
+	// A shared request stays small, so that nodes still treat it as foreground work.
+	maxSharedItems = 32
+	maxSharedBytes = 256 << 10
+)
+
+// part is the share of one call that goes to one destination: keys to get, or writes.
+type part struct {
+	destination
+	keys   []string
+	writes []*recantpb.Write
+	index  []int // each item's place in the call
+	bytes  int
+	done   chan<- answer // has room for the answer
+
+	link            *link
+	answered        bool // the caller's own note
+	sent, withdrawn bool // guarded by the stream's encoding lock
+}
+
+// answer has a record or a result for each item of its part, or else err.
+type answer struct {
+	part    *part
+	records []*recantpb.Record
+	results []*recantpb.WriteResult
+	err     *Error
+}
+
+// queue holds the parts that wait to be sent.
+type queue struct {
+	parts    []*part
+	inFlight int
+	window   int // zero: each part is a request of its own, and is never held
+}
+
+// request is what was sent under one ID.
+type request struct {
+	parts []*part
+	from  *queue
+}
+
+// stream carries a link's gets and writes. Every part that it accepts gets exactly one answer.
+type stream struct {
+	link    *link
+	wake    chan struct{}
+	replies atomic.Uint64
+
+	// encoding is held while callers' buffers are read, so that a caller who gives up can know that
+	// they are its own again. It is taken before mu.
+	encoding sync.Mutex
+
+	mu                 sync.Mutex
+	gets, writes, solo queue
+	pending            map[uint64]request
+	lastID             uint64
+	failed             bool
+}
+
+func (s *stream) init(l *link) {
+	s.link, s.wake, s.pending = l, make(chan struct{}, 1), map[uint64]request{}
+	s.gets.window, s.writes.window = getWindow, writeWindow
+}
+
+func (l *link) submit(p *part) {
+	l.startStream.Do(func() { l.node.client.spawn(l.stream.run) })
+	s := &l.stream
+	p.link = l
+	q := &s.writes
+	if l.lane == bulk || p.detour != nil {
+		q = &s.solo
+	} else if p.keys != nil {
+		q = &s.gets
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failed {
+		p.done <- answer{part: p, err: l.failure(false)}
+		return
+	}
+	l.expect()
+	q.parts = append(q.parts, p)
+	if len(q.parts) == 1 {
+		signal(s.wake)
+	}
+}
+
+// withdraw keeps p from being sent, and reports whether it is too late for that.
+func (s *stream) withdraw(p *part) (sent bool) {
+	s.encoding.Lock()
+	defer s.encoding.Unlock()
+	p.withdrawn = true
+	return p.sent
+}
+
+// run opens the stream and sends on it until the link fails.
+func (s *stream) run() {
+	l, c := s.link, s.link.node.client
+	wire, err := recantpb.NewRecantClient(l.conn).Stream(c.authorized(l.ctx))
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	c.spawn(func() { l.fail(s.receive(wire)) })
+
+	hold := time.NewTimer(maxHold)
+	defer hold.Stop()
+	for holding, overdue := true, false; ; {
+		message, held, err := s.encodeNext(overdue)
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		if message != nil {
+			if wire.SendMsg(encoded(message)) != nil {
+				return // The stream has ended, and receive learns why.
+			}
+			continue
+		}
+		if held && !holding {
+			hold.Reset(maxHold)
+		} else if holding && !held {
+			hold.Stop()
+		}
+		holding, overdue = held, false
+		select {
+		case <-s.wake:
+		case <-hold.C:
+			holding, overdue = false, true
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// encodeNext returns the next request that may leave, or else whether any part is being held.
+func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, err error) {
+	s.encoding.Lock()
+	defer s.encoding.Unlock()
+	id, parts, held := s.take(overdue)
+	if parts == nil {
+		return nil, held, nil
+	}
+	keys, writes := slices.Clip(parts[0].keys), slices.Clip(parts[0].writes)
+	for _, p := range parts[1:] {
+		keys, writes = append(keys, p.keys...), append(writes, p.writes...)
+	}
+	req := &recantpb.StreamRequest{Id: id, After: s.link.node.client.after.Load()}
+	if keys != nil {
+		req.Call = &recantpb.StreamRequest_Get{Get: &recantpb.GetRequest{Keys: keys}}
+	} else {
+		req.Call = &recantpb.StreamRequest_Write{Write: &recantpb.WriteRequest{Writes: writes}}
+	}
+	message, err = codec{}.Marshal(req)
+	return message, false, err
+}
+
+// take moves one request's parts from a queue to pending.
+func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range [...]*queue{&s.gets, &s.writes, &s.solo} {
+		if q.window > 0 && q.inFlight >= q.window && !overdue {
+			held = held || len(q.parts) > 0
+			continue
+		}
+		taken, items, bytes := 0, 0, 0
+		for _, p := range q.parts {
+			if p.withdrawn {
+				s.link.owed.Add(-1)
+				taken++
+				continue
+			}
+			items, bytes = items+len(p.index), bytes+p.bytes
+			if parts != nil && (q.window == 0 || items > maxSharedItems || bytes > maxSharedBytes) {
+				break
+			}
+			p.sent = true
+			parts = append(parts, p)
+			taken++
+		}
+		q.parts = slices.Delete(q.parts, 0, taken)
+		if parts != nil {
+			q.inFlight++
+			s.lastID++
+			s.pending[s.lastID] = request{parts: parts, from: q}
+			return s.lastID, parts, false
+		}
+	}
+	return 0, nil, held
+}
+
+func (s *stream) receive(wire recantpb.Recant_StreamClient) error {
+	l, c := s.link, s.link.node.client
+	for {
+		reply, err := wire.Recv()
+		if err != nil {
+			return err
+		}
+		s.replies.Add(1)
+		l.heard()
+		c.Observe(Version(reply.After))
+		if reply.RoutesEpoch != l.node.epoch.Load() {
+			c.askForRoutes(l.node)
+		}
+		parts := s.finish(reply.Id)
+		l.owed.Add(-int64(len(parts)))
+		deliver(parts, reply)
+	}
+}
+
+// finish takes a request off the pending list.
+func (s *stream) finish(id uint64) []*part {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	req, ok := s.pending[id]
+	if !ok {
+		return nil
+	}
+	delete(s.pending, id)
+	req.from.inFlight--
+	if len(req.from.parts) > 0 {
+		signal(s.wake)
+	}
+	return req.parts
+}
+
+func deliver(parts []*part, reply *recantpb.StreamResponse) {
+	records, results := reply.GetGet().GetRecords(), reply.GetWrite().GetResults()
+	for _, p := range parts {
+		a := answer{part: p, err: reply.GetError()}
+		switch {
+		case a.err != nil:
+		case len(records) < len(p.keys) || len(results) < len(p.writes):
+			a.err = recantpb.Errorf(CodeOutcomeUnknown, "%s: the reply is too short", p.node.addr)
+		default:
+			a.records, records = records[:len(p.keys)], records[len(p.keys):]
+			a.results, results = results[:len(p.writes)], results[len(p.writes):]
+		}
+		p.done <- a
+	}
+}
+
+// failAll answers every part that is left, once the link has ended.
+func (s *stream) failAll() {
+	s.encoding.Lock()
+	defer s.encoding.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = true
+	fail := func(parts []*part) {
+		for _, p := range parts {
+			p.done <- answer{part: p, err: s.link.failure(p.sent)}
+		}
+	}
+	for _, req := range s.pending {
+		fail(req.parts)
+	}
+	clear(s.pending)
+	for _, q := range [...]*queue{&s.gets, &s.writes, &s.solo} {
+		fail(q.parts)
+		q.parts = nil
+	}
+}
+
+// encoded is a message that is already in its wire form.
+type encoded mem.BufferSlice
+
+// codec lets the stream encode a request under a lock, and send it, which can block, outside it.
+type codec struct{ vtcodec.Codec }
+
+func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+	if message, ok := v.(encoded); ok {
+		return mem.BufferSlice(message), nil
+	}
+	return c.Codec.Marshal(v)
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	afterHeader       = "recant-after"
+	actorHeader       = "recant-actor"
+	idempotencyHeader = "idempotency-key"
+)
+
+// mutating lists the methods whose lost reply leaves an unknown outcome.
+var mutating = map[string]bool{
+	recantpb.Recant_Write_FullMethodName:           true,
+	recantpb.Recant_CreateRollback_FullMethodName:  true,
+	recantpb.Recant_ControlRollback_FullMethodName: true,
+	recantpb.Recant_SetSuspension_FullMethodName:   true,
+	recantpb.Recant_IssueToken_FullMethodName:      true,
+	recantpb.Recant_Vouch_FullMethodName:           true,
+}
+
+type idempotencyKey struct{}
+
+// WithIdempotencyKey returns a context that makes it safe to repeat [Client.CreateRollback] in a
+// later call, for ten minutes. Writes have their own field for this.
+func WithIdempotencyKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, idempotencyKey{}, key)
+}
+
+// anyNode is a gRPC connection to the cluster as a whole.
+type anyNode struct{ client *Client }
+
+func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
+	c := a.client
+	ctx = c.withHeaders(ctx)
+	if mutating[method] {
+		key, _ := ctx.Value(idempotencyKey{}).(string)
+		if key == "" {
+			key = rand.Text()
+		}
+		ctx = metadata.AppendToOutgoingContext(ctx, idempotencyHeader, key)
+	}
+	retry, unsure := c.newRetrier(), false
+	for {
+		n := c.anyNode()
+		e := n.invoke(ctx, method, req, reply, opts)
+		if e == nil {
+			return nil
+		}
+		unsure = unsure || e.Code == CodeOutcomeUnknown
+		if unanswered(e) && ctx.Err() == nil && !n.down.Load() {
+			c.avoid(c.routes.Load().all, n)
+		}
+		retry.note(e)
+		switch {
+		case transient(e) && retry.wait(ctx):
+		case !mutating[method]:
+			return readError(ctx, e)
+		case unsure:
+			return callError(ctx, stillUnknown(e))
+		default:
+			return callError(ctx, e)
+		}
+	}
+}
+
+func (a anyNode) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	l, err := a.client.anyNode().link(bulk)
+	if err != nil {
+		return nil, err
+	}
+	return l.conn.NewStream(a.client.withHeaders(ctx), desc, method, opts...)
+}
+
+func (c *Client) withHeaders(ctx context.Context) context.Context {
+	ctx = c.authorized(ctx)
+	if after := c.After(); after != 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, afterHeader, after.String())
+	}
+	if actor := actorOf(ctx); actor != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, actorHeader, actor)
+	}
+	return ctx
+}
+
+// invoke makes one attempt. Pages can be megabytes, so these calls use the bulk lane.
+func (n *node) invoke(ctx context.Context, method string, req, reply any, opts []grpc.CallOption) *Error {
+	l, e := n.link(bulk)
+	if e != nil {
+		return e
+	}
+	var header metadata.MD
+	var reached peer.Peer // filled in only if the request was given to a connection
+	l.expect()
+	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header), grpc.Peer(&reached)}, opts...)...)
+	l.owed.Add(-1)
+	for _, text := range header.Get(afterHeader) {
+		if after, err := ParseVersion(text); err == nil {
+			n.client.Observe(after)
+		}
+	}
+	sent, failure := reached.Addr != nil, status.Convert(err)
+	switch {
+	case isReply(err):
+		l.heard()
+		return recantpb.AsError(err, CodeUnavailable)
+	case l.ctx.Err() != nil:
+		return l.failure(sent)
+	case failure.Code() == codes.ResourceExhausted: // gRPC's own limit on a message's size
+		return recantpb.Errorf(CodeTooLarge, "%s", failure.Message())
+	case failure.Code() == codes.Internal && !sent: // gRPC refused to send it, as with a header that is not ASCII
+		return recantpb.Invalidf("%s", failure.Message())
+	case failure.Code() == codes.Unavailable:
+		l.fail(err)
+	}
+	return recantpb.Errorf(lostCode(sent), "%s: %s", n.addr, failure.Message())
+}

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	idempotencyKeyBytes = 16
+	// sliceBytes bounds how much of a batch is in flight at once. It is well under the protocol's
+	// limit, so that one caller's batch does not hold up the others on its connection.
+	sliceBytes = 8 << 20
+)
+
+// Put creates or replaces a record, and returns its new version.
+func (c *Client) Put(ctx context.Context, w Write) (Version, error) { return c.writeOne(ctx, OpPut, w) }
+
+// Patch applies w.Value to a record as an RFC 7396 merge patch, and returns its new version.
+func (c *Client) Patch(ctx context.Context, w Write) (Version, error) {
+	return c.writeOne(ctx, OpPatch, w)
+}
+
+// Delete removes a record, and returns the deletion's version.
+func (c *Client) Delete(ctx context.Context, w Write) (Version, error) {
+	return c.writeOne(ctx, OpDelete, w)
+}
+
+func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) {
+	w.Op = op
+	result := c.Write(ctx, []Write{w})[0]
+	return result.Version, result.Err
+}
+
+// Write applies any number of writes, each on its own, and returns their results in order.
+// Writes to one key are applied in the order given, though any of them may fail.
+func (c *Client) Write(ctx context.Context, writes []Write) []Result {
+	b := batch{client: c, lane: laneFor(len(writes)), items: itemsOf(writes, actorOf(ctx)), results: make([]Result, len(writes))}
+	b.retry = c.newRetrier()
+	todo := make([]int, 0, min(len(writes), recantpb.MaxBatchItems))
+	for next := 0; next < len(writes); {
+		todo = todo[:0]
+		for bytes := 0; next < len(writes) && len(todo) < recantpb.MaxBatchItems; next++ {
+			it := &b.items[next]
+			if e := b.refuse(it); e != nil {
+				b.fail(ctx, next, e)
+				continue
+			}
+			if bytes += it.bytes; bytes > sliceBytes && len(todo) > 0 {
+				break
+			}
+			todo = append(todo, next)
+		}
+		// RetryFor starts afresh after a slice that got through, so a long import can outlast several
+		// failovers, but a cluster that is down costs it only once.
+		if b.apply(ctx, todo) {
+			b.retry = c.newRetrier()
+		}
+	}
+	return b.results
+}
+
+// item is one write on its way.
+type item struct {
+	message recantpb.Write
+	bytes   int
+	last    *Error // why the latest attempt failed, or nil if it was applied
+	unsure  bool   // some attempt may have been applied, or may yet be
+}
+
+func itemsOf(writes []Write, actor string) []item {
+	reads := 0
+	for i := range writes {
+		reads += len(writes[i].Reads)
+	}
+	items := make([]item, len(writes))
+	refs, pointers := make([]recantpb.Ref, reads), make([]*recantpb.Ref, reads)
+	random := make([]byte, idempotencyKeyBytes*len(writes))
+	rand.Read(random)
+	for i := range writes {
+		w, m := &writes[i], &items[i].message
+		m.Op, m.Key, m.Value = w.Op, w.Key, w.Value
+		m.IfVersion, m.Overwrite, m.Unconditional = uint64(w.IfVersion), w.Overwrite, w.Unconditional
+		m.Run, m.Reason, m.Actor = w.Run, w.Reason, cmp.Or(w.Actor, actor)
+		m.IdempotencyKey = random[i*idempotencyKeyBytes:][:idempotencyKeyBytes]
+		if w.IdempotencyKey != "" {
+			m.IdempotencyKey = []byte(w.IdempotencyKey)
+		}
+		for j, read := range w.Reads {
+			refs[j].Key, refs[j].Version = read.Key, uint64(read.Version)
+			pointers[j] = &refs[j]
+		}
+		m.Reads, refs, pointers = pointers[:len(w.Reads)], refs[len(w.Reads):], pointers[len(w.Reads):]
+		items[i].bytes = m.SizeVT()
+	}
+	return items
+}
+
+// batch is one call of Write.
+type batch struct {
+	client  *Client
+	lane    lane
+	items   []item
+	results []Result
+	retry   retrier
+	// unsureKeys have a write that may yet be applied, which a later one must not overtake.
+	unsureKeys map[string]bool
+}
+
+// refuse returns the reason, if any, not to send an item at all.
+func (b *batch) refuse(it *item) *Error {
+	if it.bytes > recantpb.MaxBatchBytes {
+		return recantpb.Errorf(CodeTooLarge, "the write has %d bytes; a value may have %d", it.bytes, recantpb.MaxValueBytes)
+	}
+	if b.unsureKeys[it.message.Key] {
+		return recantpb.Errorf(CodeUnavailable, "not sent, because an earlier write to %q has an unknown outcome", it.message.Key)
+	}
+	return nil
+}
+
+// apply gives each item in todo its result. It reports false if it ran out of time.
+func (b *batch) apply(ctx context.Context, todo []int) bool {
+	for len(todo) > 0 {
+		b.attempt(ctx, todo)
+		if todo = b.sift(ctx, todo); len(todo) > 0 && !b.retry.wait(ctx) {
+			for _, i := range todo {
+				b.fail(ctx, i, b.items[i].last)
+			}
+			return false
+		}
+	}
+	return true
+}
+
+func (b *batch) attempt(ctx context.Context, todo []int) {
+	split := b.client.newSplitter(len(todo))
+	for _, i := range todo {
+		it := &b.items[i]
+		p := split.add(i, it.message.Key)
+		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
+		p.bytes += it.bytes
+	}
+	exchange(ctx, b.lane, split.parts, func(a answer) {
+		for j, i := range a.part.index {
+			it := &b.items[i]
+			if it.last = a.err; a.err == nil {
+				it.last = a.results[j].Error
+			}
+			if it.last == nil {
+				b.results[i].Version = Version(a.results[j].Version)
+				continue
+			}
+			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown
+			b.retry.note(it.last)
+			b.client.blame(ctx, it.message.Key, a.part.node, it.last)
+		}
+	})
+}
+
+// sift settles what the last attempt decided, and returns the items to send again, in order.
+func (b *batch) sift(ctx context.Context, todo []int) []int {
+	if !slices.ContainsFunc(todo, func(i int) bool { return b.items[i].last != nil }) {
+		return nil
+	}
+	lastApplied := map[string]int{}
+	for _, i := range todo {
+		if it := &b.items[i]; it.last == nil {
+			lastApplied[it.message.Key] = i
+		}
+	}
+	again, retried := todo[:0], map[string]bool{}
+	for _, i := range todo {
+		it := &b.items[i]
+		key := it.message.Key
+		switch {
+		case it.last == nil:
+		case lastApplied[key] > i:
+			b.fail(ctx, i, it.last) // sent again, it would land after its successor
+		case transient(it.last) || retried[key]: // a refusal may be due to the write missing before it
+			again, retried[key] = append(again, i), true
+		default:
+			b.fail(ctx, i, it.last)
+		}
+	}
+	return again
+}
+
+func (b *batch) fail(ctx context.Context, i int, e *Error) {
+	it := &b.items[i]
+	// A node looks for a repeat before it compares versions, and a key never returns to a version.
+	// So a mismatch shows that no attempt was or will be applied. Other refusals do not: the token
+	// may have expired in between, or a delayed attempt may find the key deleted or the actor resumed.
+	if it.unsure && e.Code != CodeVersionMismatch {
+		e = stillUnknown(e)
+		if b.unsureKeys == nil {
+			b.unsureKeys = map[string]bool{}
+		}
+		b.unsureKeys[it.message.Key] = true
+	}
+	b.results[i].Err = callError(ctx, e)
+}

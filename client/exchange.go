@@ -16,8 +16,7 @@ func laneFor(items int) lane {
 	return bulk
 }
 
-// splitter sorts one attempt's items into parts by destination. Items of one group stay in one
-// part, in order, even if a node goes down or comes back meanwhile.
+// splitter sorts one attempt's items into parts by destination. It looks up each group once.
 type splitter struct {
 	client *Client
 	routes *routes

@@ -36,31 +36,39 @@ func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) 
 }
 
 // Write applies any number of writes, each on its own, and returns their results in order.
-// Writes to one key are applied in the order given, though any of them may fail.
+// Writes to one key are applied in the order given, a round trip apart, though any may fail.
 func (c *Client) Write(ctx context.Context, writes []Write) []Result {
 	b := batch{client: c, lane: laneFor(len(writes)), items: itemsOf(writes, actorOf(ctx)), results: make([]Result, len(writes))}
 	b.retry = c.newRetrier()
-	todo := make([]int, 0, min(len(writes), recantpb.MaxBatchItems))
-	for next := 0; next < len(writes); {
-		todo = todo[:0]
-		for bytes := 0; next < len(writes) && len(todo) < recantpb.MaxBatchItems; next++ {
-			it := &b.items[next]
-			if e := b.refuse(it); e != nil {
-				b.fail(ctx, next, e)
-				continue
+	for _, wave := range wavesOf(writes) {
+		for len(wave) > 0 {
+			var slice []int
+			slice, wave = b.nextSlice(ctx, wave)
+			// RetryFor starts afresh after a slice that got through, so a long import can outlast
+			// several failovers, but a cluster that is down costs it only once.
+			if b.apply(ctx, slice) {
+				b.retry = c.newRetrier()
 			}
-			if bytes += it.bytes; bytes > sliceBytes && len(todo) > 0 {
-				break
-			}
-			todo = append(todo, next)
-		}
-		// RetryFor starts afresh after a slice that got through, so a long import can outlast several
-		// failovers, but a cluster that is down costs it only once.
-		if b.apply(ctx, todo) {
-			b.retry = c.newRetrier()
 		}
 	}
 	return b.results
+}
+
+// wavesOf returns the indexes of each key's first write, then those of each key's second, and so on.
+// Two writes to one key never travel together: if the reply were lost with only the second
+// applied, the retry would put the first after it.
+func wavesOf(writes []Write) [][]int {
+	waves := [][]int{make([]int, 0, len(writes))}
+	earlier := make(map[string]int, len(writes))
+	for i := range writes {
+		wave := earlier[writes[i].Key]
+		earlier[writes[i].Key] = wave + 1
+		if wave == len(waves) {
+			waves = append(waves, nil)
+		}
+		waves[wave] = append(waves[wave], i)
+	}
+	return waves
 }
 
 // item is one write on its way.
@@ -110,6 +118,23 @@ type batch struct {
 	unsureKeys map[string]bool
 }
 
+// nextSlice takes from a wave as much as may be in flight at once. It reuses the wave's memory.
+func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
+	slice, bytes := wave[:0], 0
+	for n, i := range wave {
+		if e := b.refuse(&b.items[i]); e != nil {
+			b.fail(ctx, i, e)
+			continue
+		}
+		bytes += b.items[i].bytes
+		if len(slice) == recantpb.MaxBatchItems || bytes > sliceBytes && len(slice) > 0 {
+			return slice, wave[n:]
+		}
+		slice = append(slice, i)
+	}
+	return slice, nil
+}
+
 // refuse returns the reason, if any, not to send an item at all.
 func (b *batch) refuse(it *item) *Error {
 	if it.bytes > recantpb.MaxBatchBytes {
@@ -124,8 +149,7 @@ func (b *batch) refuse(it *item) *Error {
 // apply gives each item in todo its result. It reports false if it ran out of time.
 func (b *batch) apply(ctx context.Context, todo []int) bool {
 	for len(todo) > 0 {
-		b.attempt(ctx, todo)
-		if todo = b.sift(ctx, todo); len(todo) > 0 && !b.retry.wait(ctx) {
+		if todo = b.attempt(ctx, todo); len(todo) > 0 && !b.retry.wait(ctx) {
 			for _, i := range todo {
 				b.fail(ctx, i, b.items[i].last)
 			}
@@ -135,7 +159,8 @@ func (b *batch) apply(ctx context.Context, todo []int) bool {
 	return true
 }
 
-func (b *batch) attempt(ctx context.Context, todo []int) {
+// attempt sends the items once, and returns those to send again. It reuses todo's memory.
+func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 	split := b.client.newSplitter(len(todo))
 	for _, i := range todo {
 		it := &b.items[i]
@@ -143,6 +168,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) {
 		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
 		p.bytes += it.bytes
 	}
+	again = todo[:0]
 	exchange(ctx, b.lane, split.parts, func(a answer) {
 		for j, i := range a.part.index {
 			it := &b.items[i]
@@ -153,38 +179,16 @@ func (b *batch) attempt(ctx context.Context, todo []int) {
 				b.results[i].Version = Version(a.results[j].Version)
 				continue
 			}
+			if !transient(it.last) {
+				b.fail(ctx, i, it.last)
+				continue
+			}
+			again = append(again, i)
 			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown
 			b.retry.note(it.last)
 			b.client.blame(ctx, it.message.Key, a.part.node, it.last)
 		}
 	})
-}
-
-// sift settles what the last attempt decided, and returns the items to send again, in order.
-func (b *batch) sift(ctx context.Context, todo []int) []int {
-	if !slices.ContainsFunc(todo, func(i int) bool { return b.items[i].last != nil }) {
-		return nil
-	}
-	lastApplied := map[string]int{}
-	for _, i := range todo {
-		if it := &b.items[i]; it.last == nil {
-			lastApplied[it.message.Key] = i
-		}
-	}
-	again, retried := todo[:0], map[string]bool{}
-	for _, i := range todo {
-		it := &b.items[i]
-		key := it.message.Key
-		switch {
-		case it.last == nil:
-		case lastApplied[key] > i:
-			b.fail(ctx, i, it.last) // sent again, it would land after its successor
-		case transient(it.last) || retried[key]: // a refusal may be due to the write missing before it
-			again, retried[key] = append(again, i), true
-		default:
-			b.fail(ctx, i, it.last)
-		}
-	}
 	return again
 }
 

@@ -1,0 +1,274 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// wantServedBy writes key and checks that only the given node heard of it.
+func wantServedBy(t *testing.T, f *fakeCluster, c *client.Client, key string, node int) {
+	t.Helper()
+	synctest.Wait()
+	f.seen()
+	mustPut(t, c, key, "1")
+	if got := f.seen(); len(got) != 1 || got[0].node != node {
+		t.Fatalf("the requests were %+v, want one to node %d", got, node)
+	}
+}
+
+func TestCallsFollowTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		for shard := range uint32(fakeNodes) {
+			wantServedBy(t, f, c, keyOn(shard), int(shard))
+		}
+		time.Sleep(time.Second)
+		f.with(func() { f.leaders[0], f.epoch = 2, f.epoch+1 })
+		wantServedBy(t, f, c, keyOn(0), 0)
+		time.Sleep(100 * time.Millisecond)
+		wantServedBy(t, f, c, keyOn(0), 2)
+	})
+}
+
+func TestCallsGoRoundAFailedNodeAndReturnToIt(t *testing.T) {
+	faults := map[string]struct{ begin, end func(*fakeNode) }{
+		"killed": {(*fakeNode).kill, (*fakeNode).start},
+		"paused": {(*fakeNode).pause, (*fakeNode).resume},
+	}
+	for name, fault := range faults {
+		for _, connected := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/connected=%v", name, connected), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					f := startFake(t)
+					c := dial(t, f.config())
+					key := keyOn(1)
+					if connected {
+						mustPut(t, c, key, "0")
+					}
+					synctest.Wait()
+					fault.begin(f.nodes[1])
+
+					start := time.Now()
+					mustPut(t, c, key, "once")
+					if took := time.Since(start); took > 1100*time.Millisecond {
+						t.Errorf("the first write took %v", took)
+					}
+					time.Sleep(time.Minute)
+					start = time.Now()
+					wantServedBy(t, f, c, key, 2)
+					for range 2 * fakeNodes {
+						_, err := c.Service().Routes(t.Context(), &recantpb.RoutesRequest{})
+						wantCode(t, err, 0)
+					}
+					if took := time.Since(start); took > 0 {
+						t.Errorf("later calls took %v", took)
+					}
+
+					fault.end(f.nodes[1])
+					time.Sleep(300 * time.Millisecond)
+					wantServedBy(t, f, c, key, 1)
+					if values := f.appliedValues(); strings.Count(strings.Join(values, " "), "once") != 1 {
+						t.Errorf("applied %q", values)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOtherCallsGoRoundASilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		create := func() {
+			for range fakeNodes {
+				_, err := c.CreateRollback(t.Context(), &recantpb.CreateRollbackRequest{})
+				wantCode(t, err, 0)
+			}
+		}
+		create()
+		f.nodes[1].pause()
+		start := time.Now()
+		create()
+		if took := time.Since(start); took > 1100*time.Millisecond {
+			t.Errorf("took %v", took)
+		}
+		f.nodes[1].resume()
+		synctest.Wait()
+		if got := len(f.appliedValues()); got != 2*fakeNodes {
+			t.Errorf("%d rollbacks were created, want %d", got, 2*fakeNodes)
+		}
+	})
+}
+
+func TestCallsGoRoundANodeCutOffFromItsPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		f.judge = func(node int, _ *recantpb.Write) (bool, *recantpb.Error) {
+			if node != 2 {
+				return false, recantpb.Errorf(client.CodeUnavailable, "no majority")
+			}
+			return true, nil
+		}
+		mustPut(t, c, keyOn(0), "1")
+		wantServedBy(t, f, c, keyOn(0), 2)
+	})
+}
+
+func TestASlowNodeIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		f.delay = func(*recantpb.StreamRequest) time.Duration { return 20 * time.Second }
+		wantServedBy(t, f, c, keyOn(1), 1)
+	})
+}
+
+func TestConcurrentCallsShareRequestsAndLoneOnesDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callers, roundTrip = 300, time.Millisecond
+		f := startFake(t)
+		c := dial(t, f.config())
+		f.delay = func(*recantpb.StreamRequest) time.Duration { return roundTrip }
+		start := time.Now()
+		mustPut(t, c, "alone", "1")
+		if took := time.Since(start); took != roundTrip {
+			t.Errorf("a lone write took %v", took)
+		}
+
+		var calls sync.WaitGroup
+		for i := range callers {
+			calls.Go(func() {
+				key := fmt.Sprint("k", i)
+				version, err := c.Put(t.Context(), overwrite(key, key))
+				record, getErr := c.Get(t.Context(), key)
+				if err != nil || getErr != nil || record.Version != version || string(record.Value) != key {
+					t.Errorf("%s: wrote %v (%v), read %+v (%v)", key, version, err, record, getErr)
+				}
+			})
+		}
+		calls.Wait()
+		if got := len(f.seen()); got > callers/2 {
+			t.Errorf("%d calls took %d requests", 2*callers, got)
+		}
+	})
+}
+
+func TestSlowRepliesDoNotHoldUpLaterCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		key := keyOn(0)
+		f.delay = func(req *recantpb.StreamRequest) time.Duration {
+			if string(req.GetWrite().GetWrites()[0].Value) == "slow" {
+				return time.Minute
+			}
+			return 0
+		}
+		for range 20 {
+			go c.Write(t.Context(), []client.Write{overwrite(key, "slow")})
+			time.Sleep(5 * time.Millisecond)
+		}
+		start := time.Now()
+		mustPut(t, c, key, "quick")
+		if took := time.Since(start); took > 2*time.Millisecond {
+			t.Errorf("took %v", took)
+		}
+	})
+}
+
+func TestBatchesPastTheLimitsAreSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		f.leaders = [fakeNodes]uint32{}
+		c := dial(t, f.config())
+		var writes []client.Write
+		var keys []string
+		for i := range 25_000 {
+			w := overwrite(fmt.Sprint("k", i), fmt.Sprint(i))
+			if i < 40 {
+				w.Value = bytes.Repeat([]byte{byte(i)}, recantpb.MaxValueBytes)
+			}
+			writes, keys = append(writes, w), append(keys, w.Key)
+		}
+		results := c.Write(t.Context(), writes)
+		records, err := c.GetMany(t.Context(), keys)
+		wantCode(t, err, 0)
+		for i, record := range records {
+			if results[i].Err != nil || record.Version != results[i].Version || !bytes.Equal(record.Value, writes[i].Value) {
+				t.Fatalf("%s: wrote %+v, read version %v", keys[i], results[i], record.Version)
+			}
+		}
+
+		_, err = c.Put(t.Context(), client.Write{Key: "huge", Value: make([]byte, recantpb.MaxMessageBytes)})
+		wantCode(t, err, client.CodeTooLarge)
+		_, err = c.Get(t.Context(), strings.Repeat("k", recantpb.MaxKeyBytes+1))
+		wantCode(t, err, client.CodeTooLarge)
+	})
+}
+
+func TestTheCausalTokenGoesToEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		first, second := dial(t, f.config()), dial(t, f.config())
+		version := mustPut(t, first, keyOn(0), "1")
+		second.Observe(first.After())
+		f.seen()
+		_, err := second.Get(t.Context(), keyOn(1))
+		wantCode(t, err, client.CodeNotFound)
+		if got := f.seen()[0].after; got != uint64(version) {
+			t.Errorf("the request came after %d, want %d", got, version)
+		}
+	})
+}
+
+func TestDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		synctest.Wait()
+		f.nodes[0].kill()
+		f.nodes[1].pause()
+		for _, test := range []struct {
+			change func(*client.Config)
+			want   client.Code
+		}{
+			{func(c *client.Config) { c.Addrs = []string{"node0", "node1", "node2"} }, 0},
+			{func(c *client.Config) { c.Addrs = []string{"node0", "node1"} }, client.CodeUnavailable},
+			{func(c *client.Config) { c.Addrs, c.Token = []string{"node2"}, "forged" }, client.CodeUnauthenticated},
+			{func(c *client.Config) { c.Addrs, c.Token = []string{"node2"}, "two\nlines" }, client.CodeInvalid},
+			{func(c *client.Config) { c.Addrs = nil }, client.CodeInvalid},
+			{func(c *client.Config) { c.RetryFor = time.Hour }, client.CodeInvalid},
+		} {
+			config := f.config()
+			test.change(&config)
+			c, err := client.Dial(t.Context(), config)
+			wantCode(t, err, test.want)
+			if err == nil {
+				c.Close()
+			}
+		}
+	})
+}
+
+func TestCloseEndsCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c := dial(t, f.config())
+		f.delay = func(*recantpb.StreamRequest) time.Duration { return time.Hour }
+		time.AfterFunc(time.Second, func() { c.Close() })
+		_, err := c.Put(t.Context(), overwrite("k", "1"))
+		wantCode(t, err, client.CodeOutcomeUnknown)
+		_, err = c.Put(t.Context(), overwrite("k", "2"))
+		wantCode(t, err, client.CodeUnavailable)
+	})
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// writebackBytes is how much a group applies between two requests for writeback.
+const writebackBytes = 1 << 20
+
+// applier is the state that only Apply uses.
+type applier struct {
+	chain hashChain
+	// indexed is the terms that have an index row for the meta block that starts at block.
+	block     hlc.Timestamp
+	indexed   map[Term]bool
+	lastNames [fieldCount]string
+
+	steps     []step
+	derived   []derivedRow
+	unwritten int
+}
+
+// derivedRow is an index or chain row that an entry gives rise to.
+type derivedRow struct{ key, value string }
+
+// Apply appends a log entry: any number of fragments, concatenated. An entry that is malformed or
+// out of order changes nothing. After any other error the store accepts no more writes.
+func (g *Group) Apply(index, term uint64, entry []byte) error {
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	if err := g.store.failed(); err != nil {
+		return err
+	}
+	if index <= g.applied.Index {
+		return fmt.Errorf("group %d: entry %d does not follow %d", g.id, index, g.applied.Index)
+	}
+	steps, stamp, err := parseEntry(g.steps[:0], entry, g.applied.Stamp)
+	if err != nil {
+		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
+	}
+	for i := range steps {
+		if steps[i].kind != stepChange {
+			continue
+		}
+		if err := g.appendChange(&steps[i]); err != nil {
+			return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
+		}
+	}
+	g.publish(steps, Position{index, term, stamp})
+	clear(steps)
+	g.steps, g.derived = steps, g.derived[:0]
+
+	if g.unwritten += len(entry); g.unwritten >= writebackBytes {
+		select {
+		case g.store.writeback <- g:
+			g.unwritten = 0
+		default:
+		}
+	}
+	return nil
+}
+
+// appendChange adds a change to the columns and the hash chain, and derives its index rows.
+func (g *Group) appendChange(s *step) error {
+	// The meta column comes last, so whoever finds a record can find those that it implies.
+	var block hlc.Timestamp
+	for i := columnCount - 1; i >= 0; i-- {
+		if i == copyColumn && len(s.records[i]) == 0 {
+			continue
+		}
+		var err error
+		if block, err = g.columns[i].Append(s.version, s.records[i]); err != nil {
+			return err
+		}
+	}
+	if block == s.version {
+		g.derived = append(g.derived, derivedRow{chainPrefix + versionText(block), string(g.chain.sum[:])})
+	}
+	g.chain.extend(s.version, &s.records)
+
+	if block != g.block {
+		if g.indexed == nil {
+			g.indexed = map[Term]bool{}
+		}
+		clear(g.indexed)
+		g.block, g.lastNames = block, [fieldCount]string{}
+	}
+	for field, name := range indexedNames(s.records[metaColumn]) {
+		if name == "" || name == g.lastNames[field] {
+			continue
+		}
+		g.lastNames[field] = name
+		if term := (Term{Field(field), name}); !g.indexed[term] {
+			g.indexed[term] = true
+			g.derived = append(g.derived, derivedRow{term.indexPrefix() + versionText(block), "\x01"})
+		}
+	}
+	return nil
+}
+
+// publish shows an entry to readers, all at once.
+func (g *Group) publish(steps []step, at Position) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range steps {
+		s := &steps[i]
+		key := viewString(s.key)
+		switch s.kind {
+		case stepChange:
+			row := headPrefix + key + versionText(s.version) // one allocation for both halves
+			g.dirty.Set(row[:len(row)-versionBytes], row[len(row)-versionBytes:])
+			g.store.heads.put(g.headSeeds.hash(key), s.version)
+		case stepSetRow:
+			g.dirty.Set(s.table.rowKey(key), string(s.value))
+			if s.table == Suspensions {
+				g.suspensions[string(s.key)] = string(s.value)
+			}
+		case stepDropRows:
+			g.dirty.Drop(s.table.prefix(), key)
+			if s.table == Suspensions {
+				maps.DeleteFunc(g.suspensions, func(actor, _ string) bool { return actor < key })
+			}
+		}
+	}
+	for _, row := range g.derived {
+		g.dirty.Set(row.key, row.value)
+	}
+	g.applied = at
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
+)
+
+// Hash is a value of a group's hash chain. It is zero before the first change.
+type Hash [sha256.Size]byte
+
+// hashChain hashes records as the leader encoded them, so it does not depend on blocks or files.
+type hashChain struct {
+	sum Hash
+	buf []byte
+}
+
+func (h *hashChain) extend(version hlc.Timestamp, records *[columnCount][]byte) {
+	h.buf = binary.BigEndian.AppendUint64(append(h.buf[:0], h.sum[:]...), uint64(version))
+	for _, record := range records {
+		h.buf = codec.AppendBytes(h.buf, record)
+	}
+	h.sum = sha256.Sum256(h.buf)
+}
+
+// Chain returns the hash of all changes up to a time, which is the same on every sound replica. It
+// starts from the value kept for the nearest block.
+func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
+	upTo = min(upTo, g.Applied().Stamp)
+	block, err := g.columns[metaColumn].BlockOf(upTo)
+	if err != nil || block == 0 || block > upTo {
+		return Hash{}, g.notice(err)
+	}
+	start, err := g.chainBefore(block)
+	if err != nil {
+		return Hash{}, g.notice(err)
+	}
+	sum, err := g.replay(start, Range{block - 1, upTo}, func(hlc.Timestamp, Hash) error { return nil })
+	return sum, g.notice(err)
+}
+
+// RecomputeChain returns what Chain should, from the history files alone. It calls step for each
+// block of changes, and stops at its first error.
+func (g *Group) RecomputeChain(upTo hlc.Timestamp, step func() error) (Hash, error) {
+	span := Range{UpTo: min(upTo, g.Applied().Stamp)}
+	sum, err := g.replay(Hash{}, span, func(hlc.Timestamp, Hash) error { return step() })
+	return sum, g.notice(err)
+}
+
+func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
+	row, err := g.get(chainPrefix + versionText(block))
+	if err == nil && copy(sum[:], row) != len(sum) {
+		err = codec.Damaged("no hash is kept for the block at %v", block)
+	}
+	return sum, err
+}
+
+// replay extends a chain over the stored changes in an applied range, and calls atBlock with its
+// value before each meta block.
+func (g *Group) replay(start Hash, span Range, atBlock func(block hlc.Timestamp, before Hash) error) (Hash, error) {
+	var cursors [columnCount]*column.Cursor
+	for i, col := range g.columns {
+		cursors[i] = col.Scan(span.After + 1)
+	}
+	chain, meta := hashChain{sum: start}, cursors[metaColumn]
+	var records [columnCount][]byte
+	advance := func(i int) error {
+		if cur := cursors[i]; !cur.Next() || cur.Version() != meta.Version() {
+			return cmp.Or(cur.Err(), codec.Damaged("%v has no %s record", meta.Version(), columnNames[i]))
+		}
+		records[i] = cursors[i].Record()
+		return nil
+	}
+	for meta.Next() && meta.Version() <= span.UpTo {
+		if meta.Version() == meta.Block() {
+			if err := atBlock(meta.Block(), chain.sum); err != nil {
+				return Hash{}, err
+			}
+		}
+		records = [columnCount][]byte{metaColumn: meta.Record()}
+		if err := advance(dataColumn); err != nil {
+			return Hash{}, err
+		}
+		l, err := decodeLink(meta.Version(), records[dataColumn])
+		if err == nil && l.form == formCopy {
+			err = advance(copyColumn)
+		}
+		if err != nil {
+			return Hash{}, err
+		}
+		chain.extend(meta.Version(), &records)
+	}
+	return chain.sum, meta.Err()
+}

@@ -1,0 +1,78 @@
+package column
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+const cacheWays = 8
+
+// Cache holds raw blocks for any number of columns. A slot allocates its buffer on first use and
+// keeps it, and readers copy their record out under the set's lock, so it makes no garbage.
+type Cache struct {
+	slotBytes int
+	sets      []cacheSet
+}
+
+type blockID struct {
+	column uint64 // never zero, so no block matches an empty slot
+	first  hlc.Timestamp
+}
+
+type cacheSet struct {
+	mu     sync.Mutex
+	hand   uint8
+	used   [cacheWays]bool // read since the hand last passed
+	ids    [cacheWays]blockID
+	blocks [cacheWays][]byte
+}
+
+// NewCache returns a cache of about totalBytes, for blocks of up to slotBytes.
+func NewCache(totalBytes int64, slotBytes int) *Cache {
+	sets := max(totalBytes/int64(slotBytes*cacheWays), 1)
+	return &Cache{slotBytes: slotBytes, sets: make([]cacheSet, sets)}
+}
+
+func (c *Cache) setOf(id blockID) *cacheSet {
+	const golden = 0x9e3779b97f4a7c15
+	hi, lo := bits.Mul64(uint64(id.first)^id.column*golden, golden)
+	i, _ := bits.Mul64(hi^lo, uint64(len(c.sets)))
+	return &c.sets[i]
+}
+
+// get appends a record from a cached block.
+func (c *Cache) get(dst []byte, id blockID, version hlc.Timestamp) (_ []byte, found, cached bool) {
+	set := c.setOf(id)
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	for way := range set.ids {
+		if set.ids[way] == id {
+			set.used[way] = true
+			dst, found = appendRecord(dst, set.blocks[way], version)
+			return dst, found, true
+		}
+	}
+	return dst, false, false
+}
+
+// put copies a block in, unless it is too large for a slot.
+func (c *Cache) put(id blockID, raw []byte) {
+	if len(raw) > c.slotBytes {
+		return
+	}
+	set := c.setOf(id)
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	for set.used[set.hand] {
+		set.used[set.hand] = false
+		set.hand = (set.hand + 1) % cacheWays
+	}
+	way := set.hand
+	set.hand = (way + 1) % cacheWays
+	if set.blocks[way] == nil {
+		set.blocks[way] = make([]byte, 0, c.slotBytes)
+	}
+	set.ids[way], set.blocks[way] = id, append(set.blocks[way][:0], raw...)
+}

@@ -1,0 +1,210 @@
+package column
+
+import (
+	"errors"
+	"io/fs"
+	"sort"
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// closedID is the cacheID of a closed column.
+const closedID = 0
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+// place is where a block lies.
+type place struct {
+	id          blockID
+	next        hlc.Timestamp // the following block's first version, or zero for the tail
+	seg         *segment      // nil for the tail
+	offset, end int64
+}
+
+// locate finds the last block that starts at or below version, or else the first block. If that is
+// the tail, it calls inTail with the column locked.
+func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, error) {
+	c.mu.RLock()
+	p := place{id: blockID{c.cacheID, c.tailFirst}}
+	if c.cacheID == closedID {
+		c.mu.RUnlock()
+		return p, fs.ErrClosed
+	}
+	// A segment that has just been started for the tail may have no block yet.
+	segments := c.segments
+	if n := len(segments); n > 0 && segments[n-1].First == c.tailFirst {
+		segments = segments[:n-1]
+	}
+	if version >= c.tailFirst || len(segments) == 0 {
+		inTail(c.tail)
+		c.mu.RUnlock()
+		return p, nil
+	}
+	i := max(sort.Search(len(segments), func(i int) bool { return segments[i].First > version })-1, 0)
+	p.seg, p.next = segments[i], c.tailFirst
+	if i+1 < len(segments) {
+		p.next = segments[i+1].First
+	}
+	index, sealed := c.index, p.seg.sealed()
+	p.end = p.seg.Size
+	c.mu.RUnlock()
+
+	if sealed {
+		var err error
+		if index, err = p.seg.sealedIndex(); err != nil {
+			return p, err
+		}
+		p.end = p.seg.IndexAt
+	}
+	i = max(sort.Search(len(index), func(i int) bool { return index[i].first > version })-1, 0)
+	p.id.first, p.offset = index[i].first, index[i].offset
+	if i+1 < len(index) {
+		p.next, p.end = index[i+1].first, index[i+1].offset
+	}
+	return p, nil
+}
+
+// load reads a stored block. The result lies in b.
+func (c *Column) load(p place, b *buffers) ([]byte, error) {
+	b.stored = resize(b.stored, int(p.end-p.offset))
+	c.mu.RLock()
+	written := p.seg.Size - int64(len(c.unwritten))
+	inMemory := p.seg == c.openSegment() && p.offset >= written
+	if inMemory {
+		copy(b.stored, c.unwritten[p.offset-written:])
+	}
+	c.mu.RUnlock()
+	if !inMemory {
+		if err := p.seg.readAt(b.stored, p.offset); err != nil {
+			return nil, err
+		}
+	}
+	raw, err := b.unpack(p.id.first)
+	if err != nil {
+		return nil, p.seg.damage(err)
+	}
+	return raw, nil
+}
+
+// Get appends the record for version to dst, through the cache.
+func (c *Column) Get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, err error) {
+	for {
+		out, found, err := c.get(dst, version)
+		if !errors.Is(err, errReplaced) {
+			return out, found, err
+		}
+	}
+}
+
+func (c *Column) get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, err error) {
+	p, err := c.locate(version, func(raw []byte) { dst, found = appendRecord(dst, raw, version) })
+	if err != nil || p.seg == nil {
+		return dst, found, err
+	}
+	dst, found, cached := c.opts.Cache.get(dst, p.id, version)
+	if cached {
+		return dst, found, nil
+	}
+	b := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(b)
+	raw, err := c.load(p, b)
+	if err != nil {
+		return dst, false, err
+	}
+	c.opts.Cache.put(p.id, raw)
+	dst, found = appendRecord(dst, raw, version)
+	return dst, found, nil
+}
+
+// BlockOf returns the first version of the block in which a scan from version would begin, or zero
+// if the column is empty.
+func (c *Column) BlockOf(version hlc.Timestamp) (hlc.Timestamp, error) {
+	for {
+		p, err := c.locate(version, func([]byte) {})
+		if !errors.Is(err, errReplaced) {
+			return p.id.first, err
+		}
+	}
+}
+
+// Cursor reads records in order, a block at a time, and bypasses the cache. It holds no lock or
+// file, so it needs no closing.
+type Cursor struct {
+	column  *Column
+	buffers buffers
+	records records
+	from    hlc.Timestamp
+	next    hlc.Timestamp // where to look once records runs out, or zero at the end
+	block   hlc.Timestamp
+	err     error
+}
+
+// Scan returns a cursor placed before the first record at or above from.
+func (c *Column) Scan(from hlc.Timestamp) *Cursor {
+	cur := &Cursor{column: c}
+	cur.Seek(from)
+	return cur
+}
+
+// Seek places the cursor before the first record at or above from.
+func (cur *Cursor) Seek(from hlc.Timestamp) {
+	cur.from, cur.next, cur.records = from, max(from, 1), records{}
+}
+
+// Next moves to the next record. It returns false at the end, and on an error.
+func (cur *Cursor) Next() bool {
+	for !cur.NextInBlock() {
+		if !cur.NextBlock() {
+			return false
+		}
+	}
+	return true
+}
+
+// NextInBlock is Next, but stops at the end of the block.
+func (cur *Cursor) NextInBlock() bool {
+	for cur.records.next() {
+		if cur.records.version >= cur.from {
+			return true
+		}
+	}
+	return false
+}
+
+// NextBlock loads the next block, and stands before its first record.
+func (cur *Cursor) NextBlock() bool {
+	for cur.next != 0 && cur.err == nil {
+		var raw []byte
+		p, err := cur.column.locate(cur.next, func(tail []byte) {
+			cur.buffers.raw = append(cur.buffers.raw[:0], tail...)
+			raw = cur.buffers.raw
+		})
+		if err == nil && p.seg != nil {
+			raw, err = cur.column.load(p, &cur.buffers)
+		}
+		if errors.Is(err, errReplaced) {
+			continue
+		}
+		// A replaced column may be cut at other places, so nothing below cur.next may repeat.
+		cur.from = max(cur.from, cur.next)
+		cur.records, cur.block, cur.next, cur.err = recordsOf(raw), p.id.first, p.next, err
+		return err == nil
+	}
+	return false
+}
+
+// Version returns the current record's version.
+func (cur *Cursor) Version() hlc.Timestamp { return cur.records.version }
+
+// Record returns the current record, which is valid until the cursor moves.
+func (cur *Cursor) Record() []byte { return cur.records.record }
+
+// Block returns the first version of the current block.
+func (cur *Cursor) Block() hlc.Timestamp { return cur.block }
+
+// Following returns the first version of the block after the current one, or zero if there is none.
+func (cur *Cursor) Following() hlc.Timestamp { return cur.next }
+
+// Err returns the error that stopped the cursor, if any.
+func (cur *Cursor) Err() error { return cur.err }

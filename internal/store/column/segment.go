@@ -1,0 +1,197 @@
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// fileHeader starts every segment. Its last byte is the format version.
+const fileHeader = "RECANTS\x01"
+
+// errReplaced tells a reader that Install took its segment away, and that it must look again.
+var errReplaced = errors.New("the segment was replaced")
+
+// blockRef is an entry of a segment's sparse index. A block ends where the next begins.
+type blockRef struct {
+	first  hlc.Timestamp
+	offset int64
+}
+
+func appendIndex(dst []byte, index []blockRef) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(index)))
+	var last blockRef
+	for _, ref := range index {
+		dst = codec.AppendUvarints(dst, uint64(ref.first-last.first), uint64(ref.offset-last.offset))
+		last = ref
+	}
+	return dst
+}
+
+// parseIndex decodes a footer. Offsets rise and stay below end.
+func parseIndex(data []byte, end int64) ([]blockRef, error) {
+	r := codec.NewReader(data)
+	index := make([]blockRef, r.Count())
+	var last blockRef
+	for i := range index {
+		gap, length := r.Uvarint(), r.Uvarint()
+		if length >= uint64(end-last.offset) {
+			return nil, errBadFrame
+		}
+		last = blockRef{last.first + hlc.Timestamp(gap), last.offset + int64(length)}
+		index[i] = last
+	}
+	if !r.Done() || len(index) == 0 {
+		return nil, errBadFrame
+	}
+	return index, nil
+}
+
+// segment is a Segment's file, opened for reading on demand.
+type segment struct {
+	Segment // guarded by the column's lock, and constant once sealed
+	path    string
+	files   *Files
+
+	damaged  atomic.Bool
+	replaced atomic.Bool
+	used     atomic.Bool                // read since the pool's hand last passed
+	index    atomic.Pointer[[]blockRef] // of a sealed segment, while its file is open
+
+	mu   sync.RWMutex // held for reading while file is in use
+	file vfs.File
+}
+
+// damage records that the file is bad, and returns the error for the reader.
+func (s *segment) damage(cause error) error {
+	if s.replaced.Load() {
+		return errReplaced
+	}
+	s.damaged.Store(true)
+	return codec.Damaged("%s: %w", s.path, cause)
+}
+
+func (s *segment) touch() {
+	if !s.used.Load() {
+		s.used.Store(true)
+	}
+}
+
+// readAt fills buf. Every failed read counts as damage, since another replica can cure it.
+func (s *segment) readAt(buf []byte, offset int64) error {
+	s.touch()
+	for {
+		s.mu.RLock()
+		if s.file != nil {
+			n, err := s.file.ReadAt(buf, offset)
+			s.mu.RUnlock()
+			if n < len(buf) {
+				return s.damage(err)
+			}
+			return nil
+		}
+		s.mu.RUnlock()
+		if err := s.open(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *segment) open() error {
+	if s.replaced.Load() {
+		return errReplaced
+	}
+	file, err := s.files.fs.Open(s.path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.damage(err)
+	} else if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	if s.file != nil || s.replaced.Load() {
+		s.mu.Unlock()
+		return file.Close()
+	}
+	s.file = file
+	s.mu.Unlock()
+	s.files.admit(s)
+	return nil
+}
+
+// release closes the file and forgets the index, until the next read.
+func (s *segment) release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file != nil {
+		_ = s.file.Close() // it was only read
+		s.file = nil
+	}
+	s.index.Store(nil)
+}
+
+func (s *segment) retire() {
+	s.replaced.Store(true)
+	s.release()
+}
+
+// sealedIndex returns the index in the footer.
+func (s *segment) sealedIndex() ([]blockRef, error) {
+	if index := s.index.Load(); index != nil {
+		s.touch()
+		return *index, nil
+	}
+	b := buffers{stored: make([]byte, s.Size-s.IndexAt)}
+	if err := s.readAt(b.stored, s.IndexAt); err != nil {
+		return nil, err
+	}
+	footer, err := b.unpack(s.First)
+	if err != nil {
+		return nil, s.damage(err)
+	}
+	index, err := parseIndex(footer, s.IndexAt)
+	if err != nil {
+		return nil, s.damage(err)
+	}
+	s.index.Store(&index)
+	return index, nil
+}
+
+// Files bounds how many segments are open for reading, each with its index, over many columns.
+type Files struct {
+	fs    vfs.FS
+	limit int
+
+	mu   sync.Mutex
+	open []*segment
+	hand int
+}
+
+// NewFiles returns a pool that keeps at most limit files of fs open.
+func NewFiles(fs vfs.FS, limit int) *Files { return &Files{fs: fs, limit: limit} }
+
+// admit counts s as open, and closes another segment if that passes the limit.
+func (f *Files) admit(s *segment) {
+	f.mu.Lock()
+	if len(f.open) < f.limit {
+		f.open = append(f.open, s)
+		f.mu.Unlock()
+		return
+	}
+	for spared := 0; spared < f.limit && f.open[f.hand].used.Swap(false); spared++ {
+		f.hand = (f.hand + 1) % f.limit
+	}
+	victim := f.open[f.hand]
+	f.open[f.hand] = s
+	f.hand = (f.hand + 1) % f.limit
+	f.mu.Unlock()
+	if victim != s {
+		victim.release()
+	}
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// A fragment is the format version, its stamp, the length of its steps, and the steps.
+const fragmentHeaderBytes = 1 + 8 + 4
+
+// The kinds of step.
+const (
+	stepChange byte = iota + 1
+	stepSetRow
+	stepDropRows
+)
+
+// step is one write in a fragment.
+type step struct {
+	kind byte
+
+	// A change has a version and a record for each column. The copy column's may be empty.
+	version hlc.Timestamp
+	records [columnCount][]byte
+
+	table Table
+	key   []byte // of the change or the row, or the bound of the drop; not encoded for a change
+	value []byte
+}
+
+func (s *step) append(dst []byte) []byte {
+	dst = append(dst, s.kind)
+	if s.kind != stepChange {
+		return codec.AppendBytes(codec.AppendBytes(append(dst, byte(s.table)), s.key), s.value)
+	}
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(s.version))
+	for _, record := range s.records {
+		dst = codec.AppendBytes(dst, record)
+	}
+	return dst
+}
+
+// readStep returns a step that aliases the reader's buffer.
+func readStep(r *codec.Reader) step {
+	s := step{kind: r.Byte()}
+	switch s.kind {
+	case stepChange:
+		s.version = hlc.Timestamp(r.Uint64())
+		for i := range s.records {
+			s.records[i] = r.Bytes()
+		}
+	case stepSetRow, stepDropRows:
+		s.table, s.key, s.value = Table(r.Byte()), r.Bytes(), r.Bytes()
+		if (s.kind == stepSetRow) == (len(s.value) == 0) {
+			r.Fail()
+		}
+	default:
+		r.Fail()
+	}
+	return s
+}
+
+// finishFragment fills in the header, for which the fragment has left room.
+func finishFragment(fragment []byte, stamp hlc.Timestamp) {
+	fragment[0] = formatVersion
+	binary.LittleEndian.PutUint64(fragment[1:], uint64(stamp))
+	binary.LittleEndian.PutUint32(fragment[9:], uint32(len(fragment)-fragmentHeaderBytes))
+}
+
+var errMalformedFragment = errors.New("a fragment is malformed")
+
+// parseEntry appends the steps of all an entry's fragments, and returns the last one's stamp. It
+// checks that versions and stamps rise from after.
+func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error) {
+	for r := codec.NewReader(entry); r.More(); {
+		if err := checkFormat("a fragment", r.Byte()); err != nil {
+			return nil, 0, err
+		}
+		stamp := hlc.Timestamp(r.Uint64())
+		body := codec.NewReader(r.Take(uint64(r.Uint32())))
+		if r.Failed() {
+			return nil, 0, errMalformedFragment
+		}
+		if stamp <= after || stamp >= hlc.Max {
+			return nil, 0, fmt.Errorf("a fragment's stamp %v does not follow %v", stamp, after)
+		}
+		for body.More() {
+			s := readStep(&body)
+			if s.kind == stepChange {
+				var ok bool
+				if s.key, ok = metaKey(s.records[metaColumn]); !ok {
+					return nil, 0, errMalformedFragment
+				}
+				if s.version <= after || s.version > stamp {
+					return nil, 0, fmt.Errorf("version %v is outside its fragment's range (%v, %v]", s.version, after, stamp)
+				}
+				after = s.version
+			}
+			steps = append(steps, s)
+		}
+		if body.Failed() {
+			return nil, 0, errMalformedFragment
+		}
+		after = stamp
+	}
+	return steps, after, nil
+}

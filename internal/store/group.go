@@ -1,0 +1,144 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+)
+
+// The columns of a group's history. Every change has a record in the first two.
+const (
+	metaColumn = iota // the change record
+	dataColumn        // a link
+	copyColumn        // the whole value, compressed by the leader, where the link says so
+	columnCount
+)
+
+var columnNames = [columnCount]string{"meta", "data", "copy"}
+
+// Position is a place in a group's log.
+type Position struct {
+	Index, Term uint64
+	// Stamp is the highest stamp up to Index. The group will never have another change at or below it.
+	Stamp hlc.Timestamp
+}
+
+// Group is one replica's state. Reads are safe beside Apply, and see whole entries only. Callers
+// ask about times at or below Applied().Stamp, or about hlc.Max for the newest that is applied.
+type Group struct {
+	store   *Store
+	id      cluster.GroupID
+	dir     string
+	columns [columnCount]*column.Column
+	damaged atomic.Bool
+
+	// applyMu makes its holder the columns' appender. It is taken before mu.
+	applyMu sync.Mutex
+	applier
+
+	// A change's records are in the columns before mu is taken to publish it. The fields below are
+	// changed with both locks held, except frozen and durable, which need syncMu and mu.
+	mu               sync.RWMutex
+	applied, durable Position
+	dirty            *kv.Layer // rows since the last freeze
+	frozen           *kv.Layer // rows that a running checkpoint is writing, or nil
+	// epoch rises whenever dirty is replaced.
+	epoch uint64
+	// suspensions is that whole table, which every write consults.
+	suspensions map[string]string
+	headSeeds   headSeeds
+}
+
+func (g *Group) space() kv.Space { return kv.Space(g.id) }
+
+func (g *Group) open() error {
+	s := g.store
+	row, err := s.db.Get(g.space(), stateKey)
+	if err != nil {
+		return err
+	}
+	state, err := decodeState([]byte(row))
+	if err != nil {
+		return fmt.Errorf("group %d: %w", g.id, err)
+	}
+	for i := range g.columns {
+		opts := column.Options{
+			Dir: g.dir, Name: columnNames[i], BlockBytes: s.opts.BlockBytes, SegmentBytes: s.opts.SegmentBytes,
+			Compress: i != copyColumn, Cache: s.valueCache, Files: s.files,
+		}
+		if i == metaColumn {
+			opts.BlockBytes, opts.Cache = 2*s.opts.BlockBytes, s.metaCache
+		}
+		if g.columns[i], err = column.Open(opts, state.columns[i]); err != nil {
+			return err
+		}
+	}
+	if err := g.adopt(&state); err != nil {
+		return err
+	}
+	g.noticeColumns()
+	return nil
+}
+
+// adopt makes the memory match a state that is in the DB.
+func (g *Group) adopt(state *groupState) error {
+	g.applied, g.durable = state.position, state.position
+	g.applier = applier{chain: hashChain{sum: state.chain}}
+	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
+	g.epoch++
+
+	rows, err := g.store.db.NewCursor(g.space())
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	g.suspensions = map[string]string{}
+	prefix := Suspensions.prefix()
+	for ok := rows.Seek(prefix); ok && strings.HasPrefix(rows.Key, prefix); ok = rows.Next() {
+		g.suspensions[rows.Key[len(prefix):]] = rows.Value
+	}
+	return rows.Err()
+}
+
+// Applied returns the position of the last entry that reads can see.
+func (g *Group) Applied() Position {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.applied
+}
+
+// Durable returns the position that Open would find after a crash.
+func (g *Group) Durable() Position {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.durable
+}
+
+// Damaged reports whether damage has been found and not yet repaired. Reads that do not touch the
+// damage still succeed, and so does Apply.
+func (g *Group) Damaged() bool { return g.damaged.Load() }
+
+// notice returns err, and first marks the group if it is a report of damage.
+func (g *Group) notice(err error) error {
+	if err != nil && errors.Is(err, ErrDamaged) && !g.damaged.Swap(true) {
+		g.store.opts.Log.Error("found damage", "group", g.id, "error", err)
+		g.store.opts.OnDamage(g.id)
+	}
+	return err
+}
+
+func (g *Group) noticeColumns() {
+	for i, col := range g.columns {
+		if col.Damaged() {
+			_ = g.notice(codec.Damaged("a %s segment in %s is missing, short or bad", columnNames[i], g.dir))
+		}
+	}
+}

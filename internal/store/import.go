@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+)
+
+// Import replaces the group with a copy from Export, atomically and durably, and so repairs it. It
+// refuses a copy that ends below index atLeast, or below Applied, since readers rely on what they
+// have seen. A refused or broken copy leaves the group as it was.
+//
+// Reads may run meanwhile, but not Apply or another Import. Writers made before it are void.
+func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
+	in := &chunkReader{r: r}
+	state, err := g.importHeader(in, max(atLeast, g.Applied().Index))
+	if err != nil {
+		return err
+	}
+	batch, err := g.store.db.NewBatch()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	if err := g.receive(in, &state, batch); err != nil {
+		g.applyMu.Lock()
+		defer g.applyMu.Unlock()
+		for _, col := range g.columns {
+			err = errors.Join(err, col.RemoveStrays())
+		}
+		return err
+	}
+	if err := g.install(&state, batch); err != nil {
+		return err
+	}
+	g.damaged.Store(g.store.RowsDamaged())
+	g.noticeColumns() // a segment that was kept may have gone bad meanwhile
+	return nil
+}
+
+func (g *Group) importHeader(in *chunkReader, atLeast uint64) (groupState, error) {
+	header, err := in.next()
+	if err != nil {
+		return groupState{}, err
+	}
+	r := codec.NewReader(header)
+	if err := checkFormat("the copy", r.Byte()); err != nil {
+		return groupState{}, err
+	}
+	if id := r.Uvarint(); id != uint64(g.id) {
+		return groupState{}, fmt.Errorf("the copy is of group %d, not %d", id, g.id)
+	}
+	state, err := decodeState(bytes.Clone(r.Rest()))
+	if err != nil {
+		return groupState{}, fmt.Errorf("%w: %s", errBadCopy, err.Error())
+	}
+	if state.position.Index < atLeast {
+		return groupState{}, fmt.Errorf("the copy of group %d ends at entry %d, before %d", g.id, state.position.Index, atLeast)
+	}
+	return state, nil
+}
+
+// receive writes the copy's files beside the group's own, and its rows to the batch. It changes
+// state to name the files as they are named here.
+func (g *Group) receive(in *chunkReader, state *groupState, batch *kv.Batch) error {
+	held := g.manifest()
+	for i := range g.columns {
+		if err := g.receiveColumn(in, i, &state.columns[i], &held); err != nil {
+			return err
+		}
+	}
+	if err := column.SyncDir(g.store.fs, g.dir); err != nil {
+		return err
+	}
+	if err := batch.Set(g.space(), stateKey, string(state.encode())); err != nil {
+		return err
+	}
+	for {
+		chunk, err := in.next()
+		if err != nil {
+			return err
+		}
+		if len(chunk) == 0 {
+			return batch.Finish()
+		}
+		for r := codec.NewReader(chunk); r.More(); {
+			key, value := r.Bytes(), r.Bytes()
+			if r.Failed() {
+				return errBadCopy
+			}
+			if err := batch.Set(g.space(), viewString(key), viewString(value)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (g *Group) receiveColumn(in *chunkReader, i int, state *column.State, held *manifest) error {
+	state.Generation = g.columns[i].Generation() + 1
+	for number, segment := range state.Segments {
+		mark, err := in.next()
+		if err != nil {
+			return err
+		}
+		switch string(mark) {
+		case segmentHeld:
+			var ok bool
+			if segment, ok = held.find(i, segment); !ok {
+				return fmt.Errorf("the copy leaves out %s segment %d, which is not intact here", columnNames[i], number)
+			}
+		case segmentFollows:
+			segment.Generation = state.Generation
+			if err := g.columns[i].Receive(number, segment, in.next); err != nil {
+				return err
+			}
+		default:
+			return errBadCopy
+		}
+		state.Segments[number] = segment
+	}
+	return nil
+}
+
+// install switches to a received copy. The batch's commit is the moment at which a crash finds the
+// copy instead of the old state.
+func (g *Group) install(state *groupState, batch *kv.Batch) error {
+	s := g.store
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	if err := s.failed(); err != nil {
+		return err
+	}
+	// A segment that the copy left out may have been sealed here since the last checkpoint.
+	own := frozenGroup{group: g}
+	if err := errors.Join(own.snapshotColumns(), own.sync()); err != nil {
+		return s.fail(err)
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err := batch.Replace(g.space()); err != nil {
+		return s.fail(err)
+	}
+	for i, col := range g.columns {
+		if err := col.Install(state.columns[i]); err != nil {
+			return s.fail(err)
+		}
+	}
+	return s.fail(g.adopt(state))
+}

@@ -1,0 +1,155 @@
+// Package kv is the node's ordered key-value space: one Pebble with no log of its own, which is
+// written only by ingesting whole tables, and in-memory layers for what is not in it yet.
+//
+// Each key belongs to a space. A commit is atomic and durable over all spaces. Corruption is
+// reported as codec.ErrDamaged.
+package kv
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// Space is a range of keys that can be replaced as a whole.
+type Space uint32
+
+const spaceBytes = 4
+
+func (s Space) appendKey(dst []byte, key string) []byte {
+	return append(binary.BigEndian.AppendUint32(dst, uint32(s)), key...)
+}
+
+func (s Space) span() pebble.KeyRange {
+	return pebble.KeyRange{Start: s.appendKey(nil, ""), End: (s + 1).appendKey(nil, "")}
+}
+
+// Options configure a DB.
+type Options struct {
+	CacheBytes int64
+	Log        *slog.Logger
+	// OnDamage is called when Pebble finds corruption, perhaps in the background. It must not block.
+	OnDamage func(error)
+}
+
+// DB is the durable part of the key-value space.
+type DB struct {
+	fs       vfs.FS
+	incoming string // the directory of tables that are being written
+	opts     *pebble.Options
+	pebble   *pebble.DB
+	tables   atomic.Uint64
+
+	// Pebble panics when it is used during or after Close, so Close waits for its users.
+	mu     sync.RWMutex
+	closed bool
+	users  sync.WaitGroup
+}
+
+// Open opens or creates the DB in dir.
+func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
+	opts := &pebble.Options{
+		FS:                 fs,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		CacheSize:          o.CacheBytes,
+		MemTableSize:       256 << 10, // it stays empty
+		MaxOpenFiles:       1000,
+		Logger:             logger{o.Log},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { o.OnDamage(codec.Damaged("%w", info.Details)) },
+		},
+	}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
+	// Reads must not start compactions: the heads that they want are about to be rewritten anyway.
+	opts.Experimental.ReadSamplingMultiplier = -1
+	opts.EnsureDefaults()
+
+	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	var err error
+	if db.pebble, err = pebble.Open(dir, opts); err != nil {
+		return nil, classify(err)
+	}
+	if err := errors.Join(fs.RemoveAll(db.incoming), fs.MkdirAll(db.incoming, 0o700)); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+// classify makes Pebble's reports of bad or missing files wrap codec.ErrDamaged.
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return codec.Damaged("%w", err)
+	}
+	return err
+}
+
+// enter admits a user, who must call db.users.Done.
+func (db *DB) enter() error {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if db.closed {
+		return fs.ErrClosed
+	}
+	db.users.Add(1)
+	return nil
+}
+
+// Close waits for open cursors, and closes the DB.
+func (db *DB) Close() error {
+	db.mu.Lock()
+	db.closed = true
+	db.mu.Unlock()
+	db.users.Wait()
+	return db.pebble.Close()
+}
+
+// Get returns a key's value, or "" if it has none.
+func (db *DB) Get(space Space, key string) (string, error) {
+	if err := db.enter(); err != nil {
+		return "", err
+	}
+	defer db.users.Done()
+	value, closer, err := db.pebble.Get(space.appendKey(make([]byte, 0, spaceBytes+len(key)), key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return "", nil
+	} else if err != nil {
+		return "", classify(err)
+	}
+	found := string(value)
+	return found, closer.Close()
+}
+
+// StoredBytes returns the size of the live tables.
+func (db *DB) StoredBytes() int64 {
+	if db.enter() != nil {
+		return 0
+	}
+	defer db.users.Done()
+	return db.pebble.Metrics().Total().TablesSize
+}
+
+// logger passes Pebble's errors on, and drops its narration.
+type logger struct{ log *slog.Logger }
+
+func (logger) Infof(string, ...any) {}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.LogAttrs(context.Background(), slog.LevelError, "pebble: "+fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. Pebble calls it when it cannot write or sync its manifest.
+func (logger) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf(format, args...)) }

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// Record is a key's state at some time.
+type Record struct {
+	// Version is zero if the key had never existed.
+	Version hlc.Timestamp
+	Actor   string
+	// Value is nil if the key was absent.
+	Value []byte
+}
+
+// Range is the versions above After, up to and including UpTo.
+type Range struct{ After, UpTo hlc.Timestamp }
+
+var readerPool = sync.Pool{New: func() any { return new(reader) }}
+
+func (g *Group) borrowReader() *reader {
+	r := readerPool.Get().(*reader)
+	r.source = g
+	return r
+}
+
+func (r *reader) giveBack() {
+	r.source, r.chain = nil, r.chain[:0]
+	readerPool.Put(r)
+}
+
+func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, error) {
+	dst, found, err := g.columns[column].Get(dst, version)
+	if err == nil && !found {
+		err = noVersion(version)
+	}
+	return dst, err
+}
+
+// Record returns a key's state as of a time. The caller owns the value.
+func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
+	r := g.borrowReader()
+	defer r.giveBack()
+	record, err := r.recordAt(key, asOf)
+	record.Value = bytes.Clone(record.Value)
+	return record, g.notice(err)
+}
+
+// VersionAt returns a key's last version at or below asOf, or zero.
+func (g *Group) VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error) {
+	r := g.borrowReader()
+	defer r.giveBack()
+	version, _, err := r.seek(key, asOf)
+	return version, g.notice(err)
+}
+
+// Value returns what a change left in its key, which the caller owns, or ErrNoVersion. It is nil if
+// the change left the key absent, and for version zero.
+func (g *Group) Value(version hlc.Timestamp) ([]byte, error) {
+	r := g.borrowReader()
+	defer r.giveBack()
+	value, err := r.valueOf(version)
+	return bytes.Clone(value), g.notice(err)
+}
+
+// Change returns the change that made a version, or ErrNoVersion.
+func (g *Group) Change(version hlc.Timestamp) (*change.Change, error) {
+	c, err := readChange(g, version)
+	return c, g.notice(err)
+}
+
+// KeyVersions yields a key's versions in a range, ascending. Of a key with n versions it reads
+// O(log² n) links before the first, and about one for each after that.
+func (g *Group) KeyVersions(key string, span Range) iter.Seq2[hlc.Timestamp, error] {
+	return func(yield func(hlc.Timestamp, error) bool) {
+		r := g.borrowReader()
+		defer r.giveBack()
+		// walk yields the versions in (after, last]: those up to last's skip pointer, those between
+		// that and last, and last.
+		var walk func(after, last hlc.Timestamp) bool
+		walk = func(after, last hlc.Timestamp) bool {
+			if last <= after {
+				return true
+			}
+			l, err := r.link(last)
+			if err != nil {
+				yield(0, g.notice(dangling(err)))
+				return false
+			}
+			return walk(after, l.skip) && walk(max(after, l.skip), l.prev) && yield(last, nil)
+		}
+		last, _, err := r.seek(key, span.UpTo)
+		if err != nil {
+			yield(0, g.notice(err))
+			return
+		}
+		walk(span.After, last)
+	}
+}

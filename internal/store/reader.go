@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/minio/minlz"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/delta"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// source is a history to read: a Group's, or a Writer's longer one.
+type source interface {
+	head(key string) (hlc.Timestamp, error)
+	// record appends a column's record for version, or returns ErrNoVersion.
+	record(dst []byte, column int, version hlc.Timestamp) ([]byte, error)
+}
+
+// reader follows links, with buffers that it reuses. What it returns lasts until its next call.
+type reader struct {
+	source source
+	// chain is the links from one version down to a whole value. It is kept, since the same version
+	// is often wanted twice in a row.
+	chain      []link
+	chainBytes []byte
+
+	linkBytes    []byte
+	value, spare []byte
+}
+
+// dangling turns the absence of a version that a head or a link names into damage.
+func dangling(err error) error {
+	if errors.Is(err, ErrNoVersion) {
+		return codec.Damaged("history refers to a missing record: %s", err.Error())
+	}
+	return err
+}
+
+func noVersion(version hlc.Timestamp) error { return fmt.Errorf("%w: %v", ErrNoVersion, version) }
+
+// link returns a version's link.
+func (r *reader) link(version hlc.Timestamp) (link, error) {
+	for i := range r.chain {
+		if r.chain[i].version == version {
+			return r.chain[i], nil
+		}
+	}
+	var err error
+	if r.linkBytes, err = r.source.record(r.linkBytes[:0], dataColumn, version); err != nil {
+		return link{}, err
+	}
+	return decodeLink(version, r.linkBytes)
+}
+
+// seek returns the key's last version at or below asOf, and its first above. Either may be zero.
+func (r *reader) seek(key string, asOf hlc.Timestamp) (at, next hlc.Timestamp, err error) {
+	at, err = r.source.head(key)
+	for err == nil && at > asOf {
+		var l link
+		l, err = r.link(at)
+		if next, at = at, l.prev; l.skip > asOf {
+			at = l.skip
+		}
+	}
+	return at, next, dangling(err)
+}
+
+// loadChain makes r.chain start at version.
+func (r *reader) loadChain(version hlc.Timestamp) error {
+	if len(r.chain) > 0 && r.chain[0].version == version {
+		return nil
+	}
+	chain, buf := r.chain[:0], r.chainBytes[:0]
+	r.chain = chain
+	for {
+		start := len(buf)
+		var err error
+		if buf, err = r.source.record(buf, dataColumn, version); err != nil {
+			if len(chain) > 0 {
+				return dangling(err)
+			}
+			return err
+		}
+		l, err := decodeLink(version, buf[start:])
+		if err != nil {
+			return err
+		}
+		if chain = append(chain, l); l.form != formDelta {
+			r.chain, r.chainBytes = chain, buf
+			return nil
+		}
+		version = l.base
+	}
+}
+
+// valueOf returns a version's value, or nil if it is absent or the version is zero.
+func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
+	if version == 0 {
+		return nil, nil
+	}
+	err := r.loadChain(version)
+	if err != nil || r.chain[0].form == formAbsent {
+		return nil, err
+	}
+	switch bottom := &r.chain[len(r.chain)-1]; bottom.form {
+	case formInline:
+		r.value = append(r.value[:0], bottom.payload...)
+	case formCopy:
+		err = r.loadCopy(bottom.version)
+	case formDeltaOnCopy:
+		err = r.loadCopy(bottom.base)
+	default:
+		err = codec.Damaged("the delta at %v has no base", version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range slices.Backward(r.chain) {
+		if l := &r.chain[i]; l.isDelta() && len(l.payload) > 0 {
+			if r.spare, err = delta.Apply(r.spare[:0], r.value, l.payload); err != nil {
+				return nil, codec.Damaged("the delta at %v: %w", l.version, err)
+			}
+			r.value, r.spare = r.spare, r.value
+		}
+	}
+	return r.value, nil
+}
+
+func (r *reader) loadCopy(version hlc.Timestamp) (err error) {
+	if r.spare, err = r.source.record(r.spare[:0], copyColumn, version); err != nil {
+		return dangling(err)
+	}
+	if r.value, err = minlz.Decode(r.value[:cap(r.value)], r.spare); err != nil {
+		return codec.Damaged("the copy at %v: %w", version, err)
+	}
+	return nil
+}
+
+// recordAt returns a key's state as of a time.
+func (r *reader) recordAt(key string, asOf hlc.Timestamp) (Record, error) {
+	version, _, err := r.seek(key, asOf)
+	if err != nil || version == 0 {
+		return Record{}, err
+	}
+	value, err := r.valueOf(version)
+	if err != nil {
+		return Record{}, dangling(err)
+	}
+	return Record{Version: version, Actor: string(r.chain[0].actor), Value: value}, nil
+}
+
+// readChange returns a change that the caller may keep.
+func readChange(from source, version hlc.Timestamp) (*change.Change, error) {
+	record, err := from.record(nil, metaColumn, version)
+	if err != nil {
+		return nil, err
+	}
+	c := new(change.Change)
+	if err := decodeMeta(c, version, record); err != nil {
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,254 @@
+// Package store keeps a node's replicated state: for each group, the history of every change, each
+// key's newest version, the audit indexes, and tables of rows.
+//
+// The leader turns a transaction into a fragment with a Writer, and every replica appends it with
+// Apply, which reads nothing. The store has no log. A Checkpoint makes all groups durable at once,
+// Open returns to the last one, and the caller applies its own log from Durable on. History is
+// never rewritten. A read gives the bytes that were written, or an error that wraps ErrDamaged.
+//
+// docs/storage.md has the formats.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+)
+
+var (
+	// ErrDamaged says that this replica's files are bad. Another replica can answer, and Import repairs.
+	ErrDamaged = codec.ErrDamaged
+	// ErrNoVersion says that no change in the group has the version.
+	ErrNoVersion = errors.New("no such version")
+)
+
+const (
+	rowsDir    = "rows"
+	historyDir = "history"
+	// parallelGroups is how many groups are opened or synced at once.
+	parallelGroups = 4
+)
+
+// Options configure a Store. Zero values mean the defaults.
+type Options struct {
+	// CacheBytes bounds all caches together. They fill as they are used. The default is 512 MiB.
+	CacheBytes int64
+	// BlockBytes bounds a raw block of values; blocks of change records get twice as much. The
+	// default is 4 KiB. It must be the same on all replicas.
+	BlockBytes int
+	// SegmentBytes is the raw size at which a segment is sealed. The default is 32 MiB.
+	SegmentBytes int64
+	// OpenSegments bounds the segments that are open for reading. The default is 1,024.
+	OpenSegments int
+	// OnDamage is called when a group becomes Damaged, by whichever goroutine finds out, and so
+	// perhaps during Open. It must not block or call the store.
+	OnDamage func(cluster.GroupID)
+	Log      *slog.Logger
+}
+
+func (o Options) withDefaults() Options {
+	o.CacheBytes = cmp.Or(o.CacheBytes, 512<<20)
+	o.BlockBytes = cmp.Or(o.BlockBytes, 4<<10)
+	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 32<<20), column.MaxSegmentBytes)
+	o.OpenSegments = cmp.Or(o.OpenSegments, 1024)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	if o.OnDamage == nil {
+		o.OnDamage = func(cluster.GroupID) {}
+	}
+	return o
+}
+
+// Store is the state of all the groups on one node.
+type Store struct {
+	fs     vfs.FS
+	opts   Options
+	db     *kv.DB
+	groups map[cluster.GroupID]*Group
+	sorted []*Group
+
+	files                 *column.Files
+	valueCache, metaCache *column.Cache
+	heads                 *headCache
+
+	// syncMu admits one checkpoint, writeback or import commit at a time. It is taken before any
+	// group's lock.
+	syncMu sync.Mutex
+	// failure is the first failed write or sync. Nothing is made durable after it, because the
+	// files may no longer hold what the memory says.
+	failure     atomic.Pointer[error]
+	rowsDamaged atomic.Bool
+
+	writeback  chan *Group
+	closing    chan struct{}
+	background sync.WaitGroup
+	close      func() error
+}
+
+// Open opens the store in dir at its last checkpoint, creating what is missing. A group with no
+// data is empty, at Position{}. A group with bad segments opens as Damaged. If Open itself returns
+// ErrDamaged, the rows cannot be read, and the cure is Wipe.
+func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store, error) {
+	opts = opts.withDefaults()
+	share := opts.CacheBytes / 16
+	s := &Store{
+		fs: fs, opts: opts,
+		groups:     make(map[cluster.GroupID]*Group, len(groups)),
+		files:      column.NewFiles(fs, opts.OpenSegments),
+		valueCache: column.NewCache(11*share, opts.BlockBytes),
+		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
+		heads:      newHeadCache(2 * share),
+		writeback:  make(chan *Group, len(groups)),
+		closing:    make(chan struct{}),
+	}
+	s.close = sync.OnceValue(s.shutDown)
+	history := fs.PathJoin(dir, historyDir)
+	for _, id := range groups {
+		s.groups[id] = &Group{store: s, id: id, dir: fs.PathJoin(history, fmt.Sprint(id))}
+		if err := fs.MkdirAll(s.groups[id].dir, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	s.sorted = slices.SortedFunc(maps.Values(s.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+
+	var err error
+	s.db, err = kv.Open(fs, fs.PathJoin(dir, rowsDir), kv.Options{CacheBytes: 2 * share, Log: opts.Log, OnDamage: s.noticeRows})
+	if err != nil {
+		return nil, fmt.Errorf("opening the rows in %s: %w", dir, err)
+	}
+	if len(groups) > 0 {
+		err = errors.Join(column.SyncDir(fs, history), column.SyncDir(fs, dir), column.SyncDir(fs, fs.PathDir(dir)))
+	}
+	if err := errors.Join(err, inParallel(s.sorted, (*Group).open)); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.background.Go(s.runWriteback)
+	return s, nil
+}
+
+func inParallel[T any](items []T, do func(T) error) error {
+	var work errgroup.Group
+	work.SetLimit(parallelGroups)
+	for _, item := range items {
+		work.Go(func() error { return do(item) })
+	}
+	return work.Wait()
+}
+
+// Seed creates a store in which each group is empty, but at index 1 and term 1. That tells a new
+// cluster's replica from one that has lost its disk.
+func Seed(fs vfs.FS, dir string, groups []cluster.GroupID) (err error) {
+	s, err := Open(fs, dir, groups, Options{CacheBytes: 1 << 20})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	for _, g := range s.sorted {
+		if err := g.Apply(1, 1, nil); err != nil {
+			return fmt.Errorf("%s already holds data: %w", dir, err)
+		}
+	}
+	return s.Checkpoint()
+}
+
+// Wipe deletes the closed store in dir, so that it opens empty and can be rebuilt from peers. The
+// rows go first and in one step: without them, Open discards any history that a crash left behind.
+func Wipe(fs vfs.FS, dir string) error {
+	rows, doomed := fs.PathJoin(dir, rowsDir), fs.PathJoin(dir, rowsDir+".wiped")
+	if err := errors.Join(fs.RemoveAll(doomed), fs.MkdirAll(rows, 0o700)); err != nil {
+		return err
+	}
+	if err := fs.Rename(rows, doomed); err != nil {
+		return err
+	}
+	if err := column.SyncDir(fs, dir); err != nil {
+		return err
+	}
+	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)))
+}
+
+// Group returns a group that the store was opened with, or nil.
+func (s *Store) Group(id cluster.GroupID) *Group { return s.groups[id] }
+
+// StoredBytes returns the size of all history, and of the rows as of the last checkpoint.
+func (s *Store) StoredBytes() uint64 {
+	total := s.db.StoredBytes()
+	for _, g := range s.sorted {
+		for _, col := range g.columns {
+			total += col.StoredBytes()
+		}
+	}
+	return uint64(total)
+}
+
+// DirtyBytes returns about how much memory the next Checkpoint would free.
+func (s *Store) DirtyBytes() int {
+	total := 0
+	for _, g := range s.sorted {
+		g.mu.RLock()
+		total += g.dirty.Bytes() + g.frozen.Bytes()
+		g.mu.RUnlock()
+	}
+	return total
+}
+
+// RowsDamaged reports whether damage was found in the rows, which all groups share. Import does not
+// cure that: Close, Wipe and Open, and then import every group.
+func (s *Store) RowsDamaged() bool { return s.rowsDamaged.Load() }
+
+func (s *Store) noticeRows(err error) {
+	s.rowsDamaged.Store(true)
+	for _, g := range s.sorted {
+		_ = g.notice(err) // it returns err
+	}
+}
+
+// fail records a failed write or sync, and returns it.
+func (s *Store) fail(err error) error {
+	if err != nil {
+		first := err
+		s.failure.CompareAndSwap(nil, &first)
+	}
+	return err
+}
+
+func (s *Store) failed() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close closes the store without a checkpoint. It waits for running iterators; later calls fail.
+func (s *Store) Close() error { return s.close() }
+
+func (s *Store) shutDown() error {
+	close(s.closing)
+	s.background.Wait()
+	s.syncMu.Lock()
+	_ = s.fail(errors.New("the store is closed")) // it returns its argument
+	var err error
+	for _, g := range s.sorted {
+		g.applyMu.Lock()
+		for _, col := range g.columns {
+			if col != nil {
+				err = errors.Join(err, col.Close())
+			}
+		}
+		g.applyMu.Unlock()
+	}
+	s.syncMu.Unlock()
+	return errors.Join(err, s.db.Close())
+}

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// Writer is the leader's view of a group: the applied state, and over it the Writer's own
+// fragments that are not applied yet. It is right only while those fragments, in order, are all
+// that the group goes on to apply, so each term needs a new one. One goroutine uses it at a time.
+type Writer struct {
+	group  *Group
+	reader reader
+
+	// committed is the last fragment's stamp. In the open fragment, taken is the last stamp given
+	// out, or zero, and next is the lowest that may be.
+	committed, taken, next hlc.Timestamp
+
+	// The overlay. It may repeat what has been applied since Begin.
+	pending []*fragment // committed, oldest first
+	open    fragment
+	heads   map[string]hlc.Timestamp
+	rows    map[rowID]pendingRow // of pending
+	newRows map[rowID][]byte     // of open
+
+	appender
+}
+
+// fragment is an encoded fragment, and what is needed to read it and to forget it.
+type fragment struct {
+	stamp   hlc.Timestamp
+	bytes   []byte
+	changes []pendingChange
+	rows    []rowID
+}
+
+type pendingChange struct {
+	key           string
+	version, prev hlc.Timestamp
+	offset        int // of its step
+}
+
+type rowID struct {
+	table Table
+	key   string
+}
+
+type pendingRow struct {
+	value []byte
+	stamp hlc.Timestamp
+}
+
+// NewWriter returns a Writer with no fragments of its own.
+func (g *Group) NewWriter() *Writer {
+	w := &Writer{
+		group: g, open: fragment{bytes: make([]byte, fragmentHeaderBytes)},
+		heads: map[string]hlc.Timestamp{}, rows: map[rowID]pendingRow{}, newRows: map[rowID][]byte{},
+	}
+	w.reader.source = w
+	return w
+}
+
+// Begin starts a fragment. Its stamps are at or above floor, and above all earlier ones.
+func (w *Writer) Begin(floor hlc.Timestamp) {
+	w.Discard()
+	applied := w.group.Applied().Stamp
+	w.prune(applied)
+	w.next = max(floor, w.committed+1, applied+1)
+}
+
+// prune forgets the fragments that the group has applied.
+func (w *Writer) prune(applied hlc.Timestamp) {
+	for len(w.pending) > 0 && w.pending[0].stamp <= applied {
+		f := w.pending[0]
+		for _, c := range f.changes {
+			if w.heads[c.key] == c.version {
+				delete(w.heads, c.key)
+			}
+		}
+		for _, id := range f.rows {
+			if w.rows[id].stamp == f.stamp {
+				delete(w.rows, id)
+			}
+		}
+		w.pending[0], w.pending = nil, w.pending[1:]
+	}
+}
+
+// Raise puts the fragment's later stamps above a time.
+func (w *Writer) Raise(above hlc.Timestamp) { w.next = max(w.next, above+1) }
+
+// Tick takes a stamp with no change.
+func (w *Writer) Tick() hlc.Timestamp {
+	w.taken = w.next
+	w.next++
+	return w.taken
+}
+
+// SetRow writes a row. It copies value, which must not be empty.
+func (w *Writer) SetRow(t Table, key string, value []byte) {
+	if len(value) == 0 {
+		panic("store: a row's value may not be empty")
+	}
+	s := step{kind: stepSetRow, table: t, key: []byte(key), value: value}
+	w.open.bytes = s.append(w.open.bytes)
+	w.newRows[rowID{t, key}] = bytes.Clone(value)
+}
+
+// DropRows deletes a table's rows whose keys are below before. The Writer's own Row may go on
+// seeing them until the fragment is applied.
+func (w *Writer) DropRows(t Table, before string) {
+	s := step{kind: stepDropRows, table: t, key: []byte(before)}
+	w.open.bytes = s.append(w.open.bytes)
+}
+
+// Size returns the bytes written to the open fragment, which is zero if it has no writes.
+func (w *Writer) Size() int { return len(w.open.bytes) - fragmentHeaderBytes }
+
+// Commit ends the fragment and returns it, for the caller to propose and never to change. Its
+// stamp is above the last one's even if it is empty, which makes it a barrier.
+func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
+	if w.taken == 0 || w.taken+1 != w.next {
+		w.Tick()
+	}
+	stamp = w.taken
+	finishFragment(w.open.bytes, stamp)
+	f := &fragment{stamp: stamp, bytes: slices.Clip(bytes.Clone(w.open.bytes)), changes: slices.Clone(w.open.changes)}
+	if len(w.newRows) > 0 {
+		f.rows = slices.Collect(maps.Keys(w.newRows))
+		for id, value := range w.newRows {
+			w.rows[id] = pendingRow{value, stamp}
+		}
+	}
+	w.pending, w.committed = append(w.pending, f), stamp
+	w.resetOpen()
+	return f.bytes, stamp
+}
+
+// Discard forgets everything since Begin.
+func (w *Writer) Discard() {
+	for _, c := range slices.Backward(w.open.changes) {
+		if _, pending := w.find(c.prev); pending {
+			w.heads[c.key] = c.prev
+		} else {
+			delete(w.heads, c.key)
+		}
+	}
+	w.reader.chain = w.reader.chain[:0] // its versions may be given out again
+	w.resetOpen()
+}
+
+func (w *Writer) resetOpen() {
+	clear(w.open.changes)
+	clear(w.newRows)
+	w.open.bytes, w.open.changes, w.taken = w.open.bytes[:fragmentHeaderBytes], w.open.changes[:0], 0
+}
+
+// find returns the encoded step of a change in the overlay.
+func (w *Writer) find(version hlc.Timestamp) (encoded []byte, ok bool) {
+	f := &w.open
+	if version <= w.committed {
+		if len(w.pending) == 0 {
+			return nil, false
+		}
+		i, _ := slices.BinarySearchFunc(w.pending, version, func(f *fragment, v hlc.Timestamp) int { return cmp.Compare(f.stamp, v) })
+		f = w.pending[i]
+	}
+	i, ok := slices.BinarySearchFunc(f.changes, version, func(c pendingChange, v hlc.Timestamp) int { return cmp.Compare(c.version, v) })
+	if !ok {
+		return nil, false
+	}
+	return f.bytes[f.changes[i].offset:], true
+}
+
+func (w *Writer) head(key string) (hlc.Timestamp, error) {
+	if version, ok := w.heads[key]; ok {
+		return version, nil
+	}
+	return w.group.head(key)
+}
+
+func (w *Writer) record(dst []byte, column int, version hlc.Timestamp) ([]byte, error) {
+	encoded, ok := w.find(version)
+	if !ok {
+		return w.group.record(dst, column, version)
+	}
+	r := codec.NewReader(encoded)
+	return append(dst, readStep(&r).records[column]...), nil
+}
+
+// Record is Group.Record over the Writer's view. The value lasts until the next call of Record or
+// Value, and must not be changed.
+func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
+	record, err := w.reader.recordAt(key, asOf)
+	return record, w.group.notice(err)
+}
+
+// VersionAt is Group.VersionAt over the Writer's view.
+func (w *Writer) VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error) {
+	version, _, err := w.reader.seek(key, asOf)
+	return version, w.group.notice(err)
+}
+
+// Next returns the key's first version above after, or zero.
+func (w *Writer) Next(key string, after hlc.Timestamp) (hlc.Timestamp, error) {
+	_, next, err := w.reader.seek(key, after)
+	return next, w.group.notice(err)
+}
+
+// Value is Group.Value over the Writer's view. The result lasts as long as Record's.
+func (w *Writer) Value(version hlc.Timestamp) ([]byte, error) {
+	value, err := w.reader.valueOf(version)
+	return value, w.group.notice(err)
+}
+
+// Change is Group.Change over the Writer's view.
+func (w *Writer) Change(version hlc.Timestamp) (*change.Change, error) {
+	c, err := readChange(w, version)
+	return c, w.group.notice(err)
+}
+
+// Row is Group.Row over the Writer's view.
+func (w *Writer) Row(t Table, key string) ([]byte, error) {
+	if value, ok := w.newRows[rowID{t, key}]; ok {
+		return bytes.Clone(value), nil
+	}
+	if row, ok := w.rows[rowID{t, key}]; ok {
+		return bytes.Clone(row.value), nil
+	}
+	return w.group.Row(t, key)
+}

@@ -1,0 +1,169 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Anyone in a Query matches every actor.
+const Anyone Actor = 0
+
+// Query is an audit's filter.
+type Query struct {
+	Actor    Actor
+	Keys     []Key   // all different; none means any
+	From, To Version // From is inclusive and To exclusive; 0 means no bound
+}
+
+func (q *Query) matches(c *Change) bool {
+	return (q.Actor == Anyone || q.Actor == c.Actor) && (len(q.Keys) == 0 || slices.Contains(q.Keys, c.Key)) &&
+		c.Version >= q.From && (q.To == 0 || c.Version < q.To)
+}
+
+// Row is one row of an audit.
+type Row struct {
+	version       Version
+	key           Key
+	value, record Hash
+}
+
+// NewRow returns the row that shows c with the given reads, prev among them, and value.
+// A revert is built on nothing but what it restores, so its reads do not count.
+func NewRow(c Change, reads []Ref, value []byte) Row {
+	if c.Op != Revert {
+		c.reads = readsHash(reads)
+	}
+	return Row{version: c.Version, key: c.Key, value: HashOf(value), record: c.recordHash()}
+}
+
+// Listing is the pages of one audit, from the first on.
+type Listing struct {
+	Query
+	// Acknowledged is Log.Acknowledged from before the first page was asked for.
+	Acknowledged Version
+	AsOf         Version
+	Rows         []Row
+	// Complete says that the last page had no cursor.
+	Complete bool
+}
+
+// checkListings requires each listing to be exactly the start of what its query matches. Rows that
+// ascend strictly, all match, and are as many as history has, can be nothing else.
+func (h *history) checkListings(listings []*Listing) {
+	timelines := h.timelines(listings)
+	inParallel(len(listings), func(i int) {
+		l := listings[i]
+		end := l.coveredUpTo()
+		shown := 0
+		for n, row := range l.Rows {
+			if (n == 0 || h.checkOrder(l.Rows[n-1], row)) && h.checkRow(l, row) && row.version < end {
+				shown++
+			}
+		}
+		if want := h.count(&l.Query, end, timelines[l.Actor]); shown < want {
+			h.add(LostWrite, h.firstMissing(l, end), "an audit showed %d of the %d changes that it covers, and not this one", shown, want)
+		}
+	})
+}
+
+// coveredUpTo returns the version below which the listing must hold every match.
+func (l *Listing) coveredUpTo() Version {
+	switch {
+	case l.Complete && l.To != 0:
+		return min(l.To, max(l.AsOf, l.Acknowledged)+1)
+	case l.Complete:
+		return max(l.AsOf, l.Acknowledged) + 1
+	case len(l.Rows) > 0:
+		return l.Rows[len(l.Rows)-1].version
+	}
+	return 0
+}
+
+func (h *history) checkOrder(before, row Row) bool {
+	order := cmp.Or(cmp.Compare(before.version, row.version), cmp.Compare(before.key, row.key))
+	if order == 0 {
+		h.add(WrongPage, Ref{row.key, row.version}, "an audit showed it twice")
+	} else if order > 0 {
+		h.add(EffectBeforeCause, Ref{row.key, row.version}, "an audit showed it after the later version %016x", before.version)
+	}
+	return order != 0
+}
+
+// checkRow reports whether the row is a change that belongs in the listing.
+func (h *history) checkRow(l *Listing, row Row) bool {
+	shown := Ref{row.key, row.version}
+	place := h.find(row.key, row.version)
+	if place == none {
+		h.add(PhantomWrite, shown, "an audit showed it, but nobody wrote it")
+		return false
+	}
+	c := h.at(place)
+	if row.value != c.value {
+		h.add(WrongValue, shown, "an audit showed other bytes than were written")
+	}
+	if row.record != c.recordHash() {
+		h.add(WrongRecord, shown, "an audit showed another actor, op, prev or reads than were written")
+	}
+	if !l.matches(c) || c.Version > l.AsOf {
+		h.add(WrongPage, shown, "it is outside the filter or the as_of of the audit that showed it")
+		return false
+	}
+	return true
+}
+
+// timelines returns, for each actor that a listing asks about on all keys, its versions in order.
+func (h *history) timelines(listings []*Listing) map[Actor][]Version {
+	timelines := map[Actor][]Version{}
+	for _, l := range listings {
+		if len(l.Keys) == 0 {
+			timelines[l.Actor] = nil
+		}
+	}
+	all := make([]Version, len(h.changes.items))
+	for place := range all {
+		c := h.at(place)
+		all[place] = c.Version
+		if versions, asked := timelines[c.Actor]; asked {
+			timelines[c.Actor] = append(versions, c.Version)
+		}
+	}
+	timelines[Anyone] = all
+	each := slices.Collect(maps.Values(timelines))
+	inParallel(len(each), func(i int) { slices.Sort(each[i]) })
+	return timelines
+}
+
+// count returns how many changes below end match q.
+func (h *history) count(q *Query, end Version, timeline []Version) (n int) {
+	if len(q.Keys) == 0 {
+		from, _ := slices.BinarySearch(timeline, q.From)
+		to, _ := slices.BinarySearch(timeline, end)
+		return to - from
+	}
+	for _, k := range q.Keys {
+		for _, c := range h.changes.of(k) {
+			if c.Version < end && q.matches(&c) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// firstMissing searches all of history, so it gives up once there are examples enough.
+func (h *history) firstMissing(l *Listing, end Version) Ref {
+	if !h.wantsExample(LostWrite) {
+		return Ref{}
+	}
+	shown := make(map[Ref]bool, len(l.Rows))
+	for _, row := range l.Rows {
+		shown[Ref{row.key, row.version}] = true
+	}
+	for place := range h.changes.items {
+		if c := h.at(place); c.Version < end && l.matches(c) && !shown[c.ref()] {
+			return c.ref()
+		}
+	}
+	return Ref{}
+}

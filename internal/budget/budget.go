@@ -23,11 +23,13 @@ const (
 	Rollback
 	// Export is a large page of an audit or a scan.
 	Export
+	// Copy is a store on its way to a replica that cannot vote without it.
+	Copy
 	Upkeep
 )
 
 // weights are the classes' relative shares when all of them have work.
-var weights = [...]time.Duration{Query: 16, Rollback: 12, Export: 3, Upkeep: 2}
+var weights = [...]time.Duration{Query: 16, Rollback: 12, Export: 3, Copy: 12, Upkeep: 1}
 
 // largestQueryRows separates pages for people from pages for programs.
 const largestQueryRows = 200

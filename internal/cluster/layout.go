@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -73,4 +74,18 @@ func (l *Layout) AllGroups() []GroupID {
 		ids[i] = GroupID(i)
 	}
 	return ids
+}
+
+// Private reports whether an address is on loopback, where callers need no TLS.
+func Private(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// URL returns the base URL of the node's HTTP interface.
+func (n Node) URL() string {
+	if Private(n.HTTP) {
+		return "http://" + n.HTTP
+	}
+	return "https://" + n.HTTP
 }

@@ -105,6 +105,7 @@ type Reads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *Reads) GetKeys() []string {
 func (x *Reads) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Reads) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
 	}
 	return 0
 }
@@ -456,10 +464,11 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\x06writes\x18\x03 \x03(\v2\x10.recant.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
-	"\x04bulk\x18\x05 \x01(\bR\x04bulk\"0\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulk\"M\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\xac\x01\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"\xac\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x13\n" +

@@ -27,7 +27,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type RoutingClient interface {
-	// Call runs one method on several of a node's groups. With no parts it is a ping.
+	// Call runs one method on several of a node's groups.
 	Call(ctx context.Context, in *Bundle, opts ...grpc.CallOption) (*Bundle, error)
 }
 
@@ -53,7 +53,7 @@ func (c *routingClient) Call(ctx context.Context, in *Bundle, opts ...grpc.CallO
 // All implementations must embed UnimplementedRoutingServer
 // for forward compatibility.
 type RoutingServer interface {
-	// Call runs one method on several of a node's groups. With no parts it is a ping.
+	// Call runs one method on several of a node's groups.
 	Call(context.Context, *Bundle) (*Bundle, error)
 	mustEmbedUnimplementedRoutingServer()
 }

@@ -1,0 +1,164 @@
+// Package audit answers questions about history. An audit fixes a cut, merges the groups' matching
+// changes in history's order, and pages on that cut. It runs under the background budget. If a
+// group cannot answer, the audit fails with its name; it never returns a shorter list.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/cursor"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// batchTime is when a group that is finding few matches reports how far it has come.
+const batchTime = 2 * time.Second
+
+// Audits serves audits.
+type Audits struct {
+	router *route.Router
+	budget *budget.Budget
+	batch  *route.Method[*wire.AuditPart, *wire.AuditRows]
+}
+
+// New registers the audit method with a router.
+func New(rt *route.Router, b *budget.Budget) *Audits {
+	a := &Audits{router: rt, budget: b}
+	a.batch = route.Register(rt, "audit.Batch", route.AnyReplica, a.searchGroup)
+	return a
+}
+
+func filterOf(req *recantpb.AuditRequest) Filter {
+	return Filter{Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix}
+}
+
+// queryOf returns a request without its paging.
+func queryOf(req *recantpb.AuditRequest) *recantpb.AuditRequest {
+	return &recantpb.AuditRequest{
+		Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, From: req.From, To: req.To,
+	}
+}
+
+func inHistoryOrder(a, b *recantpb.Change) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.Key, b.Key))
+}
+
+// Page returns the next page of an audit.
+func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
+	query := queryOf(req)
+	queryBytes, err := query.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	layout := a.router.Layout()
+	groups := filterOf(req).Compile().Groups(layout)
+	position, err := a.start(ctx, by.After, req, groups, queryBytes)
+	if err != nil {
+		return nil, err
+	}
+	// Another group may have a change at the cursor's own version, so that version is searched again.
+	last := &recantpb.Change{Version: uint64(position.Version), Key: position.Key}
+	start := max(req.From, last.Version, 1) - 1
+
+	queries, covered := queriesByGroup(layout, query), map[cluster.GroupID]uint64{}
+	changes, more, err := route.Merge[*recantpb.Change]{
+		Compare: inHistoryOrder,
+		Size:    (*recantpb.Change).SizeVT,
+		Fetch: func(ctx context.Context, sources []*route.Source[*recantpb.Change]) error {
+			reqs := map[cluster.GroupID]*wire.AuditPart{}
+			for _, s := range sources {
+				reqs[s.Group] = &wire.AuditPart{
+					Caller: by.Subject, Class: uint32(budget.ClassOfPage(req.Limit)), Query: cmp.Or(queries[s.Group], query),
+					After: max(start, covered[s.Group]), UpTo: uint64(position.AsOf), Limit: uint32(s.WantRows), MaxBytes: uint32(s.WantBytes),
+				}
+			}
+			parts, err := a.batch.CallAll(ctx, reqs)
+			for _, s := range sources {
+				part := parts[s.Group]
+				s.Rows = slices.DeleteFunc(part.GetChanges(), func(c *recantpb.Change) bool { return inHistoryOrder(c, last) <= 0 })
+				covered[s.Group], s.Done = part.GetCovered(), part.GetCovered() == uint64(position.AsOf)
+			}
+			return err
+		},
+	}.Page(ctx, groups, int(req.Limit))
+	if err != nil {
+		return nil, err
+	}
+	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes}
+	if more {
+		end := changes[len(changes)-1]
+		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: position.AsOf, Version: hlc.Timestamp(end.Version), Key: end.Key}, queryBytes)
+	}
+	return resp, nil
+}
+
+// start returns the cursor's position or, for a first page, fixes the cut.
+func (a *Audits) start(ctx context.Context, after hlc.Timestamp, req *recantpb.AuditRequest, groups []cluster.GroupID, query []byte) (cursor.Cursor, error) {
+	clock := a.router.Clock()
+	if req.Cursor != "" {
+		position, err := cursor.Decode(req.Cursor, query)
+		if err != nil {
+			return position, err
+		}
+		return position, clock.Admit(ctx, position.AsOf)
+	}
+	end := max(hlc.Timestamp(req.To)-1, 1) // with no `to`, the highest of all
+	if end < clock.Now() {
+		return cursor.Cursor{AsOf: end}, nil
+	}
+	now, err := a.router.Now(ctx, groups, after)
+	return cursor.Cursor{AsOf: min(now, end)}, err
+}
+
+// queriesByGroup gives each group a query with only its own keys. It is empty if the query names none.
+func queriesByGroup(layout *cluster.Layout, query *recantpb.AuditRequest) map[cluster.GroupID]*recantpb.AuditRequest {
+	queries := map[cluster.GroupID]*recantpb.AuditRequest{}
+	for _, key := range query.Keys {
+		g := layout.GroupOf(key)
+		if queries[g] == nil {
+			queries[g] = queryOf(query)
+			queries[g].Keys = nil
+		}
+		queries[g].Keys = append(queries[g].Keys, key)
+	}
+	return queries
+}
+
+func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditRows, error) {
+	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
+	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
+		return nil, err
+	}
+	job := a.budget.Start(budget.Class(req.Class), req.Caller)
+	defer job.Pause()
+	matcher := filterOf(req.Query).Compile()
+	rows, size, seen, began := &wire.AuditRows{Covered: req.UpTo}, 0, 0, time.Now()
+	for c, err := range matcher.candidates(ctx, job, r.Store(), span) {
+		if err != nil {
+			return nil, err
+		}
+		if matcher.Matches(c) {
+			value, err := r.Store().Value(c.Version)
+			if err != nil {
+				return nil, err
+			}
+			rows.Changes, size = append(rows.Changes, c.Proto(value)), size+len(value)
+		}
+		if seen++; len(rows.Changes) == int(req.Limit) || size > int(req.MaxBytes) || seen%1024 == 0 && time.Since(began) > batchTime {
+			rows.Covered = uint64(c.Version)
+			break
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// A key's versions are looked up a few at first, as most keys have few, and then in doubling runs.
+const firstRun, longestRun = 16, 1024
+
+// keyHistory is the part of one key's history that has not been yielded.
+type keyHistory struct {
+	key      string
+	versions []hlc.Timestamp
+	// rest is where more may follow. It is empty once the key is exhausted.
+	rest store.Range
+	run  int
+}
+
+func (k *keyHistory) refill(g *store.Group) error {
+	span := k.rest
+	k.rest, k.run = store.Range{}, min(max(2*k.run, firstRun), longestRun)
+	for version, err := range g.KeyVersions(k.key, span) {
+		if err != nil {
+			return err
+		}
+		if k.versions = append(k.versions, version); len(k.versions) == k.run {
+			k.rest = store.Range{After: version, UpTo: span.UpTo}
+			break
+		}
+	}
+	return nil
+}
+
+// changesOfKeys merges the keys' histories, oldest first.
+func changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
+		var queue []*keyHistory // sorted by next version, the oldest last
+		enqueue := func(k *keyHistory) error {
+			if len(k.versions) == 0 && k.rest.After < k.rest.UpTo {
+				if err := cmp.Or(job.Step(ctx), k.refill(g)); err != nil {
+					return err
+				}
+			}
+			if len(k.versions) > 0 {
+				i, _ := slices.BinarySearchFunc(queue, k, func(a, b *keyHistory) int { return cmp.Compare(b.versions[0], a.versions[0]) })
+				queue = slices.Insert(queue, i, k)
+			}
+			return nil
+		}
+		for _, key := range keys {
+			if err := enqueue(&keyHistory{key: key, rest: span}); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		for len(queue) > 0 {
+			k := queue[len(queue)-1]
+			if !yield(g.Change(k.versions[0])) {
+				return
+			}
+			k.versions, queue = k.versions[1:], queue[:len(queue)-1]
+			if err := enqueue(k); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package records
+
+import (
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/delta"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// judge decides one caller's writes inside a transaction.
+type judge struct {
+	writer  *store.Writer
+	subject string
+	retries retryTable
+	// allowed is the last actor found not to be suspended. A batch usually has only one.
+	allowed string
+
+	change       change.Change
+	delta, value []byte
+}
+
+var judges = sync.Pool{New: func() any { return new(judge) }}
+
+func newJudge(w *store.Writer, subject string, retries retryTable) *judge {
+	j := judges.Get().(*judge)
+	j.writer, j.subject, j.retries, j.allowed = w, subject, retries, ""
+	return j
+}
+
+func (j *judge) release() {
+	j.writer, j.retries = nil, retryTable{}
+	judges.Put(j)
+}
+
+// write returns the write's version, or why it is rejected. An error ends the transaction.
+func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
+	digest := digestOf(write, requestID)
+	head, err := j.writer.Record(write.Key, hlc.Max)
+	if err != nil {
+		return 0, nil, err
+	}
+	if mayBeRepeat(write, digest, head.Version) {
+		if version, rejection, err := j.firstResult(write, digest); version != 0 || rejection != nil || err != nil {
+			return version, rejection, err
+		}
+		if head, err = j.writer.Record(write.Key, hlc.Max); err != nil { // the search reused its bytes
+			return 0, nil, err
+		}
+	}
+	actor, via := actorAndVia(j.subject, write)
+	if rejection, err := j.checkSuspension(actor, via); rejection != nil || err != nil {
+		return 0, rejection, err
+	}
+	if rejection := checkCondition(write, head); rejection != nil {
+		return 0, rejection, nil
+	}
+	content, err := j.content(write, head.Value)
+	if err != nil {
+		return 0, nil, err
+	}
+	if len(content.Value) > recantpb.MaxValueBytes {
+		return 0, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+			"the patch would make %q %d bytes, and the limit is %d", write.Key, len(content.Value), recantpb.MaxValueBytes), nil
+	}
+
+	c := &j.change
+	*c = change.Change{
+		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Reads: c.Reads[:0],
+		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
+	}
+	for _, read := range write.Reads {
+		c.Reads = append(c.Reads, change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)})
+	}
+	if err := j.writer.Append(c, content); err != nil {
+		return 0, nil, err
+	}
+	if needsRetryRow(write, c) {
+		j.retries.add(c)
+	}
+	return c.Version, nil, nil
+}
+
+func (j *judge) checkSuspension(actor, via string) (*recantpb.Error, error) {
+	if actor == j.allowed {
+		return nil, nil
+	}
+	for _, name := range [...]string{actor, via} {
+		if name == "" {
+			continue
+		}
+		row, err := j.writer.Row(store.Suspensions, name)
+		if err != nil {
+			return nil, err
+		}
+		if len(row) > 0 && row[0] == 1 {
+			return recantpb.Errorf(recantpb.Code_CODE_ACTOR_SUSPENDED, "%q is suspended; an operator can lift that with `recant actor resume`", name), nil
+		}
+	}
+	j.allowed = actor
+	return nil, nil
+}
+
+func createsOnly(write *recantpb.Write) bool {
+	return write.Op == recantpb.Op_OP_PUT && write.IfVersion == 0 && !write.Overwrite
+}
+
+func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
+	want := hlc.Timestamp(write.IfVersion)
+	switch {
+	case want != 0 && head.Version == 0:
+		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q has no version %s: it has never existed", write.Key, want)
+	case want != 0 && want != head.Version:
+		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q is at version %s, not %s; read it again", write.Key, head.Version, want)
+	case createsOnly(write) && head.Value != nil:
+		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version or overwrite to replace it", write.Key, head.Version)
+	case write.Op != recantpb.Op_OP_PUT && head.Value == nil:
+		return recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q does not exist", write.Key)
+	}
+	return nil
+}
+
+// content returns the new value and, where there is an old one, the way from that to it.
+func (j *judge) content(write *recantpb.Write, old []byte) (c store.Content, err error) {
+	switch {
+	case write.Op == recantpb.Op_OP_PATCH:
+		j.delta = jsondoc.Patch(j.delta, old, write.Value)
+		j.value, err = delta.Apply(j.value[:0], old, j.delta)
+		return store.Content{Value: j.value, Delta: j.delta}, err
+	case write.Op == recantpb.Op_OP_DELETE:
+		return store.Content{}, nil
+	case old == nil:
+		return store.Content{Value: write.Value}, nil
+	}
+	j.delta = jsondoc.Diff(j.delta, old, write.Value)
+	return store.Content{Value: write.Value, Delta: j.delta}, nil
+}

@@ -1,0 +1,139 @@
+package records
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxRoundBytes is what one round of a read may fetch, over all its groups, so that a request for
+// gigabytes is refused before they are in memory.
+const maxRoundBytes = 16 << 20
+
+// Get reads each key on its own: linearizably, or as of a time.
+func (s *Records) Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
+	asOf := hlc.Timestamp(req.AsOf)
+	if asOf != 0 {
+		if err := s.router.Clock().Admit(ctx, asOf); err != nil {
+			return nil, err
+		}
+	}
+	return &recantpb.GetResponse{Records: s.fetch(ctx, req.Keys, s.byGroup(req.Keys), asOf)}, nil
+}
+
+// Read reads keys from one snapshot.
+func (s *Records) Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error) {
+	todo := s.byGroup(req.Keys)
+	asOf, err := s.snapshot(ctx, slices.Collect(maps.Keys(todo)), after, hlc.Timestamp(req.AsOf))
+	if err != nil {
+		return nil, err
+	}
+	records := s.fetch(ctx, req.Keys, todo, asOf)
+	for _, record := range records {
+		if record.Error != nil {
+			return nil, record.Error
+		}
+	}
+	return &recantpb.ReadResponse{AsOf: uint64(asOf), Records: records}, nil
+}
+
+// snapshot returns the time that a caller asked for or, with none, a cut of the groups.
+func (s *Records) snapshot(ctx context.Context, groups []cluster.GroupID, after, asked hlc.Timestamp) (hlc.Timestamp, error) {
+	if asked != 0 {
+		return asked, s.router.Clock().Admit(ctx, asked)
+	}
+	return s.router.Now(ctx, groups, after)
+}
+
+// byGroup returns the positions of each group's keys.
+func (s *Records) byGroup(keys []string) map[cluster.GroupID][]int {
+	positions := map[cluster.GroupID][]int{}
+	for i, key := range keys {
+		g := s.router.Layout().GroupOf(key)
+		positions[g] = append(positions[g], i)
+	}
+	return positions
+}
+
+// fetch returns a record or an error for each key.
+func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.GroupID][]int, asOf hlc.Timestamp) []*recantpb.Record {
+	method := s.readNow
+	if asOf != 0 {
+		method = s.readPast
+	}
+	records := make([]*recantpb.Record, len(keys))
+	for fetched := 0; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; {
+		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
+		for g, items := range todo {
+			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo))}
+			for n, i := range items {
+				reqs[g].Keys[n] = keys[i]
+			}
+		}
+		for g, result := range method.CallEach(ctx, reqs) {
+			items := todo[g]
+			if result.Err != nil {
+				for _, i := range items {
+					records[i] = &recantpb.Record{Key: keys[i], Error: recantpb.AsError(result.Err, recantpb.Code_CODE_UNAVAILABLE)}
+				}
+				delete(todo, g)
+				continue
+			}
+			for n, record := range result.Resp.Records {
+				records[items[n]], fetched = record, fetched+len(record.Value)
+			}
+			if todo[g] = items[len(result.Resp.Records):]; len(todo[g]) == 0 {
+				delete(todo, g)
+			}
+		}
+	}
+	capSize(keys, records)
+	return records
+}
+
+// capSize gives an error to the keys that were not fetched, and to those past the limit of a reply.
+func capSize(keys []string, records []*recantpb.Record) {
+	size := 0
+	for i, record := range records {
+		if size += len(record.GetValue()); record == nil || size > recantpb.MaxBatchBytes {
+			records[i] = &recantpb.Record{Key: keys[i], Error: errReplyTooLarge}
+		}
+	}
+}
+
+var errReplyTooLarge = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+	"the values come to more than %d MiB; read fewer keys at a time", recantpb.MaxBatchBytes>>20)
+
+// readFromGroup reads keys from the start of the list until their values pass the request's size.
+func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
+	asOf := hlc.Timestamp(req.AsOf)
+	var err error
+	if asOf == 0 {
+		_, err = r.Confirm(ctx)
+		asOf = hlc.Max
+	} else {
+		err = s.router.Reach(ctx, r, asOf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	records := make([]recantpb.Record, len(req.Keys))
+	resp := &recantpb.GetResponse{Records: make([]*recantpb.Record, 0, len(records))}
+	for i, size := 0, 0; i < len(records) && size <= int(req.MaxBytes); i++ {
+		stored, err := r.Store().Record(req.Keys[i], asOf)
+		if err != nil {
+			return nil, err
+		}
+		s.router.Clock().Observe(stored.Version)
+		record := &records[i]
+		record.Key, record.Version, record.Actor, record.Value = req.Keys[i], uint64(stored.Version), stored.Actor, stored.Value
+		resp.Records, size = append(resp.Records, record), size+len(stored.Value)
+	}
+	return resp, nil
+}

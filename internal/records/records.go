@@ -1,0 +1,47 @@
+// Package records reads and writes records, on whichever nodes hold them. Its callers have already
+// checked who may do what, and that the input is within the limits.
+package records
+
+import (
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Author is who makes a call, and what it comes after.
+type Author struct {
+	// Subject holds the token. A write that names another actor is recorded with Subject as its via.
+	Subject string
+	// Actor is who a delegate acts for in this call, if anyone.
+	Actor          string
+	After          hlc.Timestamp
+	IdempotencyKey string
+}
+
+// Records serves the calls on records.
+type Records struct {
+	router *route.Router
+	budget *budget.Budget
+
+	// Writes that all have idempotency keys can be repeated through a failover. Others cannot.
+	writeKeyed, writeOnce *route.Method[*wire.Writes, *recantpb.WriteResponse]
+	readNow, readPast     *route.Method[*wire.Reads, *recantpb.GetResponse]
+	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
+	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
+	sweptPeriod []atomic.Uint32
+}
+
+// New registers the record methods with a router.
+func New(rt *route.Router, b *budget.Budget) *Records {
+	s := &Records{router: rt, budget: b, sweptPeriod: make([]atomic.Uint32, len(rt.Layout().Groups))}
+	s.writeKeyed = route.Register(rt, "records.WriteKeyed", route.Leader|route.Writes, s.writeToGroup)
+	s.writeOnce = route.Register(rt, "records.WriteOnce", route.Leader|route.Once, s.writeToGroup)
+	s.readNow = route.Register(rt, "records.ReadNow", route.Leader, s.readFromGroup)
+	s.readPast = route.Register(rt, "records.ReadPast", route.AnyReplica, s.readFromGroup)
+	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup)
+	return s
+}

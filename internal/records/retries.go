@@ -1,0 +1,130 @@
+package records
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A repeated write is recognized from history where history can tell: a conditional write's first
+// result is the version after its if_version, and a creation's is its key's first version. Only
+// the other writes, which could have landed anywhere, need a row in a table.
+
+// retryPeriod is the least time for which a row is kept. A look-up tries this period and the last.
+const retryPeriod = 10 * time.Minute
+
+// requestID returns zero for a write with no idempotency key. A call's key is shared by its items, which differ by position.
+func requestID(by Author, write *recantpb.Write, position int) uint64 {
+	var d xxhash.Digest
+	d.Reset()
+	hashText(&d, by.Subject)
+	switch {
+	case len(write.IdempotencyKey) > 0:
+		hashNumbers(&d, 0)
+		_, _ = d.Write(write.IdempotencyKey)
+	case by.IdempotencyKey != "":
+		hashNumbers(&d, uint64(position))
+		_, _ = d.WriteString(by.IdempotencyKey)
+	default:
+		return 0
+	}
+	return max(d.Sum64(), 1)
+}
+
+func digestOf(write *recantpb.Write, requestID uint64) change.Digest {
+	if requestID == 0 {
+		return change.Digest{}
+	}
+	var d xxhash.Digest
+	d.Reset()
+	hashNumbers(&d, uint64(write.Op), write.IfVersion, xxhash.Sum64(write.Value))
+	hashText(&d, write.Actor)
+	return change.Digest{ID: requestID, Body: uint32(d.Sum64())}
+}
+
+// A Digest's writes never fail.
+func hashNumbers(d *xxhash.Digest, numbers ...uint64) {
+	var buf [8]byte
+	for _, n := range numbers {
+		_, _ = d.Write(binary.BigEndian.AppendUint64(buf[:0], n))
+	}
+}
+
+func hashText(d *xxhash.Digest, text string) {
+	hashNumbers(d, uint64(len(text)))
+	_, _ = d.WriteString(text)
+}
+
+func mayBeRepeat(write *recantpb.Write, digest change.Digest, head hlc.Timestamp) bool {
+	return digest.ID != 0 && head > hlc.Timestamp(write.IfVersion)
+}
+
+func needsRetryRow(write *recantpb.Write, c *change.Change) bool {
+	return c.Request.ID != 0 && write.IfVersion == 0 && (c.Prev != 0 || !createsOnly(write))
+}
+
+// firstResult returns the version that an earlier attempt made, or zero if there was none.
+func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (version hlc.Timestamp, rejection *recantpb.Error, err error) {
+	if write.IfVersion == 0 {
+		version, err = j.retries.find(write.Key, digest.ID)
+	}
+	if err == nil && version == 0 && (write.IfVersion != 0 || createsOnly(write)) {
+		version, err = j.writer.Next(write.Key, hlc.Timestamp(write.IfVersion))
+	}
+	if err != nil || version == 0 {
+		return 0, nil, err
+	}
+	first, err := j.writer.Change(version)
+	switch {
+	case err != nil || first.Request.ID != digest.ID:
+		return 0, nil, err
+	case first.Request.Body != digest.Body:
+		return 0, recantpb.Invalidf("this idempotency key was already used for a different write of %q, at version %s", write.Key, version), nil
+	}
+	return version, nil, nil
+}
+
+// retryTable maps a period, a request's ID and a key to the version that the request made.
+type retryTable struct {
+	writer *store.Writer
+	period uint32
+}
+
+func (s *Records) retryTable(g cluster.GroupID, w *store.Writer) retryTable {
+	// The clock has seen every applied stamp, so no earlier leader's period is later than this one.
+	period := uint32(s.router.Clock().Latest() / hlc.Timestamp(retryPeriod))
+	if s.sweptPeriod[g].Swap(period) != period {
+		w.DropRows(store.Retries, string(binary.BigEndian.AppendUint32(nil, period-1)))
+	}
+	return retryTable{w, period}
+}
+
+func retryRowKey(period uint32, key string, requestID uint64) string {
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, 16), period)
+	b = binary.BigEndian.AppendUint64(b, requestID)
+	return string(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64String(key)>>32)))
+}
+
+func (t retryTable) add(c *change.Change) {
+	t.writer.SetRow(store.Retries, retryRowKey(t.period, c.Key, c.Request.ID), binary.BigEndian.AppendUint64(nil, uint64(c.Version)))
+}
+
+func (t retryTable) find(key string, requestID uint64) (hlc.Timestamp, error) {
+	for _, period := range [...]uint32{t.period, t.period - 1} {
+		row, err := t.writer.Row(store.Retries, retryRowKey(period, key, requestID))
+		if err != nil {
+			return 0, err
+		}
+		if row != nil {
+			return hlc.Timestamp(binary.BigEndian.Uint64(row)), nil
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,119 @@
+package records
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// A transaction holds its group's write lock, so it ends after about a millisecond's work.
+	maxTransactionWrites = 256
+	maxTransactionBytes  = 1 << 20
+	// A call with more than bulkWrites is a job's. Fewer are people's edits that a client has gathered.
+	bulkWrites = 64
+)
+
+// Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
+func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
+	results := make([]*recantpb.WriteResult, len(writes))
+	todo := map[cluster.GroupID][]int{}
+	method := s.writeKeyed
+	for i, w := range writes {
+		if w == nil {
+			continue
+		}
+		g := s.router.Layout().GroupOf(w.Key)
+		todo[g] = append(todo[g], i)
+		if by.IdempotencyKey == "" && len(w.IdempotencyKey) == 0 {
+			method = s.writeOnce
+		}
+	}
+	for len(todo) > 0 {
+		reqs := make(map[cluster.GroupID]*wire.Writes, len(todo))
+		for g, items := range todo {
+			reqs[g] = nextWrites(by, writes, items)
+		}
+		for g, result := range method.CallEach(ctx, reqs) {
+			items := todo[g]
+			if result.Err != nil {
+				failAll(results, items, len(reqs[g].Writes), result.Err)
+				delete(todo, g)
+				continue
+			}
+			for n, r := range result.Resp.Results {
+				results[items[n]] = r
+			}
+			if todo[g] = items[len(result.Resp.Results):]; len(todo[g]) == 0 {
+				delete(todo, g)
+			}
+		}
+	}
+	return results
+}
+
+// nextWrites takes one transaction's worth from the start of items.
+func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
+	n := min(len(items), maxTransactionWrites)
+	req := &wire.Writes{
+		Subject: by.Subject, After: uint64(by.After), Bulk: len(writes) > bulkWrites,
+		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
+	}
+	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
+		i := items[len(req.Writes)]
+		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
+		size += len(writes[i].Value)
+	}
+	return req
+}
+
+// failAll gives err to the items that were sent. The rest were certainly not applied.
+func failAll(results []*recantpb.WriteResult, items []int, sent int, err error) {
+	failure := recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN)
+	for n, i := range items {
+		if n == sent && failure.Code == recantpb.Code_CODE_OUTCOME_UNKNOWN {
+			failure = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "not attempted, as an earlier write to its shard failed: %s", failure.Message)
+		}
+		results[i] = &recantpb.WriteResult{Error: failure}
+	}
+}
+
+// writeToGroup judges as many of the writes as fit one transaction. A rejection, too, is reported
+// only once the transaction commits: until then, what it was judged against is not certain.
+func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wire.Writes) (*recantpb.WriteResponse, error) {
+	priority := replica.Foreground
+	if req.Bulk {
+		priority = replica.Bulk
+	}
+	results := make([]recantpb.WriteResult, len(req.Writes))
+	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
+	err := r.Update(ctx, priority, func(w *store.Writer) error {
+		w.Raise(hlc.Timestamp(req.After))
+		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
+		defer j.release()
+		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
+			version, rejection, err := j.write(req.Writes[i], req.RequestIds[i])
+			if err != nil {
+				return err
+			}
+			results[i].Version, results[i].Error = uint64(version), rejection
+			resp.Results = append(resp.Results, &results[i])
+		}
+		return nil
+	})
+	return resp, err
+}
+
+// actorAndVia returns who a write is recorded under.
+func actorAndVia(subject string, write *recantpb.Write) (actor, via string) {
+	if actor = cmp.Or(write.Actor, subject); actor != subject {
+		via = subject
+	}
+	return actor, via
+}

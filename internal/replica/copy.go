@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// refetchTicks is the pause after a copy fails, in which the replica takes part as best it can.
+	refetchTicks = 40
+	// repairPatienceTicks is how long a damaged leader tries to hand over before it steps aside anyway.
+	repairPatienceTicks = 20
+)
+
+// fetchState is about copies for a replica that is behind the leader's log, empty or damaged.
+type fetchState struct {
+	notBefore int
+	attempts  int
+	waited    int
+}
+
+func (r *Replica) wantsRepair() bool {
+	return r.host.ticks >= r.fetch.notBefore && r.store.Damaged() && r.nextSource() != 0
+}
+
+func (r *Replica) repairIfDamaged() {
+	if r.raft == nil || !r.wantsRepair() {
+		return
+	}
+	if r.fetch.waited++; r.Leader() != r.host.Self || r.fetch.waited > repairPatienceTicks {
+		r.startFetch(r.nextSource())
+	}
+}
+
+// nextSource takes the live peers in turn, since any one of them may have the same damage. It returns zero if there is none.
+func (r *Replica) nextSource() cluster.NodeID {
+	h := r.host
+	peers := slices.DeleteFunc(slices.Clone(r.members), func(id cluster.NodeID) bool { return id == h.Self || h.Peers.Silent(id) })
+	if len(peers) == 0 {
+		return 0
+	}
+	return peers[r.fetch.attempts%len(peers)]
+}
+
+// startFetch takes the replica out of its group while the store is replaced. A copy holds only
+// committed entries, so it is safe from any member, and start then fits the log to it.
+func (r *Replica) startFetch(source cluster.NodeID) {
+	h := r.host
+	r.stopRaft()
+	h.tasks.Go(func() error {
+		err := r.fetchCopy(h.ctx, source)
+		if err != nil {
+			h.Log.Warn("could not fetch a copy", "shards", r, "error", err)
+			sleep(h.ctx, heartbeatTicks*tickEvery)
+		} else {
+			h.Log.Info("fetched a copy", "shards", r, "from", h.Layout.Node(source).Name)
+		}
+		h.inbox.put(func() {
+			r.fetch = fetchState{attempts: r.fetch.attempts + 1}
+			if err != nil {
+				r.fetch.notBefore = h.ticks + refetchTicks
+			}
+			h.Clock.Observe(r.store.Applied().Stamp)
+			r.start()
+			r.changed.fire()
+		})
+		return nil
+	})
+}
+
+func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
+	if source == 0 {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no other replica is up")
+	}
+	if r.host.disk.full() {
+		return r.host.errDiskFull()
+	}
+	return r.host.Peers.Call(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
+		stream, err := wire.NewCopiesClient(conn).Fetch(ctx, &wire.FetchRequest{Group: uint32(r.id), Manifest: r.store.Manifest()})
+		if err != nil {
+			return err
+		}
+		return r.store.Import(&chunkReader{stream: stream}, r.store.Applied().Index)
+	})
+}
+
+type chunkReader struct {
+	stream grpc.ServerStreamingClient[wire.Chunk]
+	rest   []byte
+}
+
+func (c *chunkReader) Read(p []byte) (int, error) {
+	for len(c.rest) == 0 {
+		chunk, err := c.stream.Recv()
+		if err != nil {
+			return 0, err
+		}
+		c.rest = chunk.Data
+	}
+	n := copy(p, c.rest)
+	c.rest = c.rest[n:]
+	return n, nil
+}
+
+type copyServer struct {
+	wire.UnimplementedCopiesServer
+	host *Host
+}
+
+// Fetch implements wire.CopiesServer.
+func (s copyServer) Fetch(req *wire.FetchRequest, stream grpc.ServerStreamingServer[wire.Chunk]) error {
+	r := s.host.byID[cluster.GroupID(req.Group)]
+	if r == nil {
+		return recantpb.Invalidf("group %d is not on this node", req.Group)
+	}
+	r.copying.Add(1)
+	defer r.copying.Add(-1)
+	job := s.host.Budget.Start(budget.Copy, "")
+	defer job.Pause()
+	out := bufio.NewWriterSize(chunkWriter{stream, job}, chunkBytes)
+	if err := r.store.Export(out, req.Manifest); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+type chunkWriter struct {
+	stream grpc.ServerStreamingServer[wire.Chunk]
+	job    *budget.Job
+}
+
+func (c chunkWriter) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, chunkBytes) {
+		c.job.Pause()
+		if err := c.stream.Send(&wire.Chunk{Data: chunk}); err != nil {
+			return 0, err
+		}
+		if err := c.job.Step(c.stream.Context()); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}

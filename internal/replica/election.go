@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+// Raft's own timers replace a silent leader. This file does what they would do too slowly or not at
+// all: replace one that is known to be gone, and move leadership on purpose.
+const (
+	// hurryTicks is how long a replica campaigns in turns, before it leaves the election to Raft's timers.
+	hurryTicks = 10
+	// balanceTicks is how often a node asks for the groups that prefer it as their leader.
+	balanceTicks = 10
+	// A leader whose followers have been committing ahead of its own disk for slowTicks hands over,
+	// and asks for nothing back for reluctantTicks.
+	slowTicks      = 6
+	reluctantTicks = 400
+	// drainTicks is how long a handover waits for proposals in flight.
+	drainTicks = 3
+)
+
+type election struct {
+	hurryFrom, hurryUntil int
+	// voted says that this turn saw a request for a vote, so an election is under way.
+	voted bool
+
+	// A handover to heir began at handoverTick. Once transferring, Raft has been told.
+	heir         cluster.NodeID
+	handoverTick int
+	transferring bool
+
+	lastCommit uint64
+	slowFor    int
+}
+
+func (r *Replica) mayLead() bool { return !r.belowFloor() && !r.host.stopping.Load() }
+
+// hurry has the members campaign one after another, in the layout's order.
+func (r *Replica) hurry() {
+	r.election.hurryFrom, r.election.hurryUntil = r.host.ticks+1, r.host.ticks+hurryTicks
+}
+
+// suspect reacts to a peer's closed connection. If the peer lives, the others refuse the pre-vote.
+func (r *Replica) suspect(node cluster.NodeID) {
+	if r.raft != nil && r.Leader() == node {
+		_ = r.raft.ForgetLeader()
+		r.touch()
+	}
+}
+
+func (r *Replica) tendLeadership() {
+	h, e := r.host, &r.election
+	l := r.lead.Load()
+	if l == nil {
+		r.campaignInTurn()
+		return
+	}
+	if e.slowFor++; e.lastCommit <= r.store.Applied().Index {
+		e.slowFor = 0
+	}
+	e.lastCommit = r.commit.Load()
+	if e.slowFor > slowTicks {
+		h.reluctantUntil = h.ticks + reluctantTicks
+	}
+
+	switch {
+	case e.heir != 0 && h.ticks > e.handoverTick+drainTicks+electionTicks: // Raft has given up by now
+		e.heir, e.transferring = 0, false
+		l.setDraining(false)
+	case e.heir != 0:
+		r.transferIfDrained()
+	case h.stopping.Load() || e.slowFor > slowTicks || h.disk.full() || r.wantsRepair():
+		r.handOver(r.bestHeir())
+	}
+}
+
+func (r *Replica) campaignInTurn() {
+	h, e := r.host, &r.election
+	if h.ticks > e.hurryUntil || r.Following() || !r.mayLead() || r.raft.BasicStatus().RaftState == raft.StateCandidate {
+		return
+	}
+	live := slices.DeleteFunc(slices.Clone(r.members), h.Peers.Silent)
+	if (h.ticks-e.hurryFrom)%(2*len(live)) == 2*slices.Index(live, h.Self) {
+		_ = r.raft.Campaign()
+	}
+}
+
+// keepsUp reports whether a follower could take over at once.
+func (r *Replica) keepsUp(node cluster.NodeID) (ok bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(node) {
+			ok = p.State == tracker.StateReplicate && p.Match >= r.election.lastCommit
+		}
+	})
+	return ok && !r.host.Peers.Silent(node) && !r.host.probes.diskFull(node)
+}
+
+func (r *Replica) bestHeir() cluster.NodeID {
+	for _, id := range r.members {
+		if id != r.host.Self && id != r.lead.Load().refusedBy && r.keepsUp(id) {
+			return id
+		}
+	}
+	r.lead.Load().refusedBy = 0
+	return 0
+}
+
+// handOver stops taking writes, lets those in flight finish, and then transfers leadership. So no
+// caller is left with an unknown outcome.
+func (r *Replica) handOver(heir cluster.NodeID) {
+	if heir == 0 {
+		return
+	}
+	r.election.heir, r.election.handoverTick = heir, r.host.ticks
+	l := r.lead.Load()
+	l.refusedBy = heir // if this term goes on, it has
+	l.setDraining(true)
+	r.transferIfDrained()
+}
+
+func (r *Replica) transferIfDrained() {
+	e := &r.election
+	if e.heir != 0 && !e.transferring && (r.lead.Load().drained() || r.host.ticks > e.handoverTick+drainTicks) {
+		e.transferring = true
+		r.raft.TransferLeader(uint64(e.heir))
+		r.touch()
+	}
+}
+
+// askForLeadership spreads the leaders evenly. The preferred node asks, as only it knows that it is fit.
+func (h *Host) askForLeadership() {
+	if h.ticks < h.reluctantUntil || h.disk.full() || !h.Clock.Known() {
+		return
+	}
+	asks := termsByNode{}
+	for _, r := range h.replicas {
+		if r.members[0] != h.Self || r.raft == nil {
+			continue
+		}
+		caughtUp := r.store.Applied().Index >= r.election.lastCommit
+		if leader := r.Leader(); leader != 0 && leader != h.Self {
+			r.election.lastCommit = r.commit.Load()
+			if caughtUp && r.mayLead() && !r.store.Damaged() {
+				asks.add(leader, r.id, r.voter.term)
+			}
+		}
+	}
+	asks.send(h, peer.WantLead, 0)
+}
+
+func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {
+	for _, g := range ask.Groups {
+		r := h.byID[cluster.GroupID(g.Group)]
+		if l := r.lead.Load(); l != nil && l.term == g.Term && r.election.heir == 0 && r.keepsUp(to) {
+			r.handOver(to)
+		}
+	}
+}
+
+// Resign hands all leadership to other nodes, and returns when that is done, when there is nobody
+// to take it, or when ctx ends. The node goes on following.
+func (h *Host) Resign(ctx context.Context) {
+	h.stopping.Store(true)
+	for leading := true; leading && sleep(ctx, tickEvery/5); {
+		leading = slices.ContainsFunc(h.replicas, func(r *Replica) bool {
+			live := slices.DeleteFunc(slices.Clone(r.members), h.Peers.Silent)
+			return r.Leader() == h.Self && len(live) > 1
+		})
+	}
+}
+
+// termsByNode gathers one message for each peer.
+type termsByNode map[cluster.NodeID][]*wire.GroupTerm
+
+func (t termsByNode) add(node cluster.NodeID, group cluster.GroupID, term uint64) {
+	t[node] = append(t[node], &wire.GroupTerm{Group: uint32(group), Term: term})
+}
+
+func (t termsByNode) send(h *Host, kind peer.Kind, nonce uint64) {
+	for node, groups := range t {
+		h.Peers.Send(node, kind, peer.Encode(&wire.Terms{Nonce: nonce, Groups: groups}))
+	}
+}

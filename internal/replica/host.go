@@ -1,0 +1,136 @@
+// Package replica keeps a node's replicas in step with their peers, by Raft.
+//
+// One goroutine, the loop, drives every group's Raft state and applies what is committed. A second
+// writes the shared log. Only a leader judges writes: Update runs a transaction in the caller's
+// goroutine and proposes its effects, and followers apply those without reading anything.
+//
+// It promises that Update returns nil only once the effects are durable on a majority, that
+// Confirm succeeds only on the real leader, and that a replica whose disk may have forgotten
+// something takes no part until it has learned what it might have acknowledged (doubt.go).
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wal"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Self   cluster.NodeID
+	Layout *cluster.Layout
+	Clock  *hlc.Clock
+	Peers  *peer.Transport
+	Store  *store.Store
+	Budget *budget.Budget
+	Log    *slog.Logger
+	// WAL.FileBytes also sets how much log gathers between checkpoints.
+	WAL wal.Options
+	// RetainBytes of applied entries stay in memory, over all groups, for followers that lag.
+	// One that lags by more gets a copy of the store.
+	RetainBytes int
+}
+
+// Host runs all of a node's replicas.
+type Host struct {
+	Config
+	replicas []*Replica
+	byID     map[cluster.GroupID]*Replica
+	onLead   []func(context.Context, *Replica)
+
+	// tasks and ctx belong to Run. The first task to fail stops the node.
+	tasks *errgroup.Group
+	ctx   context.Context
+
+	inbox    mailbox[func()]
+	journal  *journal
+	probes   probes
+	disk     diskSpace
+	stopping atomic.Bool
+	// busy says that the last tick applied enough to make batching worth a short wait.
+	busy atomic.Bool
+	// proposedBytes counts the fragments that are proposed and not yet applied.
+	proposedBytes atomic.Int64
+	epoch         atomic.Uint64
+	elections     atomic.Uint64
+
+	// The rest belongs to the loop.
+	ticks        int
+	appliedBytes int // since the last tick
+	touched      []*Replica
+	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
+	reluctantUntil int
+	pollNonce      uint64
+}
+
+// Open recovers the replicas from the log and the store.
+func Open(c Config) (*Host, error) {
+	c.WAL.Groups = c.Layout.GroupsOn(c.Self)
+	log, logged, err := wal.Open(c.WAL)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Config: c, byID: map[cluster.GroupID]*Replica{}, inbox: newMailbox[func()]()}
+	h.journal, h.probes = newJournal(h, log), newProbes()
+	for _, id := range c.WAL.Groups {
+		r := newReplica(h, id, logged[id])
+		h.replicas, h.byID[id] = append(h.replicas, r), r
+	}
+	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
+	return h, nil
+}
+
+// Replica returns this node's replica of a group, or nil.
+func (h *Host) Replica(id cluster.GroupID) *Replica { return h.byID[id] }
+
+// Replicas returns all of this node's replicas.
+func (h *Host) Replicas() []*Replica { return h.replicas }
+
+// Epoch changes whenever a replica here learns of another leader.
+func (h *Host) Epoch() uint64 { return h.epoch.Load() }
+
+// Elections counts the elections that this node has won.
+func (h *Host) Elections() uint64 { return h.elections.Load() }
+
+// OnLead has run called in a goroutine for each term in which this node leads a group, with a
+// context that ends with the term. Call it before Run.
+func (h *Host) OnLead(run func(ctx context.Context, r *Replica)) { h.onLead = append(h.onLead, run) }
+
+// Run drives the replicas until ctx ends or the disk fails. After a failed write or sync nothing
+// more is acknowledged: the kernel may have dropped the pages, and a second sync would not say so.
+func (h *Host) Run(ctx context.Context) error {
+	h.tasks, h.ctx = errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.sendProbes, h.checkpoints, h.watchDisk, h.scrub} {
+		h.tasks.Go(func() error { return task(h.ctx) })
+	}
+	return errors.Join(h.tasks.Wait(), h.journal.log.Close())
+}
+
+// fail stops the node. Only a task may call it.
+func (h *Host) fail(r *Replica, err error) {
+	h.tasks.Go(func() error { return fmt.Errorf("%s: %w", r, err) })
+}
+
+// inLoop runs fn in the loop and waits for it.
+func (h *Host) inLoop(ctx context.Context, fn func()) error {
+	done := make(chan struct{})
+	h.inbox.put(func() { fn(); close(done) })
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// leadership is one term as leader, from when the term's first entry is applied. From then on the
+// store plus this term's own proposals is the whole log. If one of them commits, so have all before
+// it, so a transaction may build on those that are still in flight.
+type leadership struct {
+	replica *Replica
+	term    uint64
+	ctx     context.Context
+	end     context.CancelFunc
+
+	// writing is the lock on writer. Bulk transactions queue at bulkTurn first, so at most one of
+	// them is ever ahead of a single edit.
+	writing, bulkTurn chan struct{}
+	writer            *store.Writer
+
+	// answered holds, by rank, the last probe in which each member confirmed this term.
+	answered  []atomic.Uint64
+	confirmed signal
+
+	mu       sync.Mutex
+	draining bool
+	// proposals are in stamp order. The first sent of them are in Raft's log.
+	proposals []*Proposal
+	sent      int
+
+	refusedBy cluster.NodeID // belongs to the loop
+}
+
+func (r *Replica) beginLeadership(term uint64) {
+	h := r.host
+	l := &leadership{
+		replica: r, term: term, writer: r.store.NewWriter(), answered: make([]atomic.Uint64, len(r.members)),
+		writing: make(chan struct{}, 1), bulkTurn: make(chan struct{}, 1),
+	}
+	l.ctx, l.end = context.WithCancel(h.ctx)
+	r.election = election{}
+	r.lead.Store(l)
+	h.elections.Add(1)
+	h.Log.Debug("leading", "shards", r, "term", term)
+	for _, run := range h.onLead {
+		h.tasks.Go(func() error { run(l.ctx, r); return nil })
+	}
+}
+
+func (r *Replica) endLeadership() {
+	l := r.lead.Swap(nil)
+	if l == nil {
+		return
+	}
+	l.end()
+	r.election.heir = 0
+	unknown := recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+		"the leader of %s lost its place before a majority answered; send the write again with the same idempotency key", r)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, p := range l.proposals {
+		if i < l.sent {
+			p.settle(unknown)
+		} else {
+			p.settle(ErrNotLeader)
+		}
+	}
+	l.proposals, l.draining = nil, true
+}
+
+func (l *leadership) setDraining(draining bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.draining = draining
+}
+
+func (l *leadership) drained() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.proposals) == 0
+}
+
+// enqueue commits the writer's open fragment and queues it, or discards it during a handover.
+func (l *leadership) enqueue() (*Proposal, error) {
+	r := l.replica
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.draining {
+		l.writer.Discard()
+		return nil, ErrNotLeader
+	}
+	p := &Proposal{replica: r, done: make(chan struct{})}
+	p.fragment, p.stamp = l.writer.Commit()
+	r.host.proposedBytes.Add(p.bytes())
+	if l.proposals = append(l.proposals, p); len(l.proposals) == l.sent+1 {
+		r.host.inbox.put(r.touch)
+	}
+	return p, nil
+}
+
+// proposeQueued hands Raft the waiting fragments, as few entries as their size allows.
+func (r *Replica) proposeQueued() {
+	l := r.lead.Load()
+	if l == nil || r.election.transferring {
+		return
+	}
+	if status := r.raft.BasicStatus(); status.GetTerm() != l.term || status.Lead != uint64(r.host.Self) {
+		return // deposed in this very turn
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.sent < len(l.proposals) {
+		var fragments [][]byte
+		for size := 0; l.sent+len(fragments) < len(l.proposals) && size < maxAppendBytes; {
+			fragment := l.proposals[l.sent+len(fragments)].fragment
+			fragments, size = append(fragments, fragment), size+len(fragment)
+		}
+		entry := fragments[0]
+		if len(fragments) > 1 {
+			entry = bytes.Join(fragments, nil)
+		}
+		if r.raft.Propose(entry) != nil {
+			return // they stay queued, in order, for the next turn
+		}
+		l.sent += len(fragments)
+	}
+}
+
+// finish settles the proposals that have been applied.
+func (l *leadership) finish(applied hlc.Timestamp) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.sent > 0 && l.proposals[0].stamp <= applied {
+		l.proposals[0].settle(nil)
+		l.proposals[0], l.proposals = nil, l.proposals[1:]
+		l.sent--
+	}
+}
+
+// reaching returns the earliest proposal in flight whose stamp is at least t, or nil.
+func (l *leadership) reaching(t hlc.Timestamp) *Proposal {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.proposals {
+		if p.stamp >= t {
+			return p
+		}
+	}
+	return nil
+}

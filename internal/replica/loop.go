@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+const (
+	tickEvery = 50 * time.Millisecond
+	// busyBytes a tick is about 4,000 changes a second.
+	busyBytes = 64 << 10
+)
+
+// loop owns all Raft state. It never waits for a sync or for the network.
+func (h *Host) loop(ctx context.Context) error {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for _, r := range h.replicas {
+		r.start()
+	}
+	var events []func()
+	for {
+		select {
+		case <-h.inbox.ready:
+		case <-ticker.C:
+			h.inbox.put(h.tick) // behind the messages that are waiting, which may be the heartbeats that it would miss
+		case <-ctx.Done():
+			for _, r := range h.replicas {
+				r.stopRaft()
+			}
+			return nil
+		}
+		events = h.inbox.take(events)
+		for _, event := range events {
+			event()
+		}
+		for _, r := range h.touched {
+			if err := r.advance(); err != nil {
+				h.fail(r, err)
+				r.stopRaft()
+			}
+			r.touched = false
+		}
+		h.touched = h.touched[:0]
+	}
+}
+
+func (h *Host) tick() {
+	h.ticks++
+	h.busy.Store(h.appliedBytes > busyBytes)
+	h.appliedBytes = 0
+	for _, r := range h.replicas {
+		r.tick()
+	}
+	if h.ticks%heartbeatTicks == 0 {
+		h.poll()
+		nudge(h.probes.wanted) // makes up for a lost probe, and brings news of full disks
+	}
+	if h.ticks%balanceTicks == 0 {
+		h.askForLeadership()
+	}
+}
+
+// Receive implements peer.Receiver.
+func (h *Host) Receive(from cluster.NodeID, kind peer.Kind, payload []byte) error {
+	if kind == peer.Raft {
+		return h.receiveRaft(from, payload)
+	}
+	terms := &wire.Terms{}
+	if err := terms.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	for _, g := range terms.Groups {
+		if _, err := h.sharedReplica(from, g.Group); err != nil {
+			return err
+		}
+	}
+	switch kind {
+	case peer.Probe:
+		h.answerProbe(from, terms)
+	case peer.ProbeAnswer:
+		h.takeProbeAnswer(from, terms)
+	case peer.Poll:
+		h.inbox.put(func() { h.answerPoll(from, terms) })
+	case peer.PollAnswer:
+		h.inbox.put(func() { h.takePollAnswer(from, terms) })
+	case peer.WantLead:
+		h.inbox.put(func() { h.yieldLeadership(from, terms) })
+	default:
+		return fmt.Errorf("a frame of the unknown kind %d", kind)
+	}
+	return nil
+}
+
+// Disconnected implements peer.Receiver.
+func (h *Host) Disconnected(from cluster.NodeID) {
+	h.inbox.put(func() {
+		for _, r := range h.replicas {
+			r.suspect(from)
+		}
+	})
+}
+
+func (h *Host) sharedReplica(with cluster.NodeID, group uint32) (*Replica, error) {
+	r := h.byID[cluster.GroupID(group)]
+	if r == nil || r.rankOf(with) < 0 {
+		return nil, fmt.Errorf("a message for group %d, which the two nodes do not share", group)
+	}
+	return r, nil
+}
+
+func (h *Host) receiveRaft(from cluster.NodeID, payload []byte) error {
+	if len(payload) < 4 {
+		return errors.New("a Raft frame with no group")
+	}
+	r, err := h.sharedReplica(from, binary.BigEndian.Uint32(payload))
+	if err != nil {
+		return err
+	}
+	m := &raftpb.Message{}
+	if err := proto.Unmarshal(payload[4:], m); err != nil {
+		return err
+	}
+	m.From, m.To = new(uint64(from)), new(uint64(h.Self))
+	h.inbox.put(func() { r.receive(m) })
+	return nil
+}
+
+// send is safe outside the loop.
+func (r *Replica) send(m *raftpb.Message, urgent bool) {
+	encode := func(buf []byte) []byte {
+		buf, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(buf, uint32(r.id)), m)
+		if err != nil {
+			panic(err) // the message has no required or text fields
+		}
+		return buf
+	}
+	if urgent {
+		r.host.Peers.Send(cluster.NodeID(m.GetTo()), peer.Raft, encode)
+	} else {
+		r.host.Peers.SendSoon(cluster.NodeID(m.GetTo()), peer.Raft, encode)
+	}
+}

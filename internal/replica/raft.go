@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+const (
+	heartbeatTicks = 2
+	// A silent leader is replaced after one to two times electionTicks: 600 to 1,200 ms.
+	electionTicks = 12
+
+	maxAppendBytes   = 1 << 20
+	maxInflightBytes = 8 << 20
+	maxInflightMsgs  = 512
+	// maxApplyBytes is one group's turn in the loop, so that a long replay delays nobody's heartbeat.
+	maxApplyBytes = 1 << 20
+
+	// While a peer fetches a copy, and for copyGraceTicks after, copyRetention times as much log is kept for it.
+	copyRetention  = 8
+	copyGraceTicks = 200
+)
+
+// raftLogger drops the library's commentary. Its Panic methods still panic.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// start joins the log to the store, and has the replica take part unless it is doubtful. It runs
+// when the node starts, when doubt is settled and after a copy.
+func (r *Replica) start() {
+	applied := r.store.Applied()
+	if last := (entryID{applied.Term, applied.Index}); !r.log.holds(last) {
+		// A log that ends before the store, or differs from it, was overtaken by a copy, and holds
+		// nothing committed that the store lacks. One that begins after it means that the store is old.
+		r.voter.doubtful = r.voter.doubtful || r.log.base.index > last.index
+		r.log.reset(last)
+		r.persist(&wire.LogRecord{Clear: true}, nil)
+	}
+	if applied.Term > r.voter.term {
+		r.voter.term, r.voter.vote = applied.Term, 0
+		r.persist(&wire.LogRecord{}, nil)
+	}
+	if r.voter.doubtful {
+		r.beginDoubt()
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.host.Self), Storage: &r.log, Applied: applied.Index, Logger: raftLogger,
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
+		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMsgs, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyBytes,
+	})
+	if err != nil {
+		r.host.fail(r, err)
+		return
+	}
+	r.raft, r.election = node, election{}
+	r.term.Store(r.voter.term)
+	r.hurry()
+}
+
+// stopRaft has the replica take no part until start. What Raft had not yet handed over is forgotten, as in a crash.
+func (r *Replica) stopRaft() {
+	r.raft = nil
+	r.term.Store(0)
+	r.setLeader(0)
+	r.endLeadership()
+}
+
+func (r *Replica) setLeader(id cluster.NodeID) {
+	if r.leader.Swap(uint32(id)) != uint32(id) {
+		r.host.epoch.Add(1)
+		r.changed.fire()
+	}
+}
+
+// touch has the loop advance the replica at the end of this turn.
+func (r *Replica) touch() {
+	if !r.touched {
+		r.touched, r.host.touched = true, append(r.host.touched, r)
+	}
+}
+
+func (r *Replica) tick() {
+	r.repairIfDamaged()
+	if r.raft == nil {
+		return
+	}
+	r.touch()
+	if r.Leader() == r.host.Self || r.mayLead() {
+		r.raft.Tick()
+	}
+	r.tendLeadership()
+
+	h := r.host
+	keep := h.RetainBytes / len(h.replicas)
+	if r.copying.Load() > 0 {
+		r.copiedTick = h.ticks
+	}
+	if r.copiedTick != 0 && h.ticks < r.copiedTick+copyGraceTicks {
+		keep *= copyRetention
+	}
+	r.log.trim(r.store.Applied().Index, keep)
+}
+
+// receive takes a peer's message, unless this replica must not act on it.
+func (r *Replica) receive(m *raftpb.Message) {
+	if r.raft == nil {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.considerVote(m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.mayLead() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if m.GetCommit() > r.log.end().index && m.GetTerm() >= r.voter.term {
+			r.host.Log.Error("the leader says that this replica acknowledged entries that it does not hold", "shards", r)
+			r.distrust()
+			return
+		}
+	case raftpb.MsgApp:
+		if r.host.disk.refuses(m.Entries) {
+			m.Entries = nil
+		}
+	case raftpb.MsgSnap:
+		meta := m.GetSnapshot().GetMetadata()
+		if id := (entryID{meta.GetTerm(), meta.GetIndex()}); id.index > r.store.Applied().Index {
+			r.startFetch(cluster.NodeID(m.GetFrom()))
+			return
+		}
+	}
+	r.step(m)
+}
+
+func (r *Replica) step(m *raftpb.Message) {
+	_ = r.raft.Step(m) // it refuses only messages that mean nothing here, and Raft tolerates their loss
+	r.touch()
+}
+
+// advance proposes what has gathered, and carries out all that Raft asks for.
+func (r *Replica) advance() error {
+	if r.raft == nil {
+		return nil
+	}
+	r.proposeQueued()
+	for applied := 0; r.raft != nil && r.raft.HasReady(); {
+		if applied >= maxApplyBytes {
+			r.host.inbox.put(r.touch)
+			break
+		}
+		ready := r.raft.Ready()
+		r.publish()
+		var committed *raftpb.Message
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.appendToLog(m)
+			case raft.LocalApplyThread:
+				committed = m
+			default:
+				r.sendFromLoop(m)
+			}
+		}
+		if committed != nil {
+			applied += bytesOf(committed.Entries)
+			if err := r.apply(committed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// publish runs before Raft's messages go out. So once a vote for a later term can be counted
+// anywhere, this replica neither confirms an older leader nor acts as one.
+func (r *Replica) publish() {
+	status := r.raft.BasicStatus()
+	r.term.Store(status.GetTerm())
+	r.commit.Store(status.GetCommit())
+	if l := r.lead.Load(); l != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != l.term) {
+		r.endLeadership()
+	}
+	if status.Lead == raft.None && r.Leader() != 0 && status.RaftState == raft.StateFollower && !r.election.voted {
+		r.hurry()
+	}
+	r.election.voted = false
+	r.setLeader(cluster.NodeID(status.Lead))
+}
+
+func (r *Replica) sendFromLoop(m *raftpb.Message) {
+	// An append with no entries only passes on the commit index, which can share the next frame.
+	r.send(m, m.GetType() != raftpb.MsgApp || len(m.Entries) > 0)
+	if m.GetType() == raftpb.MsgSnap {
+		// The follower fetches the copy itself. The leader goes back to probing until that is done.
+		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (r *Replica) appendToLog(m *raftpb.Message) {
+	voter := r.voter
+	if m.Term != nil {
+		r.voter.term, r.voter.vote = m.GetTerm(), m.GetVote()
+	}
+	if len(m.Entries) == 0 && voter == r.voter {
+		r.persist(nil, m.Responses)
+		return
+	}
+	record := &wire.LogRecord{Entries: make([]*wire.LogEntry, len(m.Entries))}
+	for i, e := range m.Entries {
+		record.Entries[i] = &wire.LogEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+	}
+	if len(m.Entries) > 0 {
+		r.log.append(m.Entries)
+	}
+	if !r.belowFloor() {
+		r.voter.floor = entryID{}
+	}
+	r.persist(record, m.Responses)
+}
+
+func (r *Replica) apply(m *raftpb.Message) error {
+	defer r.changed.fire()
+	r.host.appliedBytes += bytesOf(m.Entries)
+	for _, e := range m.Entries {
+		err := r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
+		if errors.Is(err, store.ErrDamaged) {
+			r.startFetch(r.nextSource())
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, response := range m.Responses {
+		r.step(response)
+	}
+	applied := r.store.Applied()
+	r.host.Clock.Observe(applied.Stamp)
+	if l := r.lead.Load(); l != nil {
+		l.finish(applied.Stamp)
+		r.transferIfDrained()
+	} else if r.Leader() == r.host.Self && applied.Term == r.term.Load() {
+		r.beginLeadership(applied.Term)
+	}
+	return nil
+}

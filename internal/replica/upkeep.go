@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+const (
+	// A checkpoint lets the log be cut, and bounds both a restart's replay and the rows in memory.
+	checkpointEvery      = 30 * time.Second
+	checkpointDirtyBytes = 64 << 20
+	checkpointLogFiles   = 2
+
+	firstScrubAfter = time.Minute
+	scrubEvery      = 24 * time.Hour
+)
+
+func (h *Host) checkpoints(ctx context.Context) error {
+	for last := time.Now(); sleep(ctx, 2*tickEvery); {
+		if h.Store.RowsDamaged() { // all groups share them, so no one group's copy can mend them
+			return fmt.Errorf("the heads and indexes: %w", store.ErrDamaged)
+		}
+		if time.Since(last) < checkpointEvery && h.Store.DirtyBytes() < checkpointDirtyBytes &&
+			h.journal.written.Load() < checkpointLogFiles*h.WAL.FileBytes {
+			continue
+		}
+		last = time.Now()
+		h.journal.written.Store(0)
+		if err := h.Store.Checkpoint(); err != nil {
+			return fmt.Errorf("making history durable: %w", err)
+		}
+		h.journal.queue.put(journalItem{then: func() {}}) // has the journal release files
+	}
+	return nil
+}
+
+// scrub reads everything, so that damage is found while the other replicas can still mend it.
+func (h *Host) scrub(ctx context.Context) error {
+	job := h.Budget.Start(budget.Upkeep, "scrub")
+	for pause := firstScrubAfter; sleep(ctx, pause); pause = scrubEvery {
+		for _, r := range h.replicas {
+			err := r.store.Scrub(func() error { return job.Step(ctx) })
+			job.Pause()
+			if errors.Is(err, store.ErrDamaged) {
+				h.Log.Warn("the scrub found damage", "shards", r, "error", err)
+			} else if err != nil && ctx.Err() == nil {
+				h.Log.Warn("the scrub did not finish", "shards", r, "error", err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+// lagPatience is how long a follower may take to apply what its leader has, before another replica is asked.
+const lagPatience = 250 * time.Millisecond
+
+var errBehind = errors.New("the replica is behind")
+
+// Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
+// the call. It comes from their logs, so it holds whatever the clocks say.
+func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
+	reqs := make(map[cluster.GroupID]*wire.Stamp, len(groups))
+	for _, g := range groups {
+		reqs[g] = &wire.Stamp{}
+	}
+	stamps, err := rt.stamp.CallAll(ctx, reqs)
+	cut := max(after, 1)
+	for _, stamp := range stamps {
+		cut = max(cut, hlc.Timestamp(stamp.At))
+	}
+	rt.Clock().Observe(cut)
+	return cut, err
+}
+
+// Reach waits, inside a handler, until r holds every change that its group will ever have at or
+// below t. Versions rise along the log, so that is when it has applied a stamp of at least t.
+// t must come from Now or have been admitted by the clock.
+func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp) error {
+	if r.Store().Applied().Stamp >= t {
+		return nil
+	}
+	if !r.Following() {
+		return errBehind
+	}
+	if _, err := rt.barrier.Call(ctx, r.ID(), &wire.Stamp{At: uint64(t)}); err != nil {
+		return err
+	}
+	for giveUp := time.After(lagPatience); ; {
+		changed := r.Changed()
+		if r.Store().Applied().Stamp >= t {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-giveUp:
+			return errBehind
+		}
+	}
+}
+
+func confirmStamp(ctx context.Context, r *replica.Replica, _ *wire.Stamp) (*wire.Stamp, error) {
+	stamp, err := r.Confirm(ctx)
+	return &wire.Stamp{At: uint64(stamp)}, err
+}
+
+func putBarrier(ctx context.Context, r *replica.Replica, req *wire.Stamp) (*wire.Stamp, error) {
+	return req, r.Barrier(ctx, hlc.Timestamp(req.At))
+}

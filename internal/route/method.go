@@ -1,0 +1,204 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Mode says where a method's handler runs, and whether it may run twice.
+type Mode uint8
+
+const (
+	// Leader runs the handler on the group's leader.
+	Leader Mode = 0
+	// AnyReplica runs it on this node if that has a replica, and otherwise on a follower.
+	AnyReplica Mode = 1 << iota
+	// Writes says that a lost reply leaves the outcome unknown. The call is repeated all the same.
+	Writes
+	once
+	// Once is Writes for a call that must not be repeated after an unknown outcome.
+	Once = Writes | once
+)
+
+const (
+	// patience covers two elections. It limits retries, not a handler that is working.
+	patience = 4 * time.Second
+	// attemptLimit is the longest that a handler may take.
+	attemptLimit = time.Minute
+	firstPause   = 2 * time.Millisecond
+	longestPause = 50 * time.Millisecond
+)
+
+// Message is a pointer to a generated message.
+type Message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Method is a call that runs on groups.
+type Method[Req, Resp Message] struct {
+	router  *Router
+	name    string
+	mode    Mode
+	handler func(context.Context, *replica.Replica, Req) (Resp, error)
+}
+
+// Result is one group's answer. Err is a *recantpb.Error.
+type Result[Resp any] struct {
+	Resp Resp
+	Err  error
+}
+
+// Register defines a method. A local call is not serialized, so the handler must not change its request.
+func Register[Req, Resp Message](rt *Router, name string, mode Mode, handler func(context.Context, *replica.Replica, Req) (Resp, error)) *Method[Req, Resp] {
+	m := &Method[Req, Resp]{rt, name, mode, handler}
+	rt.methods[name] = m.serve
+	return m
+}
+
+// Call runs the method on one group.
+func (m *Method[Req, Resp]) Call(ctx context.Context, g cluster.GroupID, req Req) (Resp, error) {
+	t := &task[Req, Resp]{group: g, req: req}
+	m.drive(ctx, []*task[Req, Resp]{t}, time.Now().Add(patience))
+	return t.resp, t.finalErr(m.router)
+}
+
+// CallAll runs the method on several groups, and fails if any of them does.
+func (m *Method[Req, Resp]) CallAll(ctx context.Context, reqs map[cluster.GroupID]Req) (map[cluster.GroupID]Resp, error) {
+	results := m.CallEach(ctx, reqs)
+	resps := make(map[cluster.GroupID]Resp, len(results))
+	for _, g := range slices.Sorted(maps.Keys(results)) {
+		if err := results[g].Err; err != nil {
+			return nil, err
+		}
+		resps[g] = results[g].Resp
+	}
+	return resps, nil
+}
+
+// CallEach runs the method on several groups, each with a result of its own.
+func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.GroupID]Req) map[cluster.GroupID]Result[Resp] {
+	tasks := make([]*task[Req, Resp], 0, len(reqs))
+	for g, req := range reqs {
+		tasks = append(tasks, &task[Req, Resp]{group: g, req: req})
+	}
+	m.drive(ctx, tasks, time.Now().Add(patience))
+	results := make(map[cluster.GroupID]Result[Resp], len(reqs))
+	for _, t := range tasks {
+		results[t.group] = Result[Resp]{t.resp, t.finalErr(m.router)}
+	}
+	return results
+}
+
+// task is the call to one group.
+type task[Req, Resp any] struct {
+	group    cluster.GroupID
+	req      Req
+	attempts int
+	// refused holds the replicas that have failed since all were last tried.
+	refused []cluster.NodeID
+	// unknown says that some attempt may have been applied. No later refusal can take that back.
+	unknown bool
+
+	// The last attempt's result. With elsewhere, it did nothing, and another may do better.
+	resp      Resp
+	err       error
+	elsewhere bool
+}
+
+func (t *task[Req, Resp]) finalErr(rt *Router) error {
+	if t.err == nil {
+		return nil
+	}
+	shards := rt.Layout().Describe(t.group)
+	switch code := recantpb.CodeOf(t.err); {
+	case t.unknown && code != recantpb.Code_CODE_OUTCOME_UNKNOWN:
+		return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+			"%s did not confirm the write (%v); send it again with the same idempotency key", shards, t.err)
+	case t.elsewhere || code == recantpb.Code_CODE_UNSPECIFIED:
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s cannot answer now: %s", shards, describe(t.err))
+	}
+	return t.err
+}
+
+func describe(err error) string {
+	if errors.Is(err, replica.ErrNotLeader) {
+		return "no leader with a majority was found"
+	}
+	return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
+}
+
+// drive attempts the tasks until each has a result. One node's trouble does not delay the others' retries.
+func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp], giveUp time.Time) {
+	byNode := map[cluster.NodeID][]*task[Req, Resp]{}
+	for _, t := range tasks {
+		node := m.choose(t)
+		byNode[node] = append(byNode[node], t)
+	}
+	inParallel(slices.Collect(maps.Keys(byNode)), func(node cluster.NodeID) {
+		tasks := byNode[node]
+		if node == m.router.host.Self {
+			m.runHere(ctx, tasks)
+		} else {
+			m.runOn(ctx, node, tasks)
+		}
+		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, node) }); len(tasks) == 0 {
+			return
+		}
+		select {
+		case <-time.After(min(firstPause<<min(tasks[0].attempts/2, 8), longestPause)):
+		case <-ctx.Done():
+		}
+		if ctx.Err() == nil && time.Now().Before(giveUp) {
+			m.drive(ctx, tasks, giveUp)
+		}
+	})
+}
+
+func (m *Method[Req, Resp]) choose(t *task[Req, Resp]) cluster.NodeID {
+	rt := m.router
+	if leader := rt.leaderOf(t.group); m.mode&AnyReplica == 0 && leader != 0 && !rt.host.Peers.Silent(leader) && t.attempts%4 != 3 {
+		return leader
+	}
+	candidates := rt.candidates(t.group, m.mode)
+	for _, id := range candidates {
+		if !slices.Contains(t.refused, id) && !rt.host.Peers.Silent(id) {
+			return id
+		}
+	}
+	t.refused = t.refused[:0]
+	return candidates[0]
+}
+
+func (m *Method[Req, Resp]) shouldRetry(t *task[Req, Resp], tried cluster.NodeID) bool {
+	if t.err == nil {
+		return false
+	}
+	t.attempts, t.refused = t.attempts+1, append(t.refused, tried)
+	if recantpb.CodeOf(t.err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
+		t.unknown = true
+		return m.mode&once == 0
+	}
+	return t.elsewhere
+}
+
+// inParallel runs the last item in the caller's goroutine.
+func inParallel[T any](items []T, run func(T)) {
+	var wg sync.WaitGroup
+	for i, item := range items {
+		if i < len(items)-1 {
+			wg.Go(func() { run(item) })
+		} else {
+			run(item)
+		}
+	}
+	wg.Wait()
+}

@@ -1,0 +1,118 @@
+// Package route lets any node get work done on any group. A Method runs a handler on a suitable
+// replica of each group that it is asked about, with one message for each node, and follows leaders
+// through failovers. A group that cannot answer makes the call fail with its shards' name; it is
+// never left out.
+package route
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Router is a node's view of where groups are.
+type Router struct {
+	host    *replica.Host
+	methods map[string]func(context.Context, *wire.Bundle) *wire.Bundle
+	// hints are the leaders last heard of, by group, for the groups that this node does not follow.
+	hints     []atomic.Uint32
+	hintEpoch atomic.Uint64
+
+	stamp, barrier *Method[*wire.Stamp, *wire.Stamp]
+}
+
+// New returns a router and offers its methods to peers. All methods are registered before the node runs.
+func New(host *replica.Host) *Router {
+	rt := &Router{
+		host: host, hints: make([]atomic.Uint32, len(host.Layout.Groups)),
+		methods: map[string]func(context.Context, *wire.Bundle) *wire.Bundle{},
+	}
+	rt.stamp = Register(rt, "route.Stamp", Leader, confirmStamp)
+	rt.barrier = Register(rt, "route.Barrier", Leader, putBarrier)
+	wire.RegisterRoutingServer(host.Peers.Services(), server{router: rt})
+	return rt
+}
+
+// Layout returns the cluster's layout.
+func (rt *Router) Layout() *cluster.Layout { return rt.host.Layout }
+
+// Clock returns the node's clock.
+func (rt *Router) Clock() *hlc.Clock { return rt.host.Clock }
+
+// Epoch changes whenever Routes may have.
+func (rt *Router) Epoch() uint64 { return rt.host.Epoch() + rt.hintEpoch.Load() }
+
+// Routes tells a client where to send each shard's calls.
+func (rt *Router) Routes() *recantpb.RoutesResponse {
+	layout := rt.Layout()
+	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: rt.Epoch()}
+	for _, n := range layout.Nodes {
+		routes.Nodes = append(routes.Nodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL()})
+	}
+	for _, g := range layout.AllGroups() {
+		route := &recantpb.GroupRoute{}
+		route.FirstShard, _ = layout.ShardRange(g)
+		for _, id := range rt.candidates(g, Leader) {
+			route.Replicas = append(route.Replicas, uint32(id-1))
+		}
+		routes.Groups = append(routes.Groups, route)
+	}
+	return routes
+}
+
+// leaderOf returns the likeliest leader, or zero.
+func (rt *Router) leaderOf(g cluster.GroupID) cluster.NodeID {
+	if r := rt.host.Replica(g); r != nil && r.Following() {
+		return r.Leader()
+	}
+	return cluster.NodeID(rt.hints[g].Load())
+}
+
+func (rt *Router) hint(g cluster.GroupID, leader cluster.NodeID) {
+	if (leader == 0 || slices.Contains(rt.Layout().Groups[g], leader)) && rt.hints[g].Swap(uint32(leader)) != uint32(leader) {
+		rt.hintEpoch.Add(1)
+	}
+}
+
+// candidates returns a group's replicas, the best for the mode first and silent ones last.
+func (rt *Router) candidates(g cluster.GroupID, mode Mode) []cluster.NodeID {
+	leader, local := rt.leaderOf(g), rt.host.Replica(g)
+	cost := func(id cluster.NodeID) int {
+		switch {
+		case rt.host.Peers.Silent(id):
+			return 3
+		case mode&AnyReplica == 0 && id == leader,
+			mode&AnyReplica != 0 && id == rt.host.Self && local.Following():
+			return 0
+		case mode&AnyReplica != 0 && (id == leader || id == rt.host.Self):
+			return 2
+		}
+		return 1
+	}
+	nodes := slices.Clone(rt.Layout().Groups[g])
+	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cost(a) - cost(b) })
+	return nodes
+}
+
+type server struct {
+	wire.UnimplementedRoutingServer
+	router *Router
+}
+
+// Call implements wire.RoutingServer.
+func (s server) Call(ctx context.Context, call *wire.Bundle) (*wire.Bundle, error) {
+	serve := s.router.methods[call.Method]
+	if serve == nil {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has no method %q", call.Method)
+	}
+	s.router.Clock().Observe(hlc.Timestamp(call.Clock))
+	reply := serve(ctx, call)
+	reply.Clock = uint64(s.router.Clock().Latest())
+	return reply, nil
+}

@@ -1,0 +1,162 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// ListConflicts returns a page of the conflict list, in key order. The first page covers every
+// change acknowledged before the call, and the later ones are as of the same moment.
+func (s *Rollbacks) ListConflicts(ctx context.Context, by records.Author, req *recantpb.ListConflictsRequest) (*recantpb.ListConflictsResponse, error) {
+	if recantpb.ConflictKind_name[int32(req.GetKind())] == "" || recantpb.ConflictState_name[int32(req.GetState())] == "" {
+		return nil, recantpb.Invalidf("the kind must be edited or derived, and the state open or resolved")
+	}
+	if err := target.CheckText("prefix", req.GetPrefix(), recantpb.MaxKeyBytes); err != nil {
+		return nil, err
+	}
+	filter := fmt.Appendf(nil, "conflicts %d %d %q", req.GetKind(), req.GetState(), req.GetPrefix())
+	l, err := s.openTraced(ctx, by.After, req.GetId(), filter, req.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	conflicts, next, err := fillPage(l.at.Key, pageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+		resp, err := s.conflicts.Call(ctx, s.homeGroup(l.pass), &pb.ConflictsRequest{
+			Pass: l.pass, AsOf: uint64(l.at.AsOf), Kind: req.GetKind(), State: req.GetState(), Prefix: req.GetPrefix(),
+			From: from, Limit: limit, Caller: by.Subject,
+		})
+		return resp.GetConflicts(), resp.GetNext(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &recantpb.ListConflictsResponse{AsOf: uint64(l.at.AsOf), Conflicts: conflicts, Cursor: l.cursorAt(next)}, nil
+}
+
+func (s *Rollbacks) handleConflicts(ctx context.Context, r *replica.Replica, req *pb.ConflictsRequest) (*pb.ConflictsResponse, error) {
+	asOf := hlc.Timestamp(req.GetAsOf())
+	t, err := s.savedTrace(ctx, r, req.GetPass(), asOf)
+	if err != nil {
+		return nil, err
+	}
+	// The list is part of the undo, and gets its share of the node.
+	job := s.budget.Start(budget.Rollback, req.GetCaller())
+	defer job.Pause()
+	resp, began := &pb.ConflictsResponse{}, time.Now()
+	for h, err := range trace.Histories(t.rows, req.GetPrefix(), req.GetFrom(), asOf) {
+		if err == nil {
+			err = job.Step(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(resp.Conflicts) == int(req.GetLimit()) || h.Key != req.GetFrom() && time.Since(began) > callWork {
+			resp.Next = h.Key
+			break
+		}
+		if c := h.Conflict(asOf); c != nil && admits(req.GetKind(), c.GetKind()) && admits(req.GetState(), c.GetState()) {
+			resp.Conflicts = append(resp.Conflicts, c)
+		}
+	}
+	return resp, nil
+}
+
+// GetConflict returns one entry of the conflict list, with a page of its flagged changes.
+func (s *Rollbacks) GetConflict(ctx context.Context, by records.Author, req *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
+	key := req.GetKey()
+	if err := target.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
+		return nil, err
+	}
+	l, err := s.openTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "conflict %q", key), req.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	limit := pageRows(req.GetLimit())
+	entry, err := s.conflict.Call(ctx, s.homeGroup(l.pass), &pb.ConflictRequest{Pass: l.pass, AsOf: uint64(l.at.AsOf), Key: key, After: uint64(l.at.Version)})
+	if err != nil {
+		return nil, err
+	}
+	if entry.GetConflict() == nil {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%.40q is not in the conflict list of rollback %s", key, l.rec.ID)
+	}
+	page, err := s.expand.Call(ctx, s.rt.Layout().GroupOf(key), &pb.ExpandRequest{
+		Targets: l.rec.targets(), Key: key, AsOf: uint64(l.at.AsOf), Ranges: entry.GetFlagged(), Limit: limit, Caller: by.Subject,
+	})
+	before, beforeErr := s.read(ctx, key, hlc.Timestamp(entry.GetOnset()-1))
+	current, currentErr := s.read(ctx, key, l.at.AsOf)
+	if err := cmp.Or(err, beforeErr, currentErr); err != nil {
+		return nil, err
+	}
+	detail := &recantpb.ConflictDetail{AsOf: uint64(l.at.AsOf), Conflict: entry.GetConflict(), Changes: page.GetChanges(), Before: before, Current: current}
+	if page.GetNext() != 0 {
+		l.at.Version = hlc.Timestamp(page.GetNext() - 1)
+		detail.Cursor = l.cursor()
+	}
+	return detail, nil
+}
+
+func (s *Rollbacks) handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
+	asOf := hlc.Timestamp(req.GetAsOf())
+	t, err := s.savedTrace(ctx, r, req.GetPass(), asOf)
+	if err != nil {
+		return nil, err
+	}
+	h, err := trace.HistoryOf(t.rows, req.GetKey(), asOf)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pb.ConflictResponse{Conflict: h.Conflict(asOf), Onset: uint64(h.Onset(asOf))}
+	for _, versions := range h.Flagged(asOf) {
+		if after := max(uint64(versions.After), req.GetAfter()); after < uint64(versions.UpTo) {
+			resp.Flagged = append(resp.Flagged, &pb.Range{After: after, UpTo: uint64(versions.UpTo)})
+		}
+	}
+	return resp, nil
+}
+
+// handleExpand turns ranges of a key's versions into the changes in them that are not targets.
+func (s *Rollbacks) handleExpand(ctx context.Context, r *replica.Replica, req *pb.ExpandRequest) (*pb.ExpandResponse, error) {
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
+		return nil, err
+	}
+	job := s.budget.Start(budget.ClassOfPage(req.GetLimit()), req.GetCaller())
+	defer job.Pause()
+	g, set := r.Store(), targetSet(req.GetTargets())
+	resp, valueBytes := &pb.ExpandResponse{}, 0
+	for _, versions := range req.GetRanges() {
+		for version, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
+			if err := cmp.Or(err, job.Step(ctx)); err != nil {
+				return nil, err
+			}
+			c, err := g.Change(version)
+			if err != nil {
+				return nil, err
+			}
+			if set.Contains(c) {
+				continue
+			}
+			if len(resp.Changes) == int(req.GetLimit()) || valueBytes > recantpb.MaxPageBytes {
+				resp.Next = uint64(version)
+				return resp, nil
+			}
+			value, err := g.Value(version)
+			if err != nil {
+				return nil, err
+			}
+			shown := c.Proto(value)
+			resp.Changes, valueBytes = append(resp.Changes, shown), valueBytes+shown.SizeVT()
+		}
+	}
+	return resp, nil
+}

@@ -1,0 +1,154 @@
+package rollback
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+)
+
+const (
+	// traceEvery is how often the trace moves up to the present while the groups decide.
+	traceEvery = 500 * time.Millisecond
+	// followStep is both how often a complete rollback is followed and the most history in one step.
+	followStep = 5 * time.Second
+	// followRest times a step's length is how long the node then follows nothing. However many
+	// rollbacks have finished, following takes a twentieth of the time; it may fall behind, because
+	// whoever reads a conflict list brings its trace up to date.
+	followRest = 19
+	followFor  = 24 * time.Hour
+)
+
+// drive does what one version of a rollback's record calls for. It can be repeated from any point.
+func (h *home) drive(ctx context.Context, value []byte, version hlc.Timestamp) error {
+	rec, err := parseRecord(value, version)
+	if err != nil {
+		return err
+	}
+	switch rec.state {
+	case planning, running:
+		return h.finish(ctx, rec)
+	case paused, cancelled:
+		_, _, err := h.sumTallies(ctx, rec)
+		return err
+	case complete:
+		return h.follow(ctx, rec)
+	default:
+		return nil
+	}
+}
+
+// finish takes a pass to its end: every group has decided, and the trace has passed all the decisions.
+func (h *home) finish(ctx context.Context, rec *record) error {
+	t, err := h.tracerOf(rec.pass())
+	if err != nil {
+		return err
+	}
+	deciding, decided := context.WithCancel(ctx)
+	var tracing sync.WaitGroup
+	tracing.Go(func() { h.traceAlongside(deciding, rec, t) })
+	tallies := h.decideAll(ctx, rec)
+	decided()
+	tracing.Wait()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+
+	end := rec.cut
+	rec.Totals = totals{}
+	for _, tally := range tallies {
+		rec.Totals.add(tally)
+		end = max(end, hlc.Timestamp(tally.GetDecidedAt()))
+	}
+	if err := t.await(ctx, end, true); err != nil {
+		return err
+	}
+	state, by := complete, rec.starter()
+	if rec.state == planning {
+		state = planned
+	}
+	by.After = uint64(end)
+	if _, err := h.moveTo(ctx, *rec, state, by); !errors.Is(err, errRaced) {
+		return err
+	}
+	return nil
+}
+
+// decideAll keeps every group working until it is done or ctx ends. One that is down delays no other.
+func (h *home) decideAll(ctx context.Context, rec *record) []*pb.Tally {
+	req := &pb.DecideRequest{Pass: rec.pass(), Targets: rec.targets(), Order: uint64(rec.version), Author: rec.starter(), Reason: rec.Reason}
+	groups := h.targetGroups(req.GetTargets())
+	tallies := make([]*pb.Tally, len(groups))
+	var wg sync.WaitGroup
+	for i, g := range groups {
+		wg.Go(func() {
+			for !tallies[i].GetDone() && ctx.Err() == nil {
+				h.persist(ctx, rec.key(), func() error {
+					tally, err := h.decide.Call(ctx, g, req)
+					if err == nil {
+						tallies[i] = tally
+					}
+					return err
+				})
+			}
+		})
+	}
+	wg.Wait()
+	return tallies
+}
+
+// traceAlongside keeps the trace near the present without saving it, so that most keys' spans are
+// saved in one row when the pass ends.
+func (h *home) traceAlongside(ctx context.Context, rec *record, t *tracer) {
+	for upTo := rec.cut; h.persist(ctx, rec.key(), func() error { return t.await(ctx, upTo, false) }) && sleep(ctx, traceEvery); {
+		upTo = max(upTo, h.replica.Store().Applied().Stamp)
+	}
+}
+
+// follow keeps a complete rollback's trace moving until a day passes with no new flag. It moves only
+// for changes to records, so its own barriers and rows give it nothing more to do.
+func (h *home) follow(ctx context.Context, rec *record) error {
+	t, err := h.tracerOf(rec.pass())
+	if err != nil {
+		return err
+	}
+	for behind := false; behind || sleep(ctx, followStep); {
+		seen := t.progress()
+		next, err := earliest(h.nextChange.CallAll(ctx, toEach(h.rt.Layout().AllGroups(), &pb.Stamp{Stamp: uint64(seen.Through)})))
+		if err != nil {
+			return err
+		}
+		if min(next, h.rt.Clock().Now()) > max(seen.LastFlag, rec.version).Add(followFor) {
+			return nil
+		}
+		if behind = false; next != hlc.Max {
+			if behind, err = h.followFrom(ctx, t, next); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// followFrom takes one step from the next change, and reports whether that fell well short of the present.
+func (h *home) followFrom(ctx context.Context, t *tracer, next hlc.Timestamp) (behind bool, err error) {
+	select {
+	case h.followTurn <- struct{}{}:
+		defer func() { <-h.followTurn }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	now, err := h.now(ctx, next)
+	if err != nil {
+		return false, err
+	}
+	upTo, began := min(now, next.Add(followStep)), time.Now()
+	if err := t.await(ctx, upTo, true); err != nil {
+		return false, err
+	}
+	sleep(ctx, followRest*time.Since(began))
+	return now > upTo.Add(followStep), nil
+}

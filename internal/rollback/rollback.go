@@ -1,0 +1,109 @@
+// Package rollback undoes a chosen set of changes while traffic goes on, lists what was built on
+// them, and suspends actors.
+//
+// A rollback is a system record. The leader of that record's group, its home, drives it and keeps
+// nothing that it cannot read back. Each group decides its own keys in small chunks; a chunk's
+// reverts, outcomes and cursor commit together, so repeating one after any crash does nothing. The
+// trace (package trace) runs at the home and never holds up a write.
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Rollbacks is one node's part in every rollback. Its callers have already been authorized.
+type Rollbacks struct {
+	rt      *route.Router
+	records *records.Records
+	budget  *budget.Budget
+	log     *slog.Logger
+
+	// Calls to a rollback's or a suspension's home.
+	put       *route.Method[*pb.PutRequest, *pb.Stamp]
+	progress  *route.Method[*pb.TraceRequest, *pb.TraceResponse]
+	conflicts *route.Method[*pb.ConflictsRequest, *pb.ConflictsResponse]
+	conflict  *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
+	// Calls to any group's leader.
+	decide   *route.Method[*pb.DecideRequest, *pb.Tally]
+	tally    *route.Method[*pb.TallyRequest, *pb.Tally]
+	outcomes *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
+	suspend  *route.Method[*recantpb.Suspension, *pb.Stamp]
+	// Calls that read history on any replica.
+	firstTarget *route.Method[*pb.Targets, *pb.Stamp]
+	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
+	pull        *route.Method[*pb.PullRequest, *pb.PullResponse]
+	missing     *route.Method[*pb.Refs, *pb.Refs]
+	expand      *route.Method[*pb.ExpandRequest, *pb.ExpandResponse]
+
+	homes sync.Map // cluster.GroupID to *home, for the groups that this node leads
+	// followTurn is held by the one complete rollback on this node that is being followed.
+	followTurn chan struct{}
+	// tracedKeys is how many keys all the node's traces hold in memory.
+	tracedKeys atomic.Int64
+}
+
+// New registers the node's handlers, and drives the rollbacks of the groups that it comes to lead.
+func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.Budget, log *slog.Logger) *Rollbacks {
+	s := &Rollbacks{rt: rt, records: recs, budget: b, log: log, followTurn: make(chan struct{}, 1)}
+	s.put = route.Register(rt, "rollback.put", route.Leader|route.Writes, s.handlePut)
+	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
+	s.conflicts = route.Register(rt, "rollback.conflicts", route.Leader, s.handleConflicts)
+	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict)
+	s.decide = route.Register(rt, "rollback.decide", route.Leader, s.handleDecide)
+	s.tally = route.Register(rt, "rollback.tally", route.Leader, handleTally)
+	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
+	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
+	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
+	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
+	s.pull = route.Register(rt, "rollback.pull", route.AnyReplica, s.handlePull)
+	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
+	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand)
+	host.OnLead(s.lead)
+	return s
+}
+
+// callWork is how long a handler works or waits before it replies with how far it got. Its caller
+// then calls again, so no call is long enough to be mistaken for a dead node.
+const callWork = 500 * time.Millisecond
+
+// toEach addresses one request to several groups.
+func toEach[Req any](groups []cluster.GroupID, req Req) map[cluster.GroupID]Req {
+	reqs := make(map[cluster.GroupID]Req, len(groups))
+	for _, g := range groups {
+		reqs[g] = req
+	}
+	return reqs
+}
+
+func pageRows(limit uint32) uint32 {
+	return min(cmp.Or(limit, recantpb.DefaultPageRows), recantpb.MaxPageRows)
+}
+
+// sleep reports whether it slept the whole time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// unfinished is for a failure after something was recorded, which "unavailable" would deny.
+func unfinished(err error, done string) error {
+	cause := recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN)
+	return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "%s, but %s; it is safe to ask again", done, cause.GetMessage())
+}

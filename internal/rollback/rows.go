@@ -1,0 +1,122 @@
+package rollback
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// The names of the rows in store.Rollbacks. They are stored.
+
+func passRows(p *pb.Pass) string {
+	if p.GetDry() {
+		return p.GetId() + "/p"
+	}
+	return p.GetId() + "/r"
+}
+
+// tallyRow holds a pb.Tally, in each group with targets.
+func tallyRow(p *pb.Pass) string { return passRows(p) + "t" }
+
+// outcomeRows, followed by a key, holds its recantpb.Outcome in one byte.
+func outcomeRows(p *pb.Pass) string { return passRows(p) + "k" }
+
+// decisionRows, followed by a stamp, holds pb.Decisions.
+func decisionRows(p *pb.Pass) string { return passRows(p) + "d" }
+
+// traceRows begins the trace's own rows, in the rollback's home.
+func traceRows(p *pb.Pass) string { return passRows(p) + "x" }
+
+// fenceRow holds the version of the rollback's record that last paused or cancelled it.
+func fenceRow(id string) string { return id + "/f" }
+
+// suspensionRow holds the version of the suspension's record that the group last obeyed.
+func suspensionRow(actor string) string { return "suspension/" + actor }
+
+// rowReader is a store.Group or a store.Writer.
+type rowReader interface {
+	Row(t store.Table, key string) ([]byte, error)
+}
+
+func readTally(rows rowReader, p *pb.Pass) (*pb.Tally, error) {
+	value, err := rows.Row(store.Rollbacks, tallyRow(p))
+	if err != nil {
+		return nil, err
+	}
+	tally := &pb.Tally{}
+	return tally, tally.UnmarshalVT(value)
+}
+
+func readVersion(rows rowReader, row string) (hlc.Timestamp, error) {
+	value, err := rows.Row(store.Rollbacks, row)
+	if value == nil {
+		return 0, err
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(value)), nil
+}
+
+// obey makes a group follow an order that a version of a system record gave, unless it has followed
+// that version or a newer one: messages can be late or repeated. row remembers the version.
+func obey(ctx context.Context, r *replica.Replica, row string, order hlc.Timestamp, also func(*store.Writer)) error {
+	if obeyed, err := readVersion(r.Store(), row); err != nil || obeyed >= order {
+		return err
+	}
+	return r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+		if obeyed, err := readVersion(w, row); err != nil || obeyed >= order {
+			return err
+		}
+		w.Raise(order)
+		w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(order)))
+		also(w)
+		return nil
+	})
+}
+
+// rowSpace is the rows under one prefix, as a trace.Rows.
+type rowSpace struct {
+	replica *replica.Replica
+	prefix  string
+}
+
+func (s rowSpace) Scan(prefix, from string) iter.Seq2[store.Row, error] {
+	return func(yield func(store.Row, error) bool) {
+		for row, err := range s.replica.Store().Rows(store.Rollbacks, s.prefix+prefix, s.prefix+from) {
+			if err == nil {
+				row.Key = row.Key[len(s.prefix):]
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// A fragment of 1,024 rows holds the group's write lock for well under a millisecond.
+const (
+	rowsPerFragment   = 1024
+	fragmentsInFlight = 4
+)
+
+func (s rowSpace) Save(ctx context.Context, rows []store.Row) error {
+	updates, ctx := errgroup.WithContext(ctx)
+	updates.SetLimit(fragmentsInFlight)
+	for chunk := range slices.Chunk(rows, rowsPerFragment) {
+		updates.Go(func() error {
+			return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+				for _, row := range chunk {
+					w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
+				}
+				return nil
+			})
+		})
+	}
+	return updates.Wait()
+}

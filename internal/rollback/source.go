@@ -1,0 +1,219 @@
+package rollback
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// source feeds a trace from the groups. The handlers below are its other end.
+type source struct {
+	*Rollbacks
+	pass    *pb.Pass
+	targets *pb.Targets
+}
+
+func (s source) Start(ctx context.Context) (hlc.Timestamp, error) {
+	first, err := earliest(s.firstTarget.CallAll(ctx, toEach(s.targetGroups(s.targets), s.targets)))
+	return min(first-1, hlc.Timestamp(s.targets.GetCut())), err
+}
+
+func (s source) Pull(ctx context.Context, g cluster.GroupID, r store.Range) (trace.Batch, error) {
+	resp, err := s.pull.Call(ctx, g, &pb.PullRequest{Pass: s.pass, Targets: s.targets, After: uint64(r.After), UpTo: uint64(r.UpTo)})
+	return trace.Batch{Events: resp.GetEvents(), Through: hlc.Timestamp(resp.GetThrough())}, err
+}
+
+func (s source) Exists(ctx context.Context, ref change.Ref) (bool, error) {
+	resp, err := s.missing.Call(ctx, s.rt.Layout().GroupOf(ref.Key), &pb.Refs{Refs: []*recantpb.Ref{ref.Proto()}})
+	return len(resp.GetRefs()) == 0, err
+}
+
+// never is the reply of a group that has no such change.
+var never = &pb.Stamp{Stamp: uint64(hlc.Max)}
+
+func earliest(stamps map[cluster.GroupID]*pb.Stamp, err error) (hlc.Timestamp, error) {
+	least := hlc.Max
+	for _, s := range stamps {
+		least = min(least, hlc.Timestamp(s.GetStamp()))
+	}
+	return least, err
+}
+
+// longestSearch ends the search for a first target well within a call's time limit. The sweep then
+// starts from where the search had got to, which is slower and just as right.
+const longestSearch = 20 * time.Second
+
+func (s *Rollbacks) handleFirstTarget(ctx context.Context, r *replica.Replica, req *pb.Targets) (*pb.Stamp, error) {
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetCut())); err != nil {
+		return nil, err
+	}
+	job := s.budget.Start(budget.Rollback, "")
+	defer job.Pause()
+	set, began := targetSet(req), time.Now()
+	for c, err := range set.Candidates(ctx, job, r.Store(), s.heldBy(r), 0) {
+		if err != nil {
+			return nil, err
+		}
+		if set.Contains(c) || time.Since(began) > longestSearch {
+			return &pb.Stamp{Stamp: uint64(c.Version)}, nil
+		}
+	}
+	return never, nil
+}
+
+// handleNextChange finds the first change to a record above a stamp, in whatever the replica has
+// applied. It asks for no barrier.
+func handleNextChange(_ context.Context, r *replica.Replica, req *pb.Stamp) (*pb.Stamp, error) {
+	after, applied := hlc.Timestamp(req.GetStamp()), r.Store().Applied().Stamp
+	for c, err := range r.Store().Changes(store.Range{After: min(after, applied), UpTo: applied}) {
+		if err != nil {
+			return nil, err
+		}
+		if !isSystem(c) {
+			return &pb.Stamp{Stamp: uint64(c.Version)}, nil
+		}
+	}
+	return never, nil
+}
+
+func isSystem(c *change.Change) bool { return strings.HasPrefix(c.Key, recantpb.SystemPrefix) }
+
+// handleMissing replies with the references that name no change. None may be in the future.
+func (s *Rollbacks) handleMissing(ctx context.Context, r *replica.Replica, req *pb.Refs) (*pb.Refs, error) {
+	var newest uint64
+	for _, ref := range req.GetRefs() {
+		newest = max(newest, ref.GetVersion())
+	}
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(newest)); err != nil {
+		return nil, err
+	}
+	resp := &pb.Refs{}
+	for _, ref := range req.GetRefs() {
+		c, err := r.Store().Change(hlc.Timestamp(ref.GetVersion()))
+		if err != nil && !errors.Is(err, store.ErrNoVersion) {
+			return nil, err
+		}
+		if err != nil || c.Key != ref.GetKey() {
+			resp.Refs = append(resp.Refs, ref)
+		}
+	}
+	return resp, nil
+}
+
+// A sweep holds two batches of each group. They share roundBytes, within these bounds.
+const (
+	roundBytes    = 16 << 20
+	minBatchBytes = 8 << 10
+	maxBatchBytes = 256 << 10
+)
+
+func (s *Rollbacks) handlePull(ctx context.Context, r *replica.Replica, req *pb.PullRequest) (*pb.PullResponse, error) {
+	span := store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: hlc.Timestamp(req.GetUpTo())}
+	if err := s.rt.Reach(ctx, r, span.UpTo); err != nil {
+		return nil, err
+	}
+	job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
+	defer job.Pause()
+	batchBytes := min(max(roundBytes/len(s.rt.Layout().Groups), minBatchBytes), maxBatchBytes)
+	decisions, through, err := readDecisions(r.Store(), req.GetPass(), span, batchBytes)
+	if err != nil {
+		return nil, err
+	}
+	span.UpTo = through
+	set, cut := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut())
+	var events trace.Encoder
+	for c, err := range r.Store().Changes(span) {
+		if err == nil {
+			err = job.Step(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		decisions = encodeDecisions(&events, decisions, c.Version)
+		if !isSystem(c) {
+			events.Add(kindOf(c, set, cut, req.GetPass().GetId()), c)
+		}
+		if len(events.Bytes()) >= batchBytes {
+			through = c.Version
+			break
+		}
+	}
+	encodeDecisions(&events, decisions, through)
+	return &pb.PullResponse{Events: events.Bytes(), Through: uint64(through)}, nil
+}
+
+func kindOf(c *change.Change, set *target.Set, cut hlc.Timestamp, id string) trace.Kind {
+	var late trace.Kind
+	if set.Selects(c) {
+		if c.Version <= cut {
+			return trace.Target
+		}
+		late = trace.AfterCut
+	}
+	switch {
+	case c.Op == change.Revert && c.Rollback == id:
+		return trace.Undo
+	case c.Op == change.Revert:
+		return trace.Revert | late
+	case c.Op == change.Resolve && c.Rollback == id:
+		return trace.Resolve | late
+	case c.ReadPrev():
+		return trace.Edit | late
+	default:
+		return trace.Overwrite | late
+	}
+}
+
+type decision struct {
+	stamp hlc.Timestamp
+	keys  *pb.Decisions
+}
+
+// readDecisions returns a group's conflict decisions from the start of r up to through, which is
+// the end of r unless they pass maxBytes.
+func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (decisions []decision, through hlc.Timestamp, err error) {
+	prefix := decisionRows(p)
+	for row, err := range g.Rows(store.Rollbacks, prefix, prefix+(r.After+1).String()) {
+		if err != nil {
+			return nil, 0, err
+		}
+		d := decision{keys: &pb.Decisions{}}
+		if d.stamp, err = hlc.Parse(row.Key[len(prefix):]); err != nil || d.stamp > r.UpTo {
+			return decisions, r.UpTo, err
+		}
+		if err := d.keys.UnmarshalVT(row.Value); err != nil {
+			return nil, 0, err
+		}
+		decisions = append(decisions, d)
+		if maxBytes -= len(row.Value); maxBytes <= 0 {
+			return decisions, d.stamp, nil
+		}
+	}
+	return decisions, r.UpTo, nil
+}
+
+// encodeDecisions adds those at or below upTo, and returns the rest.
+func encodeDecisions(events *trace.Encoder, decisions []decision, upTo hlc.Timestamp) []decision {
+	for ; len(decisions) > 0 && decisions[0].stamp <= upTo; decisions = decisions[1:] {
+		d := decisions[0]
+		for _, key := range d.keys.GetEdited() {
+			events.Add(trace.Conflict, &change.Change{Key: key, Version: d.stamp})
+		}
+		for _, key := range d.keys.GetOvertaken() {
+			events.Add(trace.Overtaken, &change.Change{Key: key, Version: d.stamp})
+		}
+	}
+	return decisions
+}

@@ -1,0 +1,120 @@
+package rollback
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// statusPatience is how long a status waits for the trace. After that it reports what is known,
+// and traced_to says as of when.
+const statusPatience = 5 * time.Second
+
+// GetRollback returns a rollback's status. If the rollback is at rest, it first brings the trace up
+// to date, so that the counts agree with the conflict list.
+func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *recantpb.GetRollbackRequest) (*recantpb.Rollback, error) {
+	rec, err := s.load(ctx, req.GetId())
+	if err != nil {
+		return nil, err
+	}
+	if rec.state != planning && rec.state != running {
+		brief, cancel := context.WithTimeout(ctx, statusPatience)
+		defer cancel()
+		if _, err := s.traceToNow(brief, rec, by.After); err != nil {
+			s.log.Debug("reporting a rollback with its trace behind", "rollback", rec.ID, "error", err)
+		}
+	}
+	return s.status(ctx, rec)
+}
+
+// ListRollbacks returns a page of statuses in the order of their IDs, with each trace as it stands.
+func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
+	page, err := s.records.Scan(ctx, by, &recantpb.ScanRequest{Prefix: recordPrefix, Limit: pageRows(req.GetLimit()), Cursor: req.GetCursor()})
+	if err != nil {
+		return nil, err
+	}
+	const statusesAtOnce = 8
+	list := make([]*recantpb.Rollback, len(page.GetRecords()))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(statusesAtOnce)
+	for i, stored := range page.GetRecords() {
+		calls.Go(func() error {
+			rec, err := parseRecord(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+			if err == nil {
+				list[i], err = s.status(ctx, rec)
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return &recantpb.ListRollbacksResponse{Rollbacks: list, Cursor: page.GetCursor()}, nil
+}
+
+// statusAfter is status for a request that has taken effect.
+func (s *Rollbacks) statusAfter(ctx context.Context, rec *record) (*recantpb.Rollback, error) {
+	status, err := s.status(ctx, rec)
+	if err != nil {
+		return nil, unfinished(err, "rollback "+rec.ID+" is recorded as "+rec.State)
+	}
+	return status, nil
+}
+
+func (s *Rollbacks) status(ctx context.Context, rec *record) (*recantpb.Rollback, error) {
+	sum, shardsDone, err := s.sumTallies(ctx, rec)
+	if err != nil {
+		return nil, err
+	}
+	traced, err := s.progress.Call(ctx, s.homeGroup(rec.pass()), &pb.TraceRequest{Pass: rec.pass()})
+	if err != nil {
+		return nil, err
+	}
+	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
+	return s.describe(rec, sum, shardsDone, traced), nil
+}
+
+// sumTallies adds up the groups' progress. For a paused or cancelled rollback it also makes sure
+// that every group has stopped, so nobody is told so while a revert can still happen.
+func (s *Rollbacks) sumTallies(ctx context.Context, rec *record) (sum totals, shardsDone uint32, err error) {
+	layout := s.rt.Layout()
+	if rec.state == planned || rec.state == complete {
+		return rec.Totals, layout.Shards, nil
+	}
+	req := &pb.TallyRequest{Pass: rec.pass()}
+	if rec.state == paused || rec.state == cancelled {
+		req.Fence = uint64(rec.version)
+	}
+	tallies, err := s.tally.CallAll(ctx, toEach(s.targetGroups(rec.targets()), req))
+	shardsDone = layout.Shards
+	for g, tally := range tallies {
+		sum.add(tally)
+		s.rt.Clock().Observe(hlc.Timestamp(tally.GetDecidedAt()))
+		if !tally.GetDone() {
+			shardsDone -= layout.ShardCount(g)
+		}
+	}
+	return sum, shardsDone, err
+}
+
+func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {
+	met := traced.GetCounts()
+	return &recantpb.Rollback{
+		Id: rec.ID, State: rec.state, Select: rec.selector, StartedBy: rec.StartedBy, Cut: uint64(rec.cut), Reason: rec.Reason,
+		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(),
+		Counts: &recantpb.RollbackCounts{
+			// The groups, the trace and an earlier plan each count the targets as they come to them.
+			Targets:  max(sum.Targets, met.GetTargets(), rec.Totals.Targets),
+			AfterCut: met.GetAfterCut(),
+			Keys:     sum.Reverted + sum.Conflict + sum.AlreadyUndone,
+			Reverted: sum.Reverted, Conflict: sum.Conflict, AlreadyUndone: sum.AlreadyUndone,
+			Derived: met.GetDerived(), Open: met.GetOpen(), Resolved: met.GetResolved(),
+		},
+	}
+}

@@ -1,0 +1,113 @@
+// Package target says which changes a rollback aims at, and judges what becomes of each key that
+// has one. Both answers depend on history alone.
+package target
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/audit"
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Set is a rollback's targets: the changes at or below its cut that its selector names.
+type Set struct {
+	cut    hlc.Timestamp
+	window store.Range // the selector's from and to
+
+	// Either the targets are listed, by key, or they match.
+	listed  map[string][]hlc.Timestamp
+	matcher *audit.Matcher
+	wider   *audit.Matcher // without the prefix, which has no index
+	reverts bool           // the matcher picks reverts and nothing else; otherwise it picks none
+}
+
+// NewSet returns the targets of a selector that has passed Validate.
+func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
+	s := &Set{cut: cut, window: store.Range{UpTo: hlc.Max}, reverts: sel.GetRollback() != ""}
+	if from := sel.GetFrom(); from != 0 {
+		s.window.After = hlc.Timestamp(from - 1)
+	}
+	if to := sel.GetTo(); to != 0 {
+		s.window.UpTo = hlc.Timestamp(to - 1)
+	}
+	if len(sel.GetChanges()) == 0 {
+		filter := audit.Filter{
+			Actors: sel.GetActors(), Via: sel.GetVia(), Run: sel.GetRun(), Rollback: sel.GetRollback(),
+			Keys: sel.GetKeys(), Prefix: sel.GetPrefix(),
+		}
+		s.matcher = filter.Compile()
+		filter.Prefix = ""
+		s.wider = filter.Compile()
+		return s
+	}
+	s.listed = map[string][]hlc.Timestamp{}
+	for _, ref := range sel.GetChanges() {
+		s.listed[ref.GetKey()] = append(s.listed[ref.GetKey()], hlc.Timestamp(ref.GetVersion()))
+	}
+	for key, versions := range s.listed {
+		slices.Sort(versions)
+		s.listed[key] = slices.Compact(versions)
+	}
+	return s
+}
+
+// Selects reports whether the selector names c, on whichever side of the cut.
+func (s *Set) Selects(c *change.Change) bool {
+	if s.listed != nil {
+		_, found := slices.BinarySearch(s.listed[c.Key], c.Version)
+		return found
+	}
+	return (c.Op == change.Revert) == s.reverts &&
+		c.Version > s.window.After && c.Version <= s.window.UpTo && s.matcher.Matches(c)
+}
+
+// Contains reports whether c is a target.
+func (s *Set) Contains(c *change.Change) bool { return c.Version <= s.cut && s.Selects(c) }
+
+// Groups returns the groups that can hold a target.
+func (s *Set) Groups(layout *cluster.Layout) []cluster.GroupID {
+	if s.listed == nil {
+		return s.matcher.Groups(layout)
+	}
+	groups := map[cluster.GroupID]bool{}
+	for key := range s.listed {
+		groups[layout.GroupOf(key)] = true
+	}
+	return slices.Sorted(maps.Keys(groups))
+}
+
+// Candidates yields a group's targets above after, in ascending order, among other changes that no
+// index rules out: a caller gets to note its progress even where targets are far apart. The group
+// must have reached the cut, and holds says which keys are its own. The Change is reused between steps.
+func (s *Set) Candidates(ctx context.Context, job *budget.Job, g *store.Group, holds func(key string) bool, after hlc.Timestamp) iter.Seq2[*change.Change, error] {
+	if s.listed != nil {
+		return s.listedChanges(g, holds, after)
+	}
+	upTo := min(s.cut, s.window.UpTo)
+	return s.wider.Changes(ctx, job, g, store.Range{After: min(max(after, s.window.After), upTo), UpTo: upTo})
+}
+
+func (s *Set) listedChanges(g *store.Group, holds func(key string) bool, after hlc.Timestamp) iter.Seq2[*change.Change, error] {
+	var own []hlc.Timestamp
+	for key, versions := range s.listed {
+		if holds(key) {
+			own = append(own, versions...)
+		}
+	}
+	slices.Sort(own)
+	return func(yield func(*change.Change, error) bool) {
+		for _, version := range own {
+			if version > after && !yield(g.Change(version)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package target
+
+import (
+	"cmp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Validate refuses a selector that is malformed, or so wide that it is probably a slip.
+func Validate(sel *recantpb.Selector) error {
+	byWho := len(sel.GetActors()) > 0 || sel.GetPrefix() != ""
+	filters := byWho || sel.GetVia() != "" || sel.GetRun() != "" || len(sel.GetKeys()) > 0 || sel.GetFrom() != 0 || sel.GetTo() != 0
+	lists, undoes := len(sel.GetChanges()) > 0, sel.GetRollback() != ""
+	switch {
+	case !filters && !lists && !undoes:
+		return recantpb.Invalidf("the selector is empty: give actor, via, run, keys, prefix, from or to; or changes; or rollback")
+	case lists && undoes, filters && (lists || undoes):
+		return recantpb.Invalidf("select by a filter, by changes or by rollback, but by only one of the three")
+	case byWho && sel.GetRun() == "" && sel.GetFrom() == 0 && !sel.GetAllTime():
+		return recantpb.Invalidf("a selector by actor or prefix reaches back through all of history: add run or from, or all_time if you mean that")
+	case max(sel.GetFrom(), sel.GetTo()) > uint64(hlc.Max):
+		return recantpb.Invalidf("from and to must each be a version or a time")
+	case sel.GetTo() != 0 && sel.GetFrom() > sel.GetTo():
+		return recantpb.Invalidf("from is after to")
+	case max(len(sel.GetActors()), len(sel.GetKeys()), len(sel.GetChanges())) > recantpb.MaxBatchItems:
+		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a selector lists at most %d actors, keys or changes", recantpb.MaxBatchItems)
+	}
+	err := cmp.Or(
+		CheckText("via", sel.GetVia(), recantpb.MaxNameBytes),
+		CheckText("run", sel.GetRun(), recantpb.MaxNameBytes),
+		CheckText("rollback", sel.GetRollback(), recantpb.MaxNameBytes),
+	)
+	if sel.GetPrefix() != "" {
+		err = cmp.Or(err, checkKey("prefix", sel.GetPrefix()))
+	}
+	for _, actor := range sel.GetActors() {
+		err = cmp.Or(err, CheckActor(actor))
+	}
+	for _, key := range sel.GetKeys() {
+		err = cmp.Or(err, checkKey("key", key))
+	}
+	for _, ref := range sel.GetChanges() {
+		err = cmp.Or(err, checkKey("key", ref.GetKey()))
+	}
+	return err
+}
+
+// CheckText refuses text that is not UTF-8 or is longer than maxBytes.
+func CheckText(what, text string, maxBytes int) error {
+	if len(text) > maxBytes || !utf8.ValidString(text) {
+		return recantpb.Invalidf("%s %.40q must be UTF-8 text of at most %d bytes", what, text, maxBytes)
+	}
+	return nil
+}
+
+// CheckActor refuses what cannot be an actor's name.
+func CheckActor(actor string) error {
+	if actor == "" {
+		return recantpb.Invalidf("an actor's name cannot be empty")
+	}
+	return CheckText("actor", actor, recantpb.MaxNameBytes)
+}
+
+func checkKey(what, key string) error {
+	if key == "" {
+		return recantpb.Invalidf("a key cannot be empty")
+	}
+	if strings.HasPrefix(key, recantpb.SystemPrefix) {
+		return recantpb.Invalidf("%s %.40q belongs to the system, whose records cannot be rolled back", what, key)
+	}
+	return CheckText(what, key, recantpb.MaxKeyBytes)
+}

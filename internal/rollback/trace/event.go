@@ -1,0 +1,119 @@
+package trace
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// Kind is what an event means to one rollback.
+type Kind uint8
+
+// The kinds. The last two are decisions, which have a stamp but are not versions.
+const (
+	Edit      Kind = iota // built on its prev
+	Overwrite             // not built on its prev
+	Target
+	Revert    // another rollback's, and not a target
+	Undo      // a revert by this rollback
+	Resolve   // one of this rollback
+	Conflict  // the key got the outcome conflict
+	Overtaken // the same, by the exception for targeted reverts
+
+	// AfterCut is added to the kind of a change that would be a target if it were not above the cut.
+	AfterCut Kind = 1 << 7
+)
+
+// Encoder builds a batch of one group's events, which must be added in ascending order.
+//
+// An event is: the step from the last stamp, the kind, the key, the step back to the version that
+// it follows on the line, and the reads as one length-prefixed field, so that they can be skipped.
+type Encoder struct {
+	buf, reads []byte
+	last       hlc.Timestamp
+}
+
+// Add appends an event. For a decision, only c's Key and Version are used.
+func (e *Encoder) Add(kind Kind, c *change.Change) {
+	follows := c.Prev
+	e.reads = e.reads[:0]
+	switch kind &^ AfterCut {
+	case Revert, Undo:
+		follows = c.Restores
+	case Edit, Overwrite:
+		for _, read := range c.Reads {
+			e.reads = binary.AppendUvarint(appendField(e.reads, read.Key), uint64(c.Version-read.Version))
+		}
+	default:
+	}
+	e.buf = append(binary.AppendUvarint(e.buf, uint64(c.Version-e.last)), byte(kind))
+	e.buf = binary.AppendUvarint(appendField(e.buf, c.Key), uint64(c.Version-follows))
+	e.buf = appendField(e.buf, e.reads)
+	e.last = c.Version
+}
+
+// Bytes returns the batch so far.
+func (e *Encoder) Bytes() []byte { return e.buf }
+
+// event is a decoded event. Its slices point into the batch.
+type event struct {
+	version, follows hlc.Timestamp
+	kind             Kind
+	key, reads       []byte
+}
+
+// next overwrites e, which holds the batch's previous event, with the one that follows.
+func (e *event) next(r *reader) {
+	e.version += hlc.Timestamp(r.uvarint())
+	e.kind = Kind(r.byte())
+	e.key = r.field()
+	e.follows = e.version - hlc.Timestamp(r.uvarint())
+	e.reads = r.field()
+}
+
+var errMalformed = errors.New("trace: malformed data")
+
+func appendField[T string | []byte](buf []byte, field T) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(field))), field...)
+}
+
+// reader takes values off a buffer. After an error the buffer is empty and every value is zero.
+type reader struct {
+	buf []byte
+	err error
+}
+
+func (r *reader) fail() { r.buf, r.err = nil, errMalformed }
+
+func (r *reader) uvarint() uint64 {
+	v, n := binary.Uvarint(r.buf)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.buf = r.buf[n:]
+	return v
+}
+
+func (r *reader) byte() byte {
+	if len(r.buf) == 0 {
+		r.fail()
+		return 0
+	}
+	b := r.buf[0]
+	r.buf = r.buf[1:]
+	return b
+}
+
+func (r *reader) field() []byte {
+	n := r.uvarint()
+	if n > uint64(len(r.buf)) {
+		r.fail()
+		return nil
+	}
+	field := r.buf[:n]
+	r.buf = r.buf[n:]
+	return field
+}

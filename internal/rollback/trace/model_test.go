@@ -1,0 +1,187 @@
+package trace
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// model is a random history, and the rules of docs/rollback.md applied to it the slow way.
+type model struct {
+	*world
+	byKey map[string][]*entry // changes and decisions
+	taint map[change.Ref]bool
+	end   hlc.Timestamp
+}
+
+// The keys include ones that begin with another, and a zero byte.
+var modelKeys = []string{"a", "a\x00", "a\x00b", "ab", "b", "c1", "c2", "c3", "c4", "c5", "é", "z"}
+
+func newModel(seed uint64, events int) *model {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	m := &model{world: newWorld(1+rng.IntN(5), 1+rng.IntN(20), seed), byKey: map[string][]*entry{}, taint: map[change.Ref]bool{}}
+	keys := modelKeys[:1+rng.IntN(len(modelKeys))]
+	versions, targets, decided := map[string][]hlc.Timestamp{}, map[string]bool{}, map[string]bool{}
+	someVersion := func(key string) hlc.Timestamp {
+		all := append([]hlc.Timestamp{0}, versions[key]...)
+		return all[len(all)-1-rng.IntN(1+rng.IntN(len(all)))]
+	}
+	for i := range events {
+		key, beforeCut := keys[rng.IntN(len(keys))], i < events/3
+		m.end = hlc.Timestamp(10 + 2*i)
+		e := &entry{Change: change.Change{Key: key, Version: m.end}}
+		if n := len(versions[key]); n > 0 {
+			e.Prev = versions[key][n-1]
+		}
+		switch roll := rng.IntN(20); {
+		case roll < 3 && beforeCut:
+			e.kind, targets[key] = Target, true
+		case roll < 3 && targets[key] && !decided[key]:
+			e.kind, e.Restores, decided[key] = []Kind{Conflict, Conflict, Overtaken, Undo}[rng.IntN(4)], someVersion(key), true
+		case roll < 6:
+			e.kind, e.Restores = Revert, someVersion(key)
+		case roll < 7 && !beforeCut:
+			e.kind = Resolve
+		default:
+			if roll < 11 || e.Prev == 0 {
+				e.kind = Overwrite
+			}
+			if !beforeCut && rng.IntN(10) == 0 {
+				e.kind |= AfterCut
+			}
+			for range rng.IntN(3) {
+				read := change.Ref{Key: keys[rng.IntN(len(keys))]}
+				read.Version = someVersion(read.Key) + hlc.Timestamp(rng.IntN(5)/4) // an odd version never existed
+				e.Reads = append(e.Reads, read)
+			}
+		}
+		m.add(e)
+		m.byKey[key] = append(m.byKey[key], e)
+		if m.byRef[change.Ref{Key: key, Version: e.Version}] != nil {
+			versions[key] = append(versions[key], e.Version)
+		}
+	}
+	return m
+}
+
+func (e *entry) is(kinds ...Kind) bool { return slices.Contains(kinds, e.kind&^AfterCut) }
+
+func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Version} }
+
+// cause returns the first tainted version that e read, or nil.
+func (m *model) cause(e *entry) *change.Ref {
+	reads := e.Reads
+	if e.is(Edit) {
+		reads = append([]change.Ref{{Key: e.Key, Version: e.Prev}}, reads...)
+	}
+	if i := slices.IndexFunc(reads, m.tainted); i >= 0 {
+		return &reads[i]
+	}
+	return nil
+}
+
+func (m *model) tainted(ref change.Ref) bool {
+	e := m.byRef[ref]
+	if known, ok := m.taint[ref]; ok || e == nil {
+		return known
+	}
+	if e.is(Revert, Undo) {
+		m.taint[ref] = m.tainted(change.Ref{Key: e.Key, Version: e.Restores})
+	} else {
+		m.taint[ref] = e.is(Target) || !e.is(Resolve) && m.cause(e) != nil
+	}
+	return m.taint[ref]
+}
+
+type finding struct {
+	conflict *recantpb.Conflict
+	flagged  []hlc.Timestamp
+	onset    hlc.Timestamp // zero if the line has nothing since its last resolve
+}
+
+func (m *model) past(key string, asOf hlc.Timestamp) []*entry {
+	return slices.DeleteFunc(slices.Clone(m.byKey[key]), func(e *entry) bool { return e.Version > asOf })
+}
+
+// line returns the line of a key with that past, oldest first.
+func (m *model) line(past []*entry) (line []*entry) {
+	var at *entry
+	for _, e := range past {
+		if !e.is(Conflict, Overtaken) {
+			at = e
+		}
+	}
+	for at != nil {
+		next := at.Restores
+		if !at.is(Revert, Undo) {
+			line, next = append(line, at), at.Prev
+		}
+		at = m.byRef[change.Ref{Key: at.Key, Version: next}]
+	}
+	slices.Reverse(line)
+	return line
+}
+
+func first(entries []*entry, kinds ...Kind) *entry {
+	if i := slices.IndexFunc(entries, func(e *entry) bool { return e.is(kinds...) }); i >= 0 {
+		return entries[i]
+	}
+	return nil
+}
+
+func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
+	past := m.past(key, asOf)
+	line, decision := m.line(past), first(past, Conflict, Overtaken)
+	oldest, resolve := first(slices.Concat(line, past), Target), first(line, Resolve)
+	c := &recantpb.Conflict{Key: key, Kind: recantpb.ConflictKind_CONFLICT_KIND_DERIVED, State: recantpb.ConflictState_CONFLICT_STATE_RESOLVED}
+	for _, e := range line {
+		byPlace := decision != nil && e.Version > oldest.Version && (resolve == nil || e.Version < resolve.Version)
+		isFlagged := !e.is(Target) && (byPlace || m.tainted(e.ref()))
+		if isFlagged {
+			f.flagged = append(f.flagged, e.Version)
+		}
+		if isFlagged && c.Because == nil && m.tainted(e.ref()) {
+			c.Because = m.cause(e).Proto()
+		}
+		if e.is(Resolve) {
+			f.onset = 0
+		} else if f.onset == 0 && (isFlagged || e.is(Target)) {
+			f.onset = e.Version
+		}
+	}
+	if f.onset != 0 || decision != nil && decision.is(Overtaken) && resolve == nil {
+		c.State = recantpb.ConflictState_CONFLICT_STATE_OPEN
+	}
+	if decision != nil {
+		c.Kind = recantpb.ConflictKind_CONFLICT_KIND_EDITED
+	}
+	if decision != nil || len(f.flagged) > 0 {
+		f.conflict = c
+	}
+	return f
+}
+
+func (m *model) keys() []string { return slices.Sorted(maps.Keys(m.byKey)) }
+
+func (m *model) counts(asOf hlc.Timestamp) (c Counts) {
+	count := func(n *uint64, holds bool) {
+		if holds {
+			*n++
+		}
+	}
+	for _, key := range m.keys() {
+		for _, e := range m.past(key, asOf) {
+			count(&c.Targets, e.is(Target))
+			count(&c.AfterCut, e.kind&AfterCut != 0)
+		}
+		listed := m.finding(key, asOf).conflict
+		count(&c.Derived, listed.GetKind() == recantpb.ConflictKind_CONFLICT_KIND_DERIVED)
+		count(&c.Open, listed.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN)
+		count(&c.Resolved, listed.GetState() == recantpb.ConflictState_CONFLICT_STATE_RESOLVED)
+	}
+	return c
+}

@@ -1,0 +1,181 @@
+package trace
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Rows is the durable, ordered space that one trace has to itself.
+type Rows interface {
+	// Scan yields the rows that have the prefix and are at or above from, in order.
+	Scan(prefix, from string) iter.Seq2[store.Row, error]
+	// Save returns once all the rows are durable and visible to Scan. If it fails, any of them may be.
+	Save(ctx context.Context, rows []store.Row) error
+}
+
+// A span row holds a run of consecutive spans of one key, and is named by the key, the first
+// span's version and the run's length. Spans depend on history alone, so a name always has the
+// same content. That is why saving needs no atomicity and no fence: whatever an interrupted or
+// deposed sweep leaves behind is true, and readers only have to skip the overlap between runs.
+const (
+	checkpointRow = "c"
+	spanRows      = "s"
+	maxRunSpans   = 64
+	runSuffixLen  = 1 + 8 + 1
+)
+
+// The shapes of a stored span.
+const (
+	plainSpan byte = iota
+	jumpSpan
+	becauseSpan
+)
+
+// appendRowKey adds one to each byte of key. UTF-8 has no 0xff, so that frees zero to end the key,
+// and rows sort as their keys do.
+func appendRowKey[T string | []byte](buf []byte, key T) []byte {
+	buf = append(buf, spanRows...)
+	for i := range len(key) {
+		buf = append(buf, key[i]+1)
+	}
+	return buf
+}
+
+func recordKey(escaped string) string {
+	key := []byte(escaped)
+	for i := range key {
+		key[i]--
+	}
+	return string(key)
+}
+
+func encodeRun(key []byte, run []span) store.Row {
+	var scratch [96]byte
+	name := append(appendRowKey(scratch[:0], key), 0)
+	name = append(binary.BigEndian.AppendUint64(name, uint64(run[0].from)), byte(len(run)))
+	value, last := make([]byte, 0, 16*len(run)), run[0].from
+	for _, s := range run {
+		value = binary.AppendUvarint(binary.AppendUvarint(value, uint64(s.from-last)), uint64(s.state))
+		switch {
+		case s.jumps:
+			value = binary.AppendUvarint(append(value, jumpSpan), uint64(s.from-s.restores))
+		case s.because.Version != 0:
+			value = binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.because.Version))
+			if s.because.Key == string(key) {
+				s.because.Key = ""
+			}
+			value = appendField(value, s.because.Key)
+		default:
+			value = append(value, plainSpan)
+		}
+		last = s.from
+	}
+	return store.Row{Key: string(name), Value: value}
+}
+
+// addRun appends those of a row's spans that are new and at or below asOf.
+func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) error {
+	r := reader{buf: value}
+	for from := first; len(r.buf) > 0; {
+		from += hlc.Timestamp(r.uvarint())
+		s := span{from: from, state: state(r.uvarint())}
+		switch r.byte() {
+		case plainSpan:
+		case jumpSpan:
+			s.jumps, s.restores = true, from-hlc.Timestamp(r.uvarint())
+		case becauseSpan:
+			s.because = change.Ref{Key: h.Key, Version: from - hlc.Timestamp(r.uvarint())}
+			if other := r.field(); len(other) > 0 {
+				s.because.Key = string(other)
+			}
+		default:
+			r.fail()
+		}
+		if s.restores >= from {
+			r.fail()
+		}
+		if r.err == nil && from <= asOf && (len(h.spans) == 0 || from > h.spans[len(h.spans)-1].from) {
+			h.spans = append(h.spans, s)
+		}
+	}
+	return r.err
+}
+
+// Histories yields, in key order, each key with the prefix and at or above from that has a span at
+// or below asOf. The trace must have been saved through asOf. The History is reused between steps.
+func Histories(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+	return histories(rows.Scan(string(appendRowKey(nil, prefix)), string(appendRowKey(nil, max(prefix, from)))), asOf)
+}
+
+// HistoryOf returns one key's spans, on the same terms as Histories.
+func HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
+	prefix := string(append(appendRowKey(nil, key), 0))
+	for h, err := range histories(rows.Scan(prefix, prefix), asOf) {
+		return h, err
+	}
+	return &History{Key: key}, nil
+}
+
+func histories(rows iter.Seq2[store.Row, error], asOf hlc.Timestamp) iter.Seq2[*History, error] {
+	return func(yield func(*History, error) bool) {
+		var h History
+		var current string
+		for row, err := range rows {
+			if err == nil && len(row.Key) < len(spanRows)+runSuffixLen {
+				err = errMalformed
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			end := len(row.Key) - runSuffixLen
+			if escaped := row.Key[len(spanRows):end]; escaped != current {
+				if len(h.spans) > 0 && !yield(&h, nil) {
+					return
+				}
+				current, h.Key, h.spans = escaped, recordKey(escaped), h.spans[:0]
+			}
+			first := hlc.Timestamp(binary.BigEndian.Uint64([]byte(row.Key[end+1:])))
+			if err := h.addRun(first, row.Value, asOf); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		if len(h.spans) > 0 {
+			yield(&h, nil)
+		}
+	}
+}
+
+// Progress is how far a trace has come.
+type Progress struct {
+	// Through is the watermark: every event at or below it is accounted for, and no other.
+	Through hlc.Timestamp
+	// LastFlag is the newest tainted change that is not a target.
+	LastFlag hlc.Timestamp
+	Counts
+}
+
+// Checkpoint returns the saved progress, which is zero if the trace has never been saved.
+func Checkpoint(rows Rows) (p Progress, err error) {
+	for row, err := range rows.Scan(checkpointRow, checkpointRow) {
+		if err == nil {
+			_, err = binary.Decode(row.Value, binary.BigEndian, &p)
+		}
+		return p, err
+	}
+	return p, nil
+}
+
+func saveCheckpoint(ctx context.Context, rows Rows, p Progress) error {
+	value, err := binary.Append(nil, binary.BigEndian, p)
+	if err != nil {
+		return err
+	}
+	return rows.Save(ctx, []store.Row{{Key: checkpointRow, Value: value}})
+}

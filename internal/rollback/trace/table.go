@@ -1,0 +1,113 @@
+package trace
+
+import (
+	"hash/maphash"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// slot is what the sweep needs to know of a key in order to take most events without reading a row.
+type slot struct {
+	first hlc.Timestamp // where the key's first span begins; zero if it has none
+	since hlc.Timestamp // the line has had its present state since this version
+	head  hlc.Timestamp // the newest version that the sweep has seen, if any
+	// newest numbers the key's newest span in the backlog, if it is still there.
+	newest uint64
+	hash   uint64
+	check  uint32
+	state  state
+}
+
+// table finds a key's slot by a 96-bit fingerprint under seeds that nobody outside the process
+// knows. With 5 million slots and 2 billion keys, the odds of any mix-up are 1 in 10^13. It holds
+// no keys and no pointers, so it costs the garbage collector nothing.
+//
+// It is open addressing with linear probing, and not a Go map, because the sweep's time goes on
+// cache misses: the tags are small enough to stay cached, so an absent key costs none and a present
+// one costs one.
+type table struct {
+	seed, checkSeed maphash.Seed
+	tags            []uint8 // seven bits of each slot's hash, or zero if it is free
+	slots           []slot  // a power of two, at most three quarters used
+	used            int
+	// evicted is a Bloom filter of the keys whose slots were dropped, or nil if none were.
+	evicted []uint64
+}
+
+// evictedWords makes the filter 32 MiB, which is wrong for about 1 key in 70 once it holds 20 million.
+const evictedWords = 1 << 22
+
+func newTable() *table {
+	t := &table{seed: maphash.MakeSeed(), checkSeed: maphash.MakeSeed()}
+	t.reset(16)
+	return t
+}
+
+func (t *table) reset(size int) { t.tags, t.slots, t.used = make([]uint8, size), make([]slot, size), 0 }
+
+func (t *table) check(key []byte) uint32 { return uint32(maphash.Bytes(t.checkSeed, key)) }
+
+func tagOf(hash uint64) uint8 { return uint8(hash>>56) | 1 }
+
+// find returns the key's slot, which is valid until the next add. If there is none, maybeEvicted
+// says whether the rows have to be asked.
+func (t *table) find(key []byte) (s *slot, maybeEvicted bool) {
+	hash, mask := maphash.Bytes(t.seed, key), uint64(len(t.tags)-1)
+	for i := hash & mask; t.tags[i] != 0; i = (i + 1) & mask {
+		if t.tags[i] == tagOf(hash) && t.slots[i].hash == hash && t.slots[i].check == t.check(key) {
+			return &t.slots[i], false
+		}
+	}
+	word, bits := filterBits(hash)
+	return nil, t.evicted != nil && t.evicted[word]&bits == bits
+}
+
+// add makes a slot for a key that has none, from its saved spans.
+func (t *table) add(key []byte, spans []span) *slot {
+	if t.used >= len(t.slots)/4*3 {
+		tags, slots := t.tags, t.slots
+		t.reset(2 * len(slots))
+		for i, tag := range tags {
+			if tag != 0 {
+				t.place(slots[i])
+			}
+		}
+	}
+	s := slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
+	if len(spans) > 0 {
+		last := spans[len(spans)-1]
+		s.first, s.since, s.state = spans[0].from, last.from, last.state
+	}
+	return t.place(s)
+}
+
+func (t *table) place(s slot) *slot {
+	mask := uint64(len(t.tags) - 1)
+	i := s.hash & mask
+	for t.tags[i] != 0 {
+		i = (i + 1) & mask
+	}
+	t.tags[i], t.slots[i] = tagOf(s.hash), s
+	t.used++
+	return &t.slots[i]
+}
+
+// evict drops every slot. All spans must have been saved.
+func (t *table) evict() {
+	if t.evicted == nil {
+		t.evicted = make([]uint64, evictedWords)
+	}
+	for i, tag := range t.tags {
+		if tag != 0 && t.slots[i].first != 0 {
+			word, bits := filterBits(t.slots[i].hash)
+			t.evicted[word] |= bits
+		}
+	}
+	clear(t.tags)
+	t.used = 0
+}
+
+// filterBits picks three bits in one word, so that a look-up misses the cache once.
+func filterBits(hash uint64) (word, bits uint64) {
+	return hash % evictedWords, 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
+}

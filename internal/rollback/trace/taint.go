@@ -1,0 +1,177 @@
+package trace
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// take applies one event. Everything that it read or followed has been taken before it.
+func (t *Trace) take(ctx context.Context, e *event) error {
+	if e.kind&AfterCut != 0 {
+		t.progress.AfterCut++
+	}
+	kind := e.kind &^ AfterCut
+	s, err := t.slotOf(e.key)
+	if err != nil {
+		return err
+	}
+	var was state
+	if s != nil {
+		was = s.state
+	}
+	next := unsaved{from: e.version, state: was}
+	var because []byte
+	switch kind {
+	case Target:
+		t.progress.Targets++
+		next.state |= tainted | targeted | unsettled | aimed
+	case Resolve:
+		next.state = was&^(tainted|unsettled|trailing) | resolved
+	case Conflict:
+		next.state |= edited
+	case Overtaken:
+		next.state |= edited | overtaken
+	case Revert, Undo:
+		if s == nil || s.first == 0 {
+			return nil
+		}
+		restored, err := t.stateAt(s, e.key, e.follows)
+		if err != nil {
+			return err
+		}
+		next.state, next.jumps, next.other = restored&^ofKey|was&ofKey, true, e.follows
+		if kind == Undo {
+			next.state &^= aimed // so the edits that follow need no span
+		}
+	case Edit, Overwrite:
+		causeKey, cause := e.key, e.follows
+		if kind == Overwrite || !was.has(tainted) {
+			if causeKey, cause, err = t.taintedRead(ctx, e); err != nil {
+				return err
+			}
+			if len(e.reads) > 0 && s != nil && t.table.evicted != nil {
+				s, _ = t.table.find(e.key) // loading another key's slot may have moved this one
+			}
+		}
+		next.state &^= tainted
+		if was.has(aimed) && !was.has(targeted|resolved) {
+			next.state |= trailing
+		}
+		if cause != 0 {
+			next.state |= tainted | flagged | unsettled
+			t.progress.LastFlag = e.version
+			if !was.has(flagged) {
+				because, next.other = causeKey, cause
+			}
+		}
+	default:
+		return errMalformed
+	}
+
+	if next.state != was || next.jumps {
+		if s == nil {
+			s = t.table.add(e.key, nil)
+		}
+		t.begin(s, next, e.key, because)
+	}
+	if s != nil && kind < Conflict {
+		s.head = e.version
+	}
+	return nil
+}
+
+// begin starts a new span for a key.
+func (t *Trace) begin(s *slot, next unsaved, key, because []byte) {
+	t.progress.move(s.state, next.state)
+	if s.first == 0 {
+		s.first = next.from
+	}
+	if (s.state^next.state)&^ofKey != 0 {
+		s.since = next.from
+	}
+	next.older = s.newest
+	s.state, s.newest = next.state, t.backlog.add(next, key, because)
+}
+
+// taintedRead returns the first of an event's declared reads that is tainted, or a zero version.
+func (t *Trace) taintedRead(ctx context.Context, e *event) ([]byte, hlc.Timestamp, error) {
+	r := reader{buf: e.reads}
+	for len(r.buf) > 0 {
+		key, version := r.field(), e.version-hlc.Timestamp(r.uvarint())
+		if bad, err := t.isTainted(ctx, key, version); bad || err != nil {
+			return key, version, err
+		}
+	}
+	return nil, 0, r.err
+}
+
+func (t *Trace) isTainted(ctx context.Context, key []byte, version hlc.Timestamp) (bool, error) {
+	s, err := t.slotOf(key)
+	if s == nil {
+		return false, err
+	}
+	if then, err := t.stateAt(s, key, version); !then.has(tainted) {
+		return false, err
+	}
+	if version == s.head || version == s.first {
+		return true, nil
+	}
+	// Nothing checks a declared read when it is written, so it may name a version that never was.
+	ref := change.Ref{Key: string(key), Version: version}
+	exists, asked := t.exists[ref]
+	if !asked {
+		t.pacer.Pause()
+		if exists, err = t.source.Exists(ctx, ref); err != nil {
+			return false, err
+		}
+		remember(t.exists, ref, exists)
+	}
+	return exists, nil
+}
+
+// slotOf returns the key's slot, or nil if the key certainly has no span.
+func (t *Trace) slotOf(key []byte) (*slot, error) {
+	s, maybeEvicted := t.table.find(key)
+	if !maybeEvicted {
+		return s, nil
+	}
+	h, err := HistoryOf(t.rows, string(key), t.saved.Through)
+	if err != nil {
+		return nil, err
+	}
+	return t.table.add(key, h.spans), nil
+}
+
+// stateAt returns the state of a key's line at one of its versions.
+func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, error) {
+	switch {
+	case version >= s.since:
+		return s.state, nil
+	case version < s.first:
+		return 0, nil
+	case version > t.saved.Through:
+		if then, ok := t.backlog.at(s.newest, version); ok {
+			return then, nil
+		}
+	}
+	h := t.histories[string(key)]
+	if h == nil {
+		var err error
+		if h, err = HistoryOf(t.rows, string(key), t.saved.Through); err != nil {
+			return 0, err
+		}
+		remember(t.histories, h.Key, h)
+	}
+	return h.at(version), nil
+}
+
+const maxRemembered = 4096
+
+func remember[K comparable, V any](cache map[K]V, key K, value V) {
+	if len(cache) >= maxRemembered {
+		clear(cache)
+	}
+	cache[key] = value
+}

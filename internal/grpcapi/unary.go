@@ -1,0 +1,76 @@
+package grpcapi
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/harbor-mutual/recant/internal/service"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// describe binds the service's calls. The generated handlers are not used, because they decode a
+// request before anything can ask who sent it or how much memory it would take.
+func (a *api) describe() *grpc.ServiceDesc {
+	s := a.service
+	return &grpc.ServiceDesc{
+		ServiceName: recantpb.Recant_ServiceDesc.ServiceName,
+		Metadata:    recantpb.Recant_ServiceDesc.Metadata,
+		Streams:     []grpc.StreamDesc{{StreamName: "Stream", Handler: a.serveStream, ServerStreams: true, ClientStreams: true}},
+		Methods: []grpc.MethodDesc{
+			unary(a, "Get", s.Get),
+			unary(a, "Write", s.Write),
+			unary(a, "Read", s.Read),
+			unary(a, "Scan", s.Scan),
+			unary(a, "Audit", s.Audit),
+			unary(a, "CreateRollback", s.CreateRollback),
+			unary(a, "ControlRollback", s.ControlRollback),
+			unary(a, "GetRollback", s.GetRollback),
+			unary(a, "ListRollbacks", s.ListRollbacks),
+			unary(a, "ListRollbackKeys", s.ListRollbackKeys),
+			unary(a, "ListConflicts", s.ListConflicts),
+			unary(a, "GetConflict", s.GetConflict),
+			unary(a, "SetSuspension", s.SetSuspension),
+			unary(a, "ListSuspensions", s.ListSuspensions),
+			unary(a, "IssueToken", s.IssueToken),
+			unary(a, "Routes", s.Routes),
+			unary(a, "Status", s.Status),
+			unary(a, "Vouch", s.Vouch),
+		},
+	}
+}
+
+// unary binds one call. Interceptors are not run.
+func unary[Req any, PReq interface {
+	*Req
+	message
+}, Resp any](a *api, name string, call func(context.Context, service.Caller, PReq) (*Resp, error)) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		// It fails only if the client has gone.
+		defer func() { _ = grpc.SetHeader(ctx, a.replyHeader()) }()
+		caller, err := a.authenticate(ctx)
+		if err != nil {
+			return nil, a.service.Refuse(err)
+		}
+		req := PReq(new(Req))
+		in := incoming{message: req}
+		if err := decode(&in); err != nil {
+			return nil, err
+		}
+		if in.err != nil {
+			return nil, a.service.Refuse(in.err)
+		}
+		return call(ctx, caller, req)
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+func (a *api) authenticate(ctx context.Context) (service.Caller, error) {
+	md, _ := metadata.FromIncomingContext(ctx)
+	return a.service.Authenticate(md.Get)
+}
+
+func (a *api) replyHeader() metadata.MD {
+	return metadata.Pairs(service.HeaderAfter, a.service.After().String())
+}

@@ -1,0 +1,80 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxBodyBytes fits 10,000 of the longest keys, or the largest write with all its reads.
+	maxBodyBytes      = 16 << 20
+	maxBatchBodyBytes = recantpb.MaxMessageBytes
+
+	// bodyBudgetBytes is for all of a node's requests together. The first freeBodyBytes of each are not
+	// counted, so that large batches cannot crowd out single edits.
+	bodyBudgetBytes = 4 * maxBatchBodyBytes
+	freeBodyBytes   = 64 << 10
+
+	// bodyTimeout frees the budget that a stalled upload holds.
+	bodyTimeout = time.Minute
+)
+
+var errNoBodyBudget = &recantpb.Error{
+	Code: recantpb.Code_CODE_OVERLOADED, Message: "the node is receiving too many large requests", RetryAfterMs: 1000,
+}
+
+// body is a request's body, which draws on the budget as its bytes arrive.
+type body struct {
+	h          *handler
+	w          http.ResponseWriter
+	r          *http.Request
+	limited    io.Reader
+	read, held int64
+}
+
+// readAll returns the body. It reads nothing if the declared length is over the limit, and
+// otherwise stops at the limit.
+func (b *body) readAll(limit int64) ([]byte, error) {
+	tooLarge := func() error {
+		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the body is over the limit of %d bytes for this call", limit)
+	}
+	if b.r.ContentLength > limit {
+		return nil, tooLarge()
+	}
+	// Setting a deadline fails only on a connection that is closed, and then so does the read.
+	conn := http.NewResponseController(b.w)
+	_ = conn.SetReadDeadline(time.Now().Add(bodyTimeout))
+	b.limited = http.MaxBytesReader(b.w, b.r.Body, limit)
+	data, err := io.ReadAll(b)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Left in place, the deadline would cancel a call that is still running.
+	_ = conn.SetReadDeadline(time.Time{})
+	return data, nil
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	n, err := b.limited.Read(p)
+	b.read += int64(n)
+	if more := b.read - freeBodyBytes - b.held; more > 0 {
+		if !b.h.bodyBudget.TryAcquire(more) {
+			return n, errNoBodyBudget
+		}
+		b.held += more
+	}
+	return n, err
+}
+
+func (b *body) release() {
+	if b.held > 0 {
+		b.h.bodyBudget.Release(b.held)
+	}
+}

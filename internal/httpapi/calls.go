@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/service"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// calls lists the routes that need a token.
+func (h *handler) calls() []route {
+	const (
+		get, put, patch, post, del = http.MethodGet, http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete
+
+		record   = "/v1/records/{name...}"
+		rollback = "/v1/rollbacks/{id}"
+	)
+	s := h.service
+	return []route{
+		bind(h, get, record, fromURL(getRequest), h.getOne),
+		bind(h, put, record, writeRequest(recantpb.Op_OP_PUT), h.writeOne),
+		bind(h, patch, record, writeRequest(recantpb.Op_OP_PATCH), h.writeOne),
+		bind(h, del, record, writeRequest(recantpb.Op_OP_DELETE), h.writeOne),
+		bind(h, post, "/v1/write", fromBody(maxBatchBodyBytes, apijson.DecodeBatch), h.writeBatch),
+		bind(h, post, "/v1/read", fromBody(maxBodyBytes, apijson.DecodeRead), s.Read),
+		bind(h, get, "/v1/records", fromURL(scanRequest), s.Scan),
+		bind(h, post, "/v1/audit", fromBody(maxBodyBytes, apijson.DecodeAudit), s.Audit),
+
+		bind(h, post, "/v1/rollbacks", fromBody(maxBodyBytes, apijson.DecodeCreateRollback), s.CreateRollback),
+		bind(h, get, "/v1/rollbacks", fromURL(rollbacksRequest), s.ListRollbacks),
+		bind(h, get, rollback, fromURL(rollbackRequest), s.GetRollback),
+		bind(h, post, rollback+"/start", controlRequest(recantpb.RollbackAction_ROLLBACK_ACTION_START), s.ControlRollback),
+		bind(h, post, rollback+"/pause", controlRequest(recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE), s.ControlRollback),
+		bind(h, post, rollback+"/resume", controlRequest(recantpb.RollbackAction_ROLLBACK_ACTION_RESUME), s.ControlRollback),
+		bind(h, post, rollback+"/cancel", controlRequest(recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL), s.ControlRollback),
+		bind(h, get, rollback+"/keys", fromURL(rollbackKeysRequest), s.ListRollbackKeys),
+		bind(h, get, rollback+"/conflicts", fromURL(conflictsRequest), s.ListConflicts),
+		bind(h, get, rollback+"/conflicts/{name...}", fromURL(conflictRequest), s.GetConflict),
+
+		bind(h, get, "/v1/suspensions", noInput[recantpb.ListSuspensionsRequest], s.ListSuspensions),
+		bind(h, put, "/v1/suspensions/{name...}", suspensionRequest(true), s.SetSuspension),
+		bind(h, del, "/v1/suspensions/{name...}", suspensionRequest(false), s.SetSuspension),
+		bind(h, post, "/v1/tokens", fromBody(maxBodyBytes, apijson.DecodeIssueToken), s.IssueToken),
+		bind(h, get, "/v1/status", noInput[recantpb.StatusRequest], s.Status),
+		bind(h, get, "/v1/routes", noInput[recantpb.RoutesRequest], s.Routes),
+		bind(h, post, "/v1/nodes/{id}/vouch", vouchRequest, s.Vouch),
+	}
+}
+
+func (h *handler) getOne(ctx context.Context, c service.Caller, req *recantpb.GetRequest) (any, error) {
+	resp, err := h.service.Get(ctx, c, req)
+	if err != nil {
+		return nil, err
+	}
+	switch record := resp.Records[0]; {
+	case record.Error != nil:
+		return nil, record.Error
+	case len(record.Value) == 0:
+		return apijson.NotFound(record), nil
+	default:
+		return record, nil
+	}
+}
+
+func (h *handler) writeOne(ctx context.Context, c service.Caller, w *recantpb.Write) (apijson.Result, error) {
+	resp, err := h.service.Write(ctx, c, &recantpb.WriteRequest{Writes: []*recantpb.Write{w}})
+	if err != nil {
+		return apijson.Result{}, err
+	}
+	if failure := resp.Results[0].Error; failure != nil {
+		return apijson.Result{}, failure
+	}
+	return apijson.ResultOf(w.Key, resp.Results[0]), nil
+}
+
+func (h *handler) writeBatch(ctx context.Context, c service.Caller, items []apijson.Item) (apijson.Results, error) {
+	writes := make([]*recantpb.Write, len(items))
+	for i, item := range items {
+		writes[i] = item.Write
+	}
+	resp, err := h.service.Write(ctx, c, &recantpb.WriteRequest{Writes: writes})
+	if err != nil {
+		return apijson.Results{}, err
+	}
+	results := make([]apijson.Result, len(items))
+	for i, item := range items {
+		results[i] = apijson.ResultOf(item.Key, resp.Results[i])
+		if item.Err != nil {
+			results[i].Error = recantpb.AsError(item.Err, recantpb.Code_CODE_INVALID)
+		}
+	}
+	return apijson.Results{Results: results}, nil
+}

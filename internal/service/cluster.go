@@ -1,0 +1,100 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Cluster reports on the nodes and acts on them.
+type Cluster interface {
+	Status(ctx context.Context) (*recantpb.StatusResponse, error)
+	Vouch(ctx context.Context, node string) (*recantpb.VouchResponse, error)
+	// Ready returns nil if this node should be sent traffic.
+	Ready() error
+}
+
+// Routes returns where each shard's replicas are.
+func (s *Service) Routes(ctx context.Context, c Caller, _ *recantpb.RoutesRequest) (*recantpb.RoutesResponse, error) {
+	return serve(ctx, s, c, rule{name: "routes", unordered: true}, func() (*recantpb.RoutesResponse, error) {
+		return s.deps.Router.Routes(), nil
+	})
+}
+
+// Status describes the nodes and the shards.
+func (s *Service) Status(ctx context.Context, c Caller, _ *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
+	return serve(ctx, s, c, rule{name: "status", unordered: true}, func() (*recantpb.StatusResponse, error) {
+		return s.deps.Cluster.Status(ctx)
+	})
+}
+
+const (
+	vouchKeyPrefix = recantpb.SystemPrefix + "vouch/"
+
+	// How long a vouch tries to be recorded before it acts, and after.
+	recordBeforeFor = 2 * time.Second
+	recordAfterFor  = 20 * time.Second
+	recordRetryGap  = 200 * time.Millisecond
+)
+
+// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
+//
+// It is recorded first if it can be. But the shard that would hold the record may be one of those
+// that wait for this very vouch. Then it acts first, and reports success only once it is recorded.
+func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchRequest) (*recantpb.VouchResponse, error) {
+	return serve(ctx, s, c, rule{name: "vouch", anyOf: operators, changes: true}, func() (*recantpb.VouchResponse, error) {
+		if err := cmp.Or(c.checkUnlimited("vouching for a node"), checkReason(req.Reason), s.checkNode(req.Node)); err != nil {
+			return nil, err
+		}
+		w, err := c.systemWrite(vouchKeyPrefix+req.Node, map[string]string{"node": req.Node}, req.Reason)
+		if err != nil {
+			return nil, err
+		}
+		unrecorded := s.recordWithin(ctx, c, w, recordBeforeFor)
+		if unrecorded != nil && !isTransient(unrecorded) {
+			return nil, unrecorded
+		}
+		resp, err := s.deps.Cluster.Vouch(ctx, req.Node)
+		if err != nil || unrecorded == nil {
+			return resp, err
+		}
+		// The operator hanging up must not keep it out of history.
+		if err := s.recordWithin(context.WithoutCancel(ctx), c, w, recordAfterFor); err != nil {
+			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+				"the vouch for %s took effect, but is not yet in history; send it again to record it (%v)", req.Node, err)
+		}
+		return resp, nil
+	})
+}
+
+func (s *Service) checkNode(name string) error {
+	if !slices.ContainsFunc(s.deps.Router.Routes().Nodes, func(n *recantpb.NodeAddress) bool { return n.Name == name }) {
+		return recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no node named %.100q", name)
+	}
+	return nil
+}
+
+// recordWithin repeats w until it is applied or refused, or the time is up.
+func (s *Service) recordWithin(ctx context.Context, c Caller, w *recantpb.Write, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		err := s.record(ctx, c, w)
+		if !isTransient(err) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(recordRetryGap):
+		}
+	}
+}
+
+func isTransient(err error) bool {
+	code := recantpb.CodeOf(err)
+	return code == recantpb.Code_CODE_UNAVAILABLE || code == recantpb.Code_CODE_OUTCOME_UNKNOWN || code == recantpb.Code_CODE_OVERLOADED
+}

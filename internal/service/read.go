@@ -1,0 +1,136 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Records reads and writes records, wherever they are.
+type Records interface {
+	Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error)
+	Write(ctx context.Context, by records.Author, writes []*recantpb.Write) []*recantpb.WriteResult
+	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
+	Scan(ctx context.Context, by records.Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error)
+}
+
+// Audits pages through history.
+type Audits interface {
+	Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error)
+}
+
+var (
+	readers  = []auth.Role{auth.Reader}
+	auditors = []auth.Role{auth.Auditor}
+)
+
+// readRule gives the present to readers and the past to auditors.
+func readRule(name string, asOf uint64) rule {
+	if asOf != 0 {
+		return rule{name: name + "_as_of", anyOf: auditors}
+	}
+	return rule{name: name, anyOf: readers}
+}
+
+func (c Caller) checkReadKey(key string) error {
+	return cmp.Or(c.checkKey(key), c.checkSystemRead(key))
+}
+
+// Get reads each key on its own. A key that is refused gets an error, and the others are read.
+func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
+	return serve(ctx, s, c, readRule("get", req.AsOf), func() (*recantpb.GetResponse, error) {
+		if err := checkCount("keys", len(req.Keys), recantpb.MaxBatchItems); err != nil {
+			return nil, err
+		}
+		var all []*recantpb.Record // made at the first refusal, which is rare
+		count, allowed := len(req.Keys), req.Keys[:0]
+		for i, key := range req.Keys {
+			err := c.checkReadKey(key)
+			if err == nil {
+				allowed = append(allowed, key)
+				continue
+			}
+			if all == nil {
+				all = make([]*recantpb.Record, count)
+			}
+			all[i] = &recantpb.Record{Key: key, Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
+		}
+		req.Keys = allowed
+		resp, err := s.deps.Records.Get(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		if all != nil {
+			resp.Records = fillGaps(all, resp.Records)
+		}
+		countItems(s.metrics, "get", resp.Records)
+		return resp, nil
+	})
+}
+
+// fillGaps puts read, in order, into the nil elements of all.
+func fillGaps(all, read []*recantpb.Record) []*recantpb.Record {
+	for i := range all {
+		if all[i] == nil {
+			all[i], read = read[0], read[1:]
+		}
+	}
+	return all
+}
+
+// Read reads all its keys from one snapshot, or fails.
+func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error) {
+	return serve(ctx, s, c, readRule("read", req.AsOf), func() (*recantpb.ReadResponse, error) {
+		if len(req.Keys) == 0 {
+			return nil, recantpb.Invalidf("a read needs at least one key")
+		}
+		if err := checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey); err != nil {
+			return nil, err
+		}
+		return s.deps.Records.Read(ctx, c.After, req)
+	})
+}
+
+// Scan returns a page of the records under a prefix.
+func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
+	return serve(ctx, s, c, readRule("scan", req.AsOf), func() (*recantpb.ScanResponse, error) {
+		err := cmp.Or(checkPrefix(req.Prefix), c.checkReach(req.Prefix), c.checkSystemRead(req.Prefix), s.openPage(&req.Limit, &req.Cursor))
+		if err != nil {
+			return nil, err
+		}
+		resp, err := s.deps.Records.Scan(ctx, c.author(), req)
+		if err != nil {
+			return nil, err
+		}
+		s.seal(&resp.Cursor)
+		return resp, nil
+	})
+}
+
+// Audit returns a page of history.
+func (s *Service) Audit(ctx context.Context, c Caller, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
+	return serve(ctx, s, c, rule{name: "audit", anyOf: auditors}, func() (*recantpb.AuditResponse, error) {
+		if err := cmp.Or(c.checkFilter(req), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+			return nil, err
+		}
+		if len(req.Keys) == 0 {
+			if err := c.checkReach(req.Prefix); err != nil {
+				return nil, err
+			}
+		}
+		if req.To != 0 && req.From > req.To {
+			return nil, recantpb.Invalidf("from is later than to")
+		}
+		resp, err := s.deps.Audits.Page(ctx, c.author(), req)
+		if err != nil {
+			return nil, err
+		}
+		c.hideReads(resp.Changes)
+		s.seal(&resp.Cursor)
+		return resp, nil
+	})
+}

@@ -1,0 +1,139 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+var writeRule = rule{name: "write", anyOf: []auth.Role{auth.Writer}, changes: true}
+
+// Write applies each item on its own: one that is refused gets an error, and the others go ahead.
+// If Write itself fails, no item was applied. A nil item stands for one that the transport could
+// not decode; it keeps its place and gets the code "invalid".
+func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteRequest) (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, writeRule, func() (*recantpb.WriteResponse, error) {
+		if err := checkBatch(req.Writes); err != nil {
+			return nil, err
+		}
+		b := batch{writes: req.Writes}
+		for i, w := range b.writes {
+			b.refuseIf(i, c.prepare(w))
+		}
+		s.admitReads(ctx, &b)
+		results := s.deps.Records.Write(ctx, c.author(), b.writes)
+		for i, failure := range b.refused {
+			results[i] = &recantpb.WriteResult{Error: failure}
+		}
+		countItems(s.metrics, "write", results)
+		return &recantpb.WriteResponse{Results: results}, nil
+	})
+}
+
+type batch struct {
+	// Invariant: writes[i] is nil if refused[i] is set, so the others keep their positions.
+	writes  []*recantpb.Write
+	refused map[int]*recantpb.Error
+}
+
+func (b *batch) refuseIf(i int, err error) {
+	if err == nil {
+		return
+	}
+	if b.refused == nil {
+		b.refused = map[int]*recantpb.Error{}
+	}
+	b.writes[i], b.refused[i] = nil, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+}
+
+func checkBatch(writes []*recantpb.Write) error {
+	size := 0
+	for _, w := range writes {
+		size += len(w.GetValue())
+	}
+	return cmp.Or(checkCount("writes", len(writes), recantpb.MaxBatchItems), checkCount("bytes of values", size, recantpb.MaxBatchBytes))
+}
+
+// prepare checks a write, names its actor and compacts its value.
+func (c Caller) prepare(w *recantpb.Write) error {
+	if w == nil {
+		return recantpb.Invalidf("the write is malformed")
+	}
+	if isSystem(w.Key) {
+		return recantpb.Invalidf("keys that begin with %q belong to the system, and cannot be written", recantpb.SystemPrefix)
+	}
+	err := cmp.Or(
+		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w),
+		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
+		checkText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
+	)
+	if err != nil {
+		return err
+	}
+	w.Actor = cmp.Or(w.Actor, c.actor)
+	if w.Op != recantpb.Op_OP_DELETE {
+		w.Value, err = jsondoc.Compact(w.Value)
+	}
+	return err
+}
+
+// checkOp checks that a write has the content and the condition that its op calls for.
+func checkOp(w *recantpb.Write) error {
+	conditional, hasValue := w.IfVersion != 0, len(w.Value) > 0
+	if conditional && (w.Overwrite || w.Unconditional) {
+		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
+	}
+	switch w.Op {
+	case recantpb.Op_OP_PUT:
+		return cmp.Or(
+			require(hasValue, `a put needs "value"`),
+			require(!w.Unconditional, "a put takes overwrite, not unconditional"))
+	case recantpb.Op_OP_PATCH:
+		return cmp.Or(
+			require(hasValue, `a patch needs "patch"`),
+			require(!w.Overwrite, "a patch takes unconditional, not overwrite"),
+			require(conditional || w.Unconditional, "a patch needs if_version, or unconditional to apply to whatever is there"))
+	case recantpb.Op_OP_DELETE:
+		return cmp.Or(
+			require(!hasValue, "a delete takes no value"),
+			require(!w.Unconditional, "a delete takes overwrite, not unconditional"),
+			require(conditional || w.Overwrite, "a delete needs if_version, or overwrite to delete whatever is there"))
+	default:
+		return recantpb.Invalidf("the op must be put, patch or delete")
+	}
+}
+
+func require(ok bool, otherwise string) error {
+	if ok {
+		return nil
+	}
+	return recantpb.Invalidf("%s", otherwise)
+}
+
+// admitReads refuses the writes that declare a read from the future. A write's version is above its
+// reads, so one of them could drag a shard's time ahead for good.
+func (s *Service) admitReads(ctx context.Context, b *batch) {
+	var newest hlc.Timestamp
+	for _, w := range b.writes {
+		newest = max(newest, newestRead(w))
+	}
+	if newest == 0 || s.deps.Clock.Admit(ctx, newest) == nil {
+		return
+	}
+	for i, w := range b.writes {
+		if version := newestRead(w); version != 0 {
+			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))
+		}
+	}
+}
+
+func newestRead(w *recantpb.Write) (newest hlc.Timestamp) {
+	for _, read := range w.GetReads() {
+		newest = max(newest, hlc.Timestamp(read.Version))
+	}
+	return newest
+}

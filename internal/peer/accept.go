@@ -39,7 +39,7 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 	cancel()
 	state := conn.ConnectionState()
 	if err == nil && state.NegotiatedProtocol == callProtocol {
-		calls.hand(ctx, conn)
+		calls.hand(conn)
 		return
 	}
 	defer conn.NetConn().Close()
@@ -102,10 +102,10 @@ func newHandoverListener(addr net.Addr) *handoverListener {
 	return &handoverListener{addr, make(chan net.Conn), closed, cancel}
 }
 
-func (l *handoverListener) hand(ctx context.Context, conn *tls.Conn) {
+func (l *handoverListener) hand(conn *tls.Conn) {
 	select {
 	case l.conns <- conn:
-	case <-ctx.Done():
+	case <-l.closed.Done():
 		conn.NetConn().Close()
 	}
 }

@@ -129,3 +129,9 @@ func (t *Transport) dial(ctx context.Context, node cluster.Node, protocol string
 	}
 	return conn, nil
 }
+
+// Drain takes no more calls from peers, and waits for those in progress, or until ctx ends. Links stay up.
+func (t *Transport) Drain(ctx context.Context) {
+	defer context.AfterFunc(ctx, t.server.Stop)()
+	t.server.GracefulStop()
+}

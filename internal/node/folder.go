@@ -1,0 +1,130 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// A node's folder holds its identity and its data. The data can be lost; the identity cannot.
+const (
+	identityFile = "node.json"
+	dataDir      = "data"
+	storeDir     = dataDir + "/store"
+	logDir       = dataDir + "/log"
+	// damagedDir keeps a store with damaged rows until its replacement is whole.
+	damagedDir = dataDir + "/store.damaged"
+	// authorityFile, beside the nodes' folders, is what clients trust.
+	authorityFile = "ca.pem"
+
+	adminTokenLife = 365 * 24 * time.Hour
+)
+
+// InitOptions describes a new cluster. Zero shards, replicas or groups means the default.
+type InitOptions struct {
+	Dir                      string
+	Nodes                    []cluster.Node
+	Shards, Replicas, Groups int
+}
+
+// Init creates a cluster: a folder for each node, to be moved to its machine, and a token with every
+// role. It is the only thing that creates shards. A node with no data never takes itself for a new one.
+func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err error) {
+	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
+		return nil, "", err
+	}
+	identities, err := cluster.NewIdentities(layout)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, n := range layout.Nodes {
+		if _, err := fs.Stat(fs.PathJoin(o.Dir, n.Name)); !errors.Is(err, os.ErrNotExist) {
+			return nil, "", fmt.Errorf("%s is in the way; a new cluster needs a new folder", fs.PathJoin(o.Dir, n.Name))
+		}
+	}
+	for _, id := range identities {
+		if err := createFolder(fs, fs.PathJoin(o.Dir, layout.Node(id.Self).Name), id); err != nil {
+			return nil, "", err
+		}
+	}
+	if err := writeSynced(fs, o.Dir, authorityFile, []byte(identities[0].Authority)); err != nil {
+		return nil, "", err
+	}
+	token, _, err = auth.NewSigner(identities[0].TokenKey, layout.ID, time.Now).
+		Issue(auth.Grant{Subject: "admin", Roles: auth.AllRoles, TTL: adminTokenLife})
+	return layout, token, err
+}
+
+func createFolder(fs vfs.FS, dir string, id cluster.Identity) error {
+	text, err := json.MarshalIndent(id, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil { // the mode keeps the keys private
+		return err
+	}
+	if err := store.Seed(fs, fs.PathJoin(dir, storeDir), id.Layout.GroupsOn(id.Self)); err != nil {
+		return err
+	}
+	return writeSynced(fs, dir, identityFile, text)
+}
+
+func writeSynced(fs vfs.FS, dir, name string, data []byte) error {
+	f, err := fs.Create(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	folder, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
+// ReadIdentity reads the identity in a node's folder.
+func ReadIdentity(fs vfs.FS, dir string) (*cluster.Identity, error) {
+	path := fs.PathJoin(dir, identityFile)
+	text, err := readFile(fs, path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a node's folder, as `recant init` makes them: %w", dir, err)
+	}
+	id := &cluster.Identity{}
+	if err := json.Unmarshal(text, id); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if id.Layout == nil || id.Self == 0 || int(id.Self) > len(id.Layout.Nodes) {
+		return nil, fmt.Errorf("%s names no node of its cluster", path)
+	}
+	return id, nil
+}
+
+// setAsideStore makes room for a store rebuilt from the other replicas. It deletes nothing that was
+// ever whole: until the rebuilding is done, the old history may be the last copy.
+func setAsideStore(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(fs.PathJoin(dir, damagedDir)); err == nil {
+		return store.Wipe(fs, fs.PathJoin(dir, storeDir))
+	}
+	return fs.Rename(fs.PathJoin(dir, storeDir), fs.PathJoin(dir, damagedDir))
+}

@@ -1,0 +1,132 @@
+// Package nodetest runs a cluster inside a test's process, on real sockets and disks.
+package nodetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
+)
+
+// Cluster is a running cluster. It stops when its test ends.
+type Cluster struct {
+	Layout *cluster.Layout
+	// Token has every role.
+	Token string
+	// Dir holds a folder for each node.
+	Dir string
+
+	t       testing.TB
+	marks   vfs.FS
+	running []*process
+}
+
+type process struct {
+	stop  context.CancelFunc
+	crash chan struct{}
+	done  chan struct{}
+}
+
+// Start starts a cluster of 512 shards, and returns when every node is ready.
+func Start(t testing.TB, nodes int) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Dir: t.TempDir(), marks: vfs.NewMem(), running: make([]*process, nodes)}
+	addresses := freeAddresses(t, 3*nodes)
+	options := node.InitOptions{Dir: c.Dir}
+	for i := range nodes {
+		options.Nodes = append(options.Nodes,
+			cluster.Node{Name: fmt.Sprint("n", i+1), HTTP: addresses[3*i], GRPC: addresses[3*i+1], Peer: addresses[3*i+2]})
+	}
+	var err error
+	if c.Layout, c.Token, err = node.Init(vfs.Default, options); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for i := range nodes {
+			c.Kill(i)
+		}
+	})
+	for i := range nodes {
+		c.Restart(i)
+	}
+	for i := range nodes {
+		c.AwaitReady(i)
+	}
+	return c
+}
+
+// freeAddresses picks ports on a loopback address of this process's own, where no other test's
+// connection can take one while its node is down.
+func freeAddresses(t testing.TB, n int) (addresses []string) {
+	pid := os.Getpid()
+	for range n {
+		l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+pid>>16, pid>>8&0xff, pid&0xff))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		addresses = append(addresses, l.Addr().String())
+	}
+	return addresses
+}
+
+// NodeDir returns the folder of node i, counting from 0.
+func (c *Cluster) NodeDir(i int) string { return filepath.Join(c.Dir, c.Layout.Nodes[i].Name) }
+
+// Restart starts node i, after stopping it if it runs. It does not wait for it to be ready.
+func (c *Cluster) Restart(i int) {
+	c.Stop(i)
+	ctx, stop := context.WithCancel(context.Background())
+	p := &process{stop, make(chan struct{}), make(chan struct{})}
+	c.running[i] = p
+	go func() {
+		defer close(p.done)
+		err := node.Run(ctx, node.Options{
+			Dir: c.NodeDir(i), CacheBytes: 32 << 20, MarkFS: c.marks, MarkDir: "/", Crash: p.crash,
+			Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		})
+		if err != nil {
+			c.t.Errorf("node %d: %v", i, err)
+		}
+	}()
+}
+
+// Stop stops node i cleanly.
+func (c *Cluster) Stop(i int) {
+	if p := c.running[i]; p != nil {
+		p.stop()
+		<-p.done
+		c.running[i] = nil
+	}
+}
+
+// Kill stops node i at once, with no handover.
+func (c *Cluster) Kill(i int) {
+	if p := c.running[i]; p != nil {
+		close(p.crash)
+		<-p.done
+		c.Stop(i)
+	}
+}
+
+// AwaitReady waits until node i knows the time and its leaders.
+func (c *Cluster) AwaitReady(i int) {
+	c.t.Helper()
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+		resp, err := http.Get(c.Layout.Nodes[i].URL() + "/readyz")
+		if err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	c.t.Fatalf("node %d is not ready after a minute", i)
+}

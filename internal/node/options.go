@@ -1,0 +1,92 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Options says how to run a node. Only Dir is needed.
+type Options struct {
+	// Dir is the folder that Init made for this node.
+	Dir string
+	// ClockOffset makes the node's wall clock wrong, for drills. A file named clock-offset in Dir
+	// that holds a duration takes its place while the node runs.
+	ClockOffset time.Duration
+	CacheBytes  int64
+	Log         *slog.Logger
+
+	// The rest replace the machine and its sizes, for tests.
+	FS vfs.FS
+	// MarkFS and MarkDir must lose their files at a reboot, and keep them when a process ends.
+	MarkFS  vfs.FS
+	MarkDir string
+	Listen  func(address string) (net.Listener, error)
+	Dial    peer.DialFunc
+	// Wall is the machine's wall clock.
+	Wall func() time.Time
+	// Crash ends the node at once, with no handover, when it is closed.
+	Crash        <-chan struct{}
+	Store        store.Options
+	LogFileBytes int64
+	RetainBytes  int
+}
+
+func (o Options) withDefaults() Options {
+	o.Log = cmp.Or(o.Log, slog.Default())
+	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, "/dev/shm")
+	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 64<<20), cmp.Or(o.RetainBytes, 128<<20)
+	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
+	if o.Listen == nil {
+		o.Listen = listenTCP
+	}
+	if o.Dial == nil {
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	if o.Wall == nil {
+		o.Wall = time.Now
+	}
+	return o
+}
+
+// listenTCP listens on every interface for a public name, which may not resolve to a local address.
+func listenTCP(address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if !cluster.Private(address) && net.ParseIP(host) == nil {
+		host = ""
+	}
+	return net.Listen("tcp", net.JoinHostPort(host, port))
+}
+
+// skewedClock is the wall clock with a drill's offset.
+type skewedClock struct {
+	Options
+	offset atomic.Int64
+}
+
+func (c *skewedClock) now() time.Time { return c.Wall().Add(time.Duration(c.offset.Load())) }
+
+func (c *skewedClock) reload() {
+	offset := c.ClockOffset
+	if text, err := readFile(c.FS, c.FS.PathJoin(c.Dir, "clock-offset")); err == nil {
+		if offset, err = time.ParseDuration(strings.TrimSpace(string(text))); err != nil {
+			return // caught while it was being written
+		}
+	}
+	c.offset.Store(int64(offset))
+}

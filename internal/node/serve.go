@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/grpcapi"
+	"github.com/harbor-mutual/recant/internal/httpapi"
+)
+
+// clockPatience is how long a starting node keeps callers waiting while it learns the time.
+const clockPatience = 1500 * time.Millisecond
+
+type listeners struct{ http, grpc, peer net.Listener }
+
+func listen(o Options, self cluster.Node) (l listeners, err error) {
+	if l.peer, err = o.Listen(self.Peer); err == nil {
+		if l.grpc, err = o.Listen(self.GRPC); err == nil {
+			l.http, err = o.Listen(self.HTTP)
+		}
+	}
+	if err != nil {
+		l.close()
+	}
+	return l, err
+}
+
+func (l listeners) close() {
+	for _, listener := range []net.Listener{l.http, l.grpc, l.peer} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// serveCallers serves HTTP and gRPC until the node is asked to stop, or ctx ends because it has failed.
+func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports listeners) error {
+	self := n.identity.Layout.Node(n.identity.Self)
+	config, err := n.identity.TLS()
+	if err != nil {
+		return err
+	}
+	var options []grpc.ServerOption
+	if !cluster.Private(self.GRPC) {
+		options = append(options, grpc.Creds(credentials.NewTLS(config)))
+	}
+	if !cluster.Private(self.HTTP) {
+		ports.http = tls.NewListener(ports.http, config)
+	}
+	grpcServer := grpcapi.NewServer(n.service, options...)
+	httpServer := &http.Server{
+		Handler:           httpapi.New(n.service, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{})),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: 64 << 10,
+	}
+	for began := time.Now(); !n.host.Clock.Known() && time.Since(began) < clockPatience && ctx.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	failed := make(chan error, 2)
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	servers.Go(func() { failed <- grpcServer.Serve(ports.grpc) })
+	servers.Go(func() { failed <- httpServer.Serve(ports.http) })
+	n.Log.Info("serving", "http", self.URL(), "grpc", self.GRPC)
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	case <-stop:
+		n.Log.Info("stopping")
+		handover, cancel := context.WithTimeout(ctx, handoverTime)
+		defer cancel()
+		n.host.Resign(handover)
+	}
+
+	drain, cancel := context.WithTimeout(ctx, drainTime)
+	defer cancel()
+	servers.Go(func() { grpcServer.Shutdown(drain) })
+	if httpServer.Shutdown(drain) != nil {
+		err = errors.Join(err, httpServer.Close())
+	}
+	servers.Wait()
+	n.host.Peers.Drain(drain)
+	return err
+}

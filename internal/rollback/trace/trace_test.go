@@ -86,7 +86,7 @@ func TestSweepMatchesModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 2))
 			m := newModel(seed, []int{20, 60, 400}[seed%3])
-			config := m.config(plenty, []int{0, 300, plenty}[rng.IntN(3)])
+			config := m.config([]int{0, 300, plenty}[rng.IntN(3)])
 			if seed%10 == 0 {
 				config.MaxKeys = 1 + rng.IntN(4)
 			}
@@ -115,7 +115,7 @@ func TestSweepMatchesModel(t *testing.T) {
 
 func TestQuietSweepWritesNothing(t *testing.T) {
 	m := newModel(1, 60)
-	trace := open(t, m.config(plenty, plenty))
+	trace := open(t, m.config(plenty))
 	if err := saveThrough(t.Context(), trace, m.end); err != nil {
 		t.Fatal(err)
 	}
@@ -135,7 +135,7 @@ func TestHotKeyIsTwoSpans(t *testing.T) {
 	for v := hlc.Timestamp(3); v <= end; v++ {
 		w.add(&entry{Change: change.Change{Key: "hot", Version: v, Prev: v - 1}})
 	}
-	if err := saveThrough(t.Context(), open(t, w.config(plenty, plenty)), end); err != nil {
+	if err := saveThrough(t.Context(), open(t, w.config(plenty)), end); err != nil {
 		t.Fatal(err)
 	}
 	h, err := HistoryOf(w, "hot", end)
@@ -161,7 +161,7 @@ func FuzzEvents(f *testing.F) {
 	f.Fuzz(func(t *testing.T, events []byte) {
 		const end = 1 << 20
 		w := newWorld(1, 0, 0)
-		config := w.config(plenty, plenty)
+		config := w.config(plenty)
 		config.Source = canned{w, []map[hlc.Timestamp]Batch{{1: {events, end}}}}
 		trace := open(t, config)
 		if err := trace.Advance(t.Context(), end, func() {}); (err == nil) != (trace.Progress().Through == end) {
@@ -219,7 +219,7 @@ func BenchmarkSweep(b *testing.B) {
 		}
 		source.batches = append(source.batches, batches)
 	}
-	config := w.config(plenty, plenty)
+	config := w.config(plenty)
 	config.Source, w.groups = source, nil
 	for b.Loop() {
 		if err := open(b, config).Advance(b.Context(), changes+1, func() {}); err != nil {

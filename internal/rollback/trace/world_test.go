@@ -50,8 +50,8 @@ func (w *world) add(e *entry) {
 	}
 }
 
-func (w *world) config(maxKeys, maxBacklogBytes int) Config {
-	c := Config{Source: w, Rows: w, Pacer: w, MaxKeys: maxKeys, MaxBacklogBytes: maxBacklogBytes}
+func (w *world) config(maxBacklogBytes int) Config {
+	c := Config{Source: w, Rows: w, Pacer: w, MaxKeys: plenty, MaxBacklogBytes: maxBacklogBytes}
 	for g := range w.groups {
 		c.Groups = append(c.Groups, cluster.GroupID(g))
 	}

@@ -1,0 +1,167 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
+)
+
+const (
+	// DefaultNodes is the smallest cluster that survives the loss of a node.
+	DefaultNodes = 3
+	// MaxNodes keeps a cluster within the 100 ports from its base port.
+	MaxNodes = 100 / portsPerNode
+
+	portsPerNode = 3 // HTTP, gRPC and peers, in that order
+)
+
+// Options describes a cluster. A zero number means the default, or what the folder already holds.
+type Options struct {
+	Dir string
+	// Binary is the program that nodes run. Empty means this one.
+	Binary                          string
+	Nodes, Shards, Replicas, Groups int
+	// BasePort is the first of the ports that a new cluster uses. Zero means any free ones.
+	BasePort int
+	// Cores, such as "0-5,8", are shared by all the nodes. Empty means no limit.
+	Cores string
+	// NodeArgs are added to each `recant node` command.
+	NodeArgs []string
+}
+
+// Up creates the cluster if its folder holds none, starts whichever nodes are down, and returns
+// once every shard takes writes. If it fails, it stops the nodes that it started.
+func Up(ctx context.Context, o Options) (*Cluster, error) {
+	if o.Nodes < 0 || o.Nodes > MaxNodes {
+		return nil, fmt.Errorf("a local cluster has from 1 to %d nodes, not %d", MaxNodes, o.Nodes)
+	}
+	if _, err := parseCores(o.Cores); err != nil {
+		return nil, err
+	}
+	c, err := openOrCreate(o)
+	if err != nil {
+		return nil, err
+	}
+	c.Binary = o.Binary
+
+	started := make([]bool, len(c.Nodes))
+	nodes, nodesCtx := errgroup.WithContext(ctx)
+	for i, name := range c.names() {
+		nodes.Go(func() error {
+			err := c.Start(nodesCtx, name, 0)
+			if started[i] = err == nil; err != nil && !errors.Is(err, ErrRunning) {
+				return err
+			}
+			return c.await(nodesCtx, name, "/readyz")
+		})
+	}
+	if err := nodes.Wait(); err != nil {
+		for i, name := range c.names() {
+			if started[i] {
+				err = errors.Join(err, c.Kill(name))
+			}
+		}
+		return nil, err
+	}
+	return c, nil
+}
+
+func openOrCreate(o Options) (c *Cluster, err error) {
+	dir, err := filepath.Abs(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	fresh := &Cluster{Dir: dir}
+	err = fresh.locked(func() (err error) {
+		if c, err = Open(dir); errors.Is(err, ErrNoCluster) {
+			c = fresh
+			return c.create(o)
+		} else if err != nil {
+			return err
+		}
+		return c.adjust(o)
+	})
+	return c, err
+}
+
+func (c *Cluster) create(o Options) error {
+	addrs, err := freeAddrs(o.BasePort, portsPerNode*cmp.Or(o.Nodes, DefaultNodes))
+	if err != nil {
+		return err
+	}
+	c.launch = launch{Cores: o.Cores, NodeArgs: o.NodeArgs, Addrs: map[string][]string{}}
+	var members []cluster.Node
+	for ; len(addrs) > 0; addrs = addrs[portsPerNode:] {
+		name := fmt.Sprint("n", len(members)+1)
+		members = append(members, cluster.Node{Name: name, HTTP: addrs[0], GRPC: addrs[1], Peer: addrs[2]})
+		c.Nodes = append(c.Nodes, Node{Name: name, HTTP: "http://" + addrs[0], GRPC: addrs[1], Data: c.dataDir(name)})
+		c.launch.Addrs[name] = addrs[:portsPerNode]
+	}
+	layout, token, err := node.Init(vfs.Default, node.InitOptions{Dir: c.Dir, Nodes: members, Shards: o.Shards, Replicas: o.Replicas, Groups: o.Groups})
+	if err != nil {
+		return err
+	}
+	c.Token, c.launch.Shards = token, int(layout.Shards)
+	if err := c.write(launchFile, c.launch); err != nil {
+		return err
+	}
+	return c.write(clusterFile, c)
+}
+
+// adjust applies options to a cluster that exists. Its size cannot change.
+func (c *Cluster) adjust(o Options) error {
+	if o.Nodes != 0 && o.Nodes != len(c.Nodes) || o.Shards != 0 && o.Shards != c.launch.Shards {
+		return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards; use another folder for a different one",
+			c.Dir, len(c.Nodes), c.launch.Shards)
+	}
+	c.launch.Cores = cmp.Or(o.Cores, c.launch.Cores)
+	if o.NodeArgs != nil {
+		c.launch.NodeArgs = o.NodeArgs
+	}
+	return c.write(launchFile, c.launch)
+}
+
+// freeAddrs returns loopback addresses that nothing listens on: from base upward, or any if it is zero.
+func freeAddrs(base, count int) ([]string, error) {
+	if base < 0 || base > math.MaxUint16+1-count {
+		return nil, fmt.Errorf("the base port must be from 1 to %d, not %d", math.MaxUint16+1-count, base)
+	}
+	wanted := make([]string, count)
+	for i := range wanted {
+		port := 0
+		if base != 0 {
+			port = base + i
+		}
+		wanted[i] = net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+	}
+	return tryListening(wanted)
+}
+
+// tryListening listens on all the addresses at once, and returns the ones that it got.
+func tryListening(addrs []string) ([]string, error) {
+	got := make([]string, len(addrs))
+	for i, addr := range addrs {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return nil, fmt.Errorf("a port is taken: %w", err)
+		}
+		defer listener.Close()
+		got[i] = listener.Addr().String()
+	}
+	return got, nil
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (a *app) conflictsCommand() *cobra.Command {
+	return parent("conflicts", "Review the changes that were built on a rollback's targets", a.conflictListCommand(), a.conflictShowCommand())
+}
+
+func (a *app) conflictListCommand() *cobra.Command {
+	var req recantpb.ListConflictsRequest
+	cmd := &cobra.Command{
+		Use: "list ID|last", Short: "List a rollback's conflicts, in key order", Args: takes(1, 1),
+		Long: `List a rollback's conflicts, in key order.
+
+An "edited" key was changed by someone else after a target, so the rollback left it alone. A "derived"
+key has a change that was built on a bad value, directly or through other records.`,
+		Example: `  recant conflicts list last
+  recant conflicts list ID --kind derived --state open --format csv > derived.csv`,
+	}
+	enumFlag(cmd.Flags(), &req.Kind, "kind", "only this `kind`: edited or derived")
+	enumFlag(cmd.Flags(), &req.State, "state", "only this `state`: open or resolved")
+	cmd.Flags().StringVar(&req.Prefix, "prefix", "", "only keys that begin with this `text`")
+	options := listFlags(cmd)
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(a, options, list[*recantpb.Conflict]{
+			name: "conflicts",
+			fetch: func(cursor string, limit uint32) (page[*recantpb.Conflict], error) {
+				req.Id, req.Cursor, req.Limit = args[0], cursor, limit
+				reply, err := c.ConflictsPage(ctx, &req)
+				return page[*recantpb.Conflict]{reply.GetAsOf(), reply.GetConflicts(), reply.GetCursor()}, err
+			},
+			columns: []string{"key", "kind", "state", "because"},
+			cells: func(c *recantpb.Conflict) []string {
+				return []string{c.Key, apijson.Name(c.Kind), apijson.Name(c.State), refText(c.Because)}
+			},
+		})
+	})
+}
+
+func (a *app) conflictShowCommand() *cobra.Command {
+	var req recantpb.GetConflictRequest
+	cmd := &cobra.Command{
+		Use: "show ID|last KEY", Short: "Show one conflict: the value before, the value now, and the flagged changes", Args: takes(2, 2),
+		Example: "  recant conflicts show last policy/2",
+	}
+	cmd.Flags().Uint32Var(&req.Limit, "limit", recantpb.DefaultPageRows, "show at most this many flagged `changes`")
+	cmd.Flags().StringVar(&req.Cursor, "cursor", "", "continue from the `cursor` that --limit stopped at")
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		req.Id, req.Key = args[0], args[1]
+		detail, err := c.Conflict(ctx, &req)
+		if err != nil {
+			return err
+		}
+		if a.json {
+			return a.printJSON(detail)
+		}
+		changes, err := changeTable(ctx, c, detail.Changes)
+		if err != nil {
+			return err
+		}
+		a.printConflict(detail)
+		if len(changes) > 0 {
+			a.printf("\nFlagged changes:\n")
+			a.printTable(slices.Insert(changes, 0, heading(changeTableColumns...)))
+		}
+		a.noteCursor(detail.Cursor)
+		return nil
+	})
+}
+
+func (a *app) printConflict(d *recantpb.ConflictDetail) {
+	conflict, before, current := d.Conflict, d.Before.GetValue(), d.Current.GetValue()
+	rows := [][]string{{"Key", conflict.GetKey()}, {"Conflict", apijson.Name(conflict.GetKind()) + ", " + apijson.Name(conflict.GetState())}}
+	if conflict.GetBecause() != nil {
+		rows = append(rows, []string{"Built on", refText(conflict.GetBecause())})
+	}
+	a.printTable(append(rows,
+		[]string{"Before", valueText(before, tableValueChars)},
+		[]string{"Current", valueText(current, tableValueChars)},
+		[]string{"Difference", differences(before, current)},
+	))
+}

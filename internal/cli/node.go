@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (a *app) nodeCommand() *cobra.Command {
+	var o node.Options
+	cmd := &cobra.Command{
+		Use: "node", Short: "Run one node until it is told to stop", Args: takes(0, 0),
+		Long: `Run one node from the folder that "recant init" made for it. It logs to standard error, as JSON with
+--json. On SIGTERM or an interrupt it hands its shards to other nodes and exits.`,
+		Example: "  recant node --dir /var/lib/recant/n1 --cache 8GiB",
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "the node's `folder`")
+	flags.Func("cache", "memory for caches, as a `size` such as 4GiB", func(text string) (err error) {
+		o.CacheBytes, err = parseBytes(text)
+		return err
+	})
+	offset := clockOffsetFlag(cmd)
+	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.ClockOffset, o.Log = *offset, slog.New(slog.NewTextHandler(a.stderr, nil))
+		if a.json {
+			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
+		}
+		if *profileAddr != "" {
+			server, err := serveProfiles(*profileAddr, o.Log)
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+		}
+		return node.Run(cmd.Context(), o)
+	}
+	return cmd
+}
+
+func clockOffsetFlag(cmd *cobra.Command) *time.Duration {
+	return cmd.Flags().Duration("clock-offset", 0, "shift the node's wall clock, to rehearse a wrong one")
+}
+
+func serveProfiles(addr string, log *slog.Logger) (*http.Server, error) {
+	if !cluster.Private(addr) {
+		return nil, recantpb.Invalidf("--pprof asks for no token, so it needs a loopback address such as 127.0.0.1:6060, not %q", addr)
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("--pprof: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	log.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+	go server.Serve(listener) //nolint:errcheck // It ends when the server is closed.
+	return server, nil
+}

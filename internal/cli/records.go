@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// tableValueChars is how much of a value a table shows.
+const tableValueChars = 80
+
+func (a *app) getCommand() *cobra.Command {
+	var asOf uint64
+	cmd := &cobra.Command{
+		Use: "get KEY", Short: "Print a record's value", Args: takes(1, 1),
+		Long: "Print a record's value. Its version and actor go to standard error, or into the JSON.",
+		Example: `  recant get policy/1
+  recant get policy/1 --as-of 2027-03-01T00:00:00Z --json`,
+	}
+	boundFlag(cmd.Flags(), &asOf, "as-of", "read it as it was at this `time` or version")
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		r, err := c.GetAsOf(ctx, args[0], client.Version(asOf))
+		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value}
+		if client.CodeOf(err) == client.CodeNotFound {
+			failure := apijson.NotFound(record)
+			if err := a.result(failure, func() {}); err != nil {
+				return err
+			}
+			return failure.Error
+		} else if err != nil {
+			return err
+		}
+		return a.result(record, func() {
+			a.printRaw(r.Value, "\n")
+			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(record.Version))
+		})
+	})
+}
+
+func (a *app) putCommand() *cobra.Command {
+	return a.writeCommand(client.OpPut, &cobra.Command{
+		Use: "put KEY VALUE", Short: "Create or replace a record", Args: takes(2, 2),
+		Long: `Create or replace a record, and print its new version. VALUE is JSON, or - for standard input.
+With neither --if-version nor --overwrite, it only creates.`,
+		Example: `  recant put policy/1 '{"premium":100}'
+  recant put policy/1 - --if-version 18f9c2a4d1e07b35 < policy.json`,
+	})
+}
+
+func (a *app) patchCommand() *cobra.Command {
+	return a.writeCommand(client.OpPatch, &cobra.Command{
+		Use: "patch KEY PATCH", Short: "Change some fields of a record", Args: takes(2, 2),
+		Long: `Change some fields of a record, and print its new version. PATCH is an RFC 7396 merge patch, or -
+for standard input. It needs --if-version or --unconditional.`,
+		Example: `  recant patch policy/1 '{"premium":120,"discount":null}' --if-version 18f9c2a4d1e07b35
+  recant patch policy/1 '{"tax":12}' --unconditional --read rates/tax@18f9c2a4c09d11f0`,
+	})
+}
+
+func (a *app) deleteCommand() *cobra.Command {
+	return a.writeCommand(client.OpDelete, &cobra.Command{
+		Use: "delete KEY", Short: "Delete a record; its history stays", Args: takes(1, 1),
+		Long:    "Delete a record, and print the deletion's version. It needs --if-version or --overwrite.",
+		Example: `  recant delete policy/1 --if-version 18f9c2a4d1e07b35 --reason "lapsed"`,
+	})
+}
+
+func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
+	w, flags := client.Write{Op: op}, cmd.Flags()
+	var reads []*recantpb.Ref
+	flags.Func("if-version", "fail unless this is the record's newest `version`", func(text string) (err error) {
+		w.IfVersion, err = client.ParseVersion(text)
+		return err
+	})
+	if op == client.OpPatch {
+		flags.BoolVar(&w.Unconditional, "unconditional", false, "apply it on top of whatever is there")
+	} else {
+		flags.BoolVar(&w.Overwrite, "overwrite", false, "replace whatever is there")
+	}
+	refsFlag(flags, &reads, "read", "declare that the change was built on `KEY@VERSION` (repeatable)")
+	annotationFlags(cmd, &w)
+	flags.StringVar(&w.IdempotencyKey, "idempotency-key", "", "a `name` that makes this command safe to repeat for ten minutes")
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		w.Key, w.Reads = args[0], clientRefs(reads)
+		if len(args) > 1 {
+			if w.Value, err = a.document(args[1]); err != nil {
+				return err
+			}
+		}
+		result := c.Write(ctx, []client.Write{w})[0]
+		if result.Err != nil {
+			return result.Err
+		}
+		return a.result(apijson.ResultOf(w.Key, &recantpb.WriteResult{Version: uint64(result.Version)}), func() {
+			a.printf("%s\n", result.Version)
+		})
+	})
+}
+
+func annotationFlags(cmd *cobra.Command, w *client.Write) {
+	cmd.Flags().StringVar(&w.Run, "run", "", "the `name` of this run of a job, so that it can be undone alone")
+	cmd.Flags().StringVar(&w.Reason, "reason", "", "`text` that says why, kept in history")
+}
+
+func clientRefs(messages []*recantpb.Ref) []client.Ref {
+	refs := make([]client.Ref, len(messages))
+	for i, ref := range messages {
+		refs[i] = client.Ref{Key: ref.Key, Version: client.Version(ref.Version)}
+	}
+	return refs
+}
+
+// document returns an argument's text, or standard input for "-".
+func (a *app) document(arg string) ([]byte, error) {
+	if arg != "-" {
+		return []byte(arg), nil
+	}
+	// White space does not count toward a value's limit, so only a request's limit applies here.
+	text, err := io.ReadAll(io.LimitReader(a.stdin, recantpb.MaxBatchBytes+1))
+	if len(text) > recantpb.MaxBatchBytes {
+		return nil, recantpb.Errorf(client.CodeTooLarge, "standard input is too long; a value may have %d bytes", recantpb.MaxValueBytes)
+	}
+	return text, err
+}
+
+func (a *app) scanCommand() *cobra.Command {
+	var req recantpb.ScanRequest
+	cmd := &cobra.Command{
+		Use: "scan [PREFIX]", Short: "List records in key order, from one snapshot", Args: takes(0, 1),
+		Example: `  recant scan policy/ --limit 20
+  recant scan policy/ --as-of 2027-03-01T00:00:00Z --format jsonl > march.jsonl`,
+	}
+	cmd.Flags().StringVar(&req.Prefix, "prefix", "", "the same as PREFIX")
+	boundFlag(cmd.Flags(), &req.AsOf, "as-of", "list them as they were at this `time` or version")
+	options := listFlags(cmd)
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if len(args) > 0 {
+			if req.Prefix != "" {
+				return recantpb.Invalidf("give the prefix once")
+			}
+			req.Prefix = args[0]
+		}
+		return printList(a, options, list[*recantpb.Record]{
+			name: "records",
+			fetch: func(cursor string, limit uint32) (page[*recantpb.Record], error) {
+				req.Cursor, req.Limit = cursor, limit
+				reply, err := c.Service().Scan(ctx, &req)
+				return page[*recantpb.Record]{reply.GetAsOf(), reply.GetRecords(), reply.GetCursor()}, err
+			},
+			columns: []string{"key", "version", "time", "actor", "value"},
+			cells: func(r *recantpb.Record) []string {
+				return []string{r.Key, versionText(r.Version), exactTimeText(r.Version), r.Actor, string(r.Value)}
+			},
+			tableColumns: []string{"key", "version", "actor", "value"},
+			tableRows: func(records []*recantpb.Record) (rows [][]string, _ error) {
+				for _, r := range records {
+					rows = append(rows, []string{r.Key, versionText(r.Version), r.Actor, shorten(string(r.Value), tableValueChars)})
+				}
+				return rows, nil
+			},
+		})
+	})
+}

@@ -20,13 +20,13 @@ const (
 	maxInlineBytes = 512
 	// maxDepth bounds the deltas that a read applies.
 	maxDepth = 6
-	// A delta is kept while the value is at least deltaGain times as long. A copy compresses about
-	// three times.
+	// A delta is kept while the value is at least deltaGain times as long.
 	deltaGain = 2
 	// Every rebaseEvery versions, the delta is folded all the way down to the last whole value, and
-	// must then meet rebaseGain. So large values with small edits are copied rarely.
+	// must then meet rebaseGain, which is about how well a copy compresses. So large values with small
+	// edits are copied rarely.
 	rebaseEvery = 16
-	rebaseGain  = 6
+	rebaseGain  = 3
 )
 
 // Content is what a change leaves in its key.
@@ -135,7 +135,7 @@ func (w *Writer) hold(l *link, content Content) error {
 	l.form = formCopy
 	var err error
 	buf := w.encoded[copyColumn]
-	w.encoded[copyColumn], err = minlz.Encode(buf[:cap(buf)], content.Value, minlz.LevelBalanced)
+	w.encoded[copyColumn], err = minlz.Encode(buf[:cap(buf)], content.Value, minlz.LevelFastest)
 	return err
 }
 

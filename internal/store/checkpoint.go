@@ -93,7 +93,7 @@ func (s *Store) Checkpoint() error {
 		f.group.frozen, f.group.durable = nil, f.state.position
 		f.group.mu.Unlock()
 	}
-	return nil
+	return s.fail(s.writeReceipt())
 }
 
 // freeze sets the group's dirty rows aside, between two entries. The result must be synced even if

@@ -59,7 +59,8 @@ type Group struct {
 
 func (g *Group) space() kv.Space { return kv.Space(g.id) }
 
-func (g *Group) open() error {
+// open loads the last checkpoint, which must be at or past the index in the receipt.
+func (g *Group) open(reached uint64) error {
 	s := g.store
 	row, err := s.db.Get(g.space(), stateKey)
 	if err != nil {
@@ -68,6 +69,12 @@ func (g *Group) open() error {
 	state, err := decodeState([]byte(row))
 	if err != nil {
 		return fmt.Errorf("group %d: %w", g.id, err)
+	}
+	if state.position.Index < reached {
+		return codec.Damaged("the rows of group %d have gone back from entry %d to %d", g.id, reached, state.position.Index)
+	}
+	if err := s.fs.MkdirAll(g.dir, 0o700); err != nil {
+		return err
 	}
 	for i := range g.columns {
 		opts := column.Options{

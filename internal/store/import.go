@@ -142,16 +142,23 @@ func (g *Group) install(state *groupState, batch *kv.Batch) error {
 	if err := errors.Join(own.snapshotColumns(), own.sync()); err != nil {
 		return s.fail(err)
 	}
+	if err := g.replace(state, batch); err != nil {
+		return s.fail(err)
+	}
+	return s.fail(s.writeReceipt())
+}
 
+// replace holds the lock throughout, so that no reader follows a new head into the old columns.
+func (g *Group) replace(state *groupState, batch *kv.Batch) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := batch.Replace(g.space()); err != nil {
-		return s.fail(err)
+		return err
 	}
 	for i, col := range g.columns {
 		if err := col.Install(state.columns[i]); err != nil {
-			return s.fail(err)
+			return err
 		}
 	}
-	return s.fail(g.adopt(state))
+	return g.adopt(state)
 }

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -74,6 +75,7 @@ func (o Options) withDefaults() Options {
 // Store is the state of all the groups on one node.
 type Store struct {
 	fs     vfs.FS
+	dir    string
 	opts   Options
 	db     *kv.DB
 	groups map[cluster.GroupID]*Group
@@ -104,7 +106,7 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	opts = opts.withDefaults()
 	share := opts.CacheBytes / 16
 	s := &Store{
-		fs: fs, opts: opts,
+		fs: fs, dir: dir, opts: opts,
 		groups:     make(map[cluster.GroupID]*Group, len(groups)),
 		files:      column.NewFiles(fs, opts.OpenSegments),
 		valueCache: column.NewCache(11*share, opts.BlockBytes),
@@ -114,12 +116,8 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 		closing:    make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
-	history := fs.PathJoin(dir, historyDir)
 	for _, id := range groups {
-		s.groups[id] = &Group{store: s, id: id, dir: fs.PathJoin(history, fmt.Sprint(id))}
-		if err := fs.MkdirAll(s.groups[id].dir, 0o700); err != nil {
-			return nil, err
-		}
+		s.groups[id] = &Group{store: s, id: id, dir: fs.PathJoin(dir, historyDir, fmt.Sprint(id))}
 	}
 	s.sorted = slices.SortedFunc(maps.Values(s.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
 
@@ -128,14 +126,24 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	if err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", dir, err)
 	}
-	if len(groups) > 0 {
-		err = errors.Join(column.SyncDir(fs, history), column.SyncDir(fs, dir), column.SyncDir(fs, fs.PathDir(dir)))
-	}
-	if err := errors.Join(err, inParallel(s.sorted, (*Group).open)); err != nil {
+	if err := s.openGroups(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.background.Go(s.runWriteback)
 	return s, nil
+}
+
+func (s *Store) openGroups() error {
+	reached, err := s.readReceipt()
+	if err != nil {
+		return err
+	}
+	if err := inParallel(s.sorted, func(g *Group) error { return g.open(reached[g.id]) }); err != nil {
+		return err
+	}
+	history := s.fs.PathJoin(s.dir, historyDir)
+	return errors.Join(s.fs.MkdirAll(history, 0o700),
+		column.SyncDir(s.fs, history), column.SyncDir(s.fs, s.dir), column.SyncDir(s.fs, s.fs.PathDir(s.dir)))
 }
 
 func inParallel[T any](items []T, do func(T) error) error {
@@ -164,7 +172,7 @@ func Seed(fs vfs.FS, dir string, groups []cluster.GroupID) (err error) {
 }
 
 // Wipe deletes the closed store in dir, so that it opens empty and can be rebuilt from peers. The
-// rows go first and in one step: without them, Open discards any history that a crash left behind.
+// rows go first and in one step, so after a crash Open finds an empty store or reports damage.
 func Wipe(fs vfs.FS, dir string) error {
 	rows, doomed := fs.PathJoin(dir, rowsDir), fs.PathJoin(dir, rowsDir+".wiped")
 	if err := errors.Join(fs.RemoveAll(doomed), fs.MkdirAll(rows, 0o700)); err != nil {
@@ -176,7 +184,8 @@ func Wipe(fs vfs.FS, dir string) error {
 	if err := column.SyncDir(fs, dir); err != nil {
 		return err
 	}
-	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)))
+	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)),
+		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), column.SyncDir(fs, dir))
 }
 
 // Group returns a group that the store was opened with, or nil.
@@ -238,7 +247,7 @@ func (s *Store) shutDown() error {
 	close(s.closing)
 	s.background.Wait()
 	s.syncMu.Lock()
-	_ = s.fail(errors.New("the store is closed")) // it returns its argument
+	_ = s.fail(fs.ErrClosed) // it returns its argument
 	var err error
 	for _, g := range s.sorted {
 		g.applyMu.Lock()

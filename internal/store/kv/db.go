@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -79,14 +80,36 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.EnsureDefaults()
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
-	var err error
+	err := removeOptionsFiles(fs, dir)
+	if err != nil {
+		return nil, err
+	}
 	if db.pebble, err = pebble.Open(dir, opts); err != nil {
+		// Pebble does not mark a lost marker file or a table of the wrong size as corruption.
+		if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+			return nil, codec.Damaged("%w", err)
+		}
 		return nil, classify(err)
 	}
 	if err := errors.Join(fs.RemoveAll(db.incoming), fs.MkdirAll(db.incoming, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
+}
+
+// removeOptionsFiles deletes Pebble's note of its last options. It has no checksum and is written
+// anew at each start, and since the options are fixed, all it can do is fail Open when it is damaged.
+func removeOptionsFiles(fs vfs.FS, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	names, err := fs.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(dir, name)))
+		}
+	}
+	return err
 }
 
 // classify makes Pebble's reports of bad or missing files wrap codec.ErrDamaged.

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// readEverything follows whatever a group holds, which must end and not panic.
+func readEverything(t *testing.T, g *Group) {
+	errs := []error{g.Scrub(noStep)}
+	for c, err := range g.Changes(Range{UpTo: hlc.Max}) {
+		if errs = append(errs, err); err == nil {
+			_, recordErr := g.Record(c.Key, c.Version)
+			_, scanErr := collect(g.Changes(Range{UpTo: hlc.Max}, Term{ByActor, c.Actor}))
+			errs = append(errs, recordErr, scanErr)
+		}
+	}
+	for _, err := range errs {
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("got %v, want an answer or ErrDamaged", err)
+		}
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	for seed := range uint64(4) {
+		_, log := newDice(seed).lead(f, newDisk(f), 3)
+		f.Add(bytes.Join([][]byte{log[1].data, log[2].data, log[3].data}, nil))
+	}
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		g := openStore(t, vfs.NewMem(), tiny).Group(testGroups[0])
+		if g.Apply(1, 1, entry) != nil {
+			same(t, "the position after a refusal", g.Applied(), Position{})
+		}
+		check(t, g.store.Checkpoint())
+		readEverything(t, g)
+	})
+}
+
+// FuzzImport takes a copy as a list of chunks, and gives them good checksums.
+func FuzzImport(f *testing.F) {
+	from, _ := newDice(1).lead(f, newDisk(f), 4)
+	var stream bytes.Buffer
+	check(f, from.Export(&stream, nil))
+	var seed []byte
+	for in := (chunkReader{r: &stream}); stream.Len() > 0; {
+		seed = codec.AppendBytes(seed, must(in.next())(f))
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, chunks []byte) {
+		var stream bytes.Buffer
+		out := chunkWriter{w: &stream}
+		for r := codec.NewReader(chunks); r.More(); {
+			check(t, out.write(r.Bytes()))
+		}
+		g := openStore(t, vfs.NewMem(), tiny).Group(testGroups[0])
+		if g.Import(&stream, 0) != nil {
+			same(t, "the position after a refusal", g.Applied(), Position{})
+		}
+		readEverything(t, g)
+	})
+}
+
+func FuzzManifest(f *testing.F) {
+	g, _ := newDice(1).lead(f, newDisk(f), 30)
+	f.Add(g.Manifest())
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		_, malformed := decodeManifest(manifest)
+		same(t, "Export fails just for a malformed manifest", g.Export(io.Discard, manifest) != nil, malformed != nil)
+	})
+}
+
+func FuzzRecords(f *testing.F) {
+	const version = 1 << 40
+	f.Add(appendMeta(nil, &change.Change{Key: "k", Version: version, Prev: 5, Op: change.Revert, Actor: "a",
+		Reads: []change.Ref{{Key: "r", Version: 9}}, Restores: 3, Request: change.Digest{ID: 1, Body: 2}}))
+	f.Add((&link{version: version, ordinal: 6, prev: 9, skip: 7, base: 4, form: formDelta, depth: 2, payload: []byte("x")}).append(nil))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		var c, again change.Change
+		if decodeMeta(&c, version, record) == nil {
+			check(t, decodeMeta(&again, version, appendMeta(nil, &c)))
+			same(t, "the change, encoded again", again, c)
+			key, _ := metaKey(record)
+			same(t, "metaKey", string(key), c.Key)
+		}
+		if l, err := decodeLink(version, record); err == nil {
+			encoded := l.append(nil)
+			again := must(decodeLink(version, encoded))(t)
+			same(t, "the link, encoded again", again.append(nil), encoded)
+			same(t, "pointers lead back", max(l.prev, l.skip, l.base) < version, true)
+		}
+	})
+}

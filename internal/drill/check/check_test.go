@@ -79,11 +79,10 @@ func (s *story) write(k Key, by Actor, reads ...Ref) Ref {
 	return written
 }
 
-func (s *story) revert(by RollbackID, to Ref) Ref {
+func (s *story) revert(by RollbackID, to Ref) {
 	c := Change{Key: to.Key, Actor: operator, Op: Revert, Rollback: by, Restores: to.Version}
-	written := s.add(&c, s.records[to], nil)
+	s.add(&c, s.records[to], nil)
 	s.reverts = append(s.reverts, c)
-	return written
 }
 
 // undo runs a rollback that restores the given versions.

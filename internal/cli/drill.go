@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/internal/drill"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (a *app) drillCommand() *cobra.Command {
+	var given drill.Options
+	var search bool
+	cmd := &cobra.Command{
+		Use: "drill", Short: "Play a bad day on a real cluster, and check every answer", Args: takes(0, 0),
+		Long: `Play a bad day on a real cluster: staff and jobs edit records while auditors query, a bad job rewrites
+many records, and an operator undoes it. Every answer is checked against the clients' own log.
+
+The drill starts its own cluster and removes it afterwards. With --dir, --addr or RECANT_ADDR it uses that
+cluster instead, where its records and their history stay for good.
+
+It fails on any wrong answer. A missed time or size limit is only reported.`,
+		Example: `  recant drill
+  recant drill --faults kill-all
+  recant drill --profile standard --rate 50000 --server-cores 0-5 --json
+  recant drill --profile standard --server-cores 0-5 --search`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o, err := a.drillOptions(cmd, given)
+			if err != nil {
+				return err
+			}
+			if search {
+				return a.runDrill(cmd.Context(), o, drill.Search)
+			}
+			return a.runDrill(cmd.Context(), o, drill.Run)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&given.Profile, "profile", "quick", "the sizes: `quick`, standard or large")
+	flags.Uint64Var(&given.Seed, "seed", 0, "picks the data and the keys (default random)")
+	countFlag(flags, &given.Rate, "rate", "`changes` offered a second")
+	countFlag(flags, &given.Records, "records", "the `number` of records")
+	countFlag(flags, &given.BadChanges, "bad-changes", "the `number` of records that the bad job rewrites")
+	countFlag(flags, &given.JobSessions, "job-sessions", "the most job `chunks` in flight")
+	flags.DurationVar(&given.Duration, "duration", 0, "the least time to measure")
+	flags.StringVar((*string)(&given.Fault), "faults", "", "what to kill in the middle of the undo: `none`, kill (one node) or kill-all")
+	flags.BoolVar(&given.Peak, "peak", false, "run jobs flat out, with no limit on waits")
+	flags.BoolVar(&search, "search", false, "find the highest rate that holds every gate, starting at --rate")
+
+	countFlag(flags, &given.Nodes, "nodes", "the `number` of nodes to start (default 3)")
+	countFlag(flags, &given.Groups, "groups", "the `number` of replicated logs that the shards share")
+	flags.IntVar(&given.BasePort, "base-port", 0, "the nodes' first `port` (default any free ones)")
+	flags.StringVar(&given.ServerCores, "server-cores", "", "confine the nodes to these `cores`, such as 0-5, and keep the drill off them (Linux)")
+	flags.BoolVar(&given.Keep, "keep", false, "leave the cluster running, with its data")
+
+	flags.StringVar(&a.target.dir, "dir", "", "use the local cluster in this `folder`")
+	flags.StringVar(&a.target.addr, "addr", "", "use the cluster at these `nodes`, with RECANT_TOKEN and RECANT_CA (or RECANT_ADDR)")
+	for _, pair := range [][]string{{"dir", "addr"}, {"peak", "search"}, {"peak", "rate"}, {"keep", "search"}} {
+		cmd.MarkFlagsMutuallyExclusive(pair...)
+	}
+	return cmd
+}
+
+// drillOptions lays the flags over their profile.
+func (a *app) drillOptions(cmd *cobra.Command, o drill.Options) (drill.Options, error) {
+	profile, err := drill.Profile(o.Profile)
+	if err != nil {
+		return o, recantpb.Invalidf("%v", err)
+	}
+	// RECANT_DIR does not count: whoever has set it for other commands still expects a throwaway cluster.
+	if cmp.Or(a.target.dir, a.target.addr, os.Getenv("RECANT_ADDR")) != "" {
+		config, err := a.target.config(cmd.Context())
+		if err != nil {
+			return o, err
+		}
+		o.Existing, o.ExistingDir = &config, a.target.dir
+		profile.Fault = drill.NoFault // nobody's node is killed unasked
+	}
+	if !cmd.Flags().Changed("seed") {
+		o.Seed = uint64(rand.Uint32())
+	}
+	o.Rate, o.JobSessions = cmp.Or(o.Rate, profile.Rate), cmp.Or(o.JobSessions, profile.JobSessions)
+	o.Records, o.BadChanges = cmp.Or(o.Records, profile.Records), cmp.Or(o.BadChanges, profile.BadChanges)
+	o.Duration, o.Fault, o.UndoShare = cmp.Or(o.Duration, profile.Duration), cmp.Or(o.Fault, profile.Fault), profile.UndoShare
+	if err := o.Validate(); err != nil {
+		return o, recantpb.Invalidf("%v", err)
+	}
+	return o, nil
+}
+
+func (a *app) runDrill(ctx context.Context, o drill.Options, run func(context.Context, drill.Options, *drill.Story) (*drill.Report, error)) error {
+	report, err := run(ctx, o, drill.NewStory(a.stderr, a.stderrTerminal))
+	if err != nil && ctx.Err() != nil {
+		return errors.New("the drill was interrupted")
+	} else if err != nil {
+		return errors.New(err.Error()) // a call that the cluster found invalid is not this command misused
+	}
+	if err := a.result(report, func() { report.Print(a.out()) }); err != nil || report.Violations == 0 {
+		return err
+	}
+	return exitStatus(exitFailure)
+}

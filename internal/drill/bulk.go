@@ -1,0 +1,96 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/drill/check"
+)
+
+const (
+	bulkSessions = 8
+	// historySlices keeps every session busy until the end, although the load's slices are much denser.
+	historySlices = 16 * bulkSessions
+)
+
+// inBulk calls work for each number from 0 up to n, a few at a time, and shows its progress.
+func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx context.Context, i int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkSessions)
+	var done atomic.Int64
+	for i := 0; i < n && groupCtx.Err() == nil; i++ {
+		group.Go(func() error {
+			if now := int(done.Add(1)); 100*now/n > 100*(now-1)/n {
+				d.story.showNow("%s: %d%%", what, 100*now/n)
+			}
+			return work(groupCtx, i)
+		})
+	}
+	defer d.story.showNow("")
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (d *drill) eachChunk(ctx context.Context, what string, work func(ctx context.Context, keys []check.Key) error) error {
+	total := d.names.keyCount()
+	return d.inBulk(ctx, what, (total+chunkRecords-1)/chunkRecords, func(ctx context.Context, i int) error {
+		return work(ctx, keyRange(i*chunkRecords, min(chunkRecords, total-i*chunkRecords)))
+	})
+}
+
+// load creates every record.
+func (d *drill) load(ctx context.Context) error {
+	began := time.Now()
+	err := d.eachChunk(ctx, "loading", func(ctx context.Context, keys []check.Key) error {
+		edits := make([]edit, len(keys))
+		for i, k := range keys {
+			edits[i].base.Key = k
+		}
+		return d.mix.jobs.saveAll(ctx, author{actor: importer}, edits)
+	})
+	if err != nil {
+		return fmt.Errorf("loading: %w", err)
+	}
+	d.loaded, d.report.LoadS = d.log.Acknowledged(), time.Since(began).Seconds()
+	d.story.say("Loaded %s policy records in %.1f s", thousands(d.Records), d.report.LoadS)
+	return nil
+}
+
+// readBack asks for everything that the cluster now holds: each rollback's report, each record,
+// and all of history, from which the log learns the reverts.
+func (d *drill) readBack(ctx context.Context) error {
+	d.story.say("Work stops. Reading back every conflict, every record and all of history")
+	err := d.inBulk(ctx, "reading conflicts", len(d.undos), func(ctx context.Context, i int) error { return d.readReport(ctx, d.undos[i]) })
+	if err != nil {
+		return err
+	}
+	err = d.eachChunk(ctx, "reading records", func(ctx context.Context, keys []check.Key) error {
+		_, err := d.mix.jobs.getMany(ctx, keys)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	step := (d.log.Acknowledged()-d.began)/historySlices + 1
+	return d.inBulk(ctx, "reading history", historySlices, func(ctx context.Context, i int) error {
+		q := check.Query{From: d.began + check.Version(i)*step}
+		if i < historySlices-1 {
+			q.To = q.From + step
+		}
+		l := d.newListing(q, exportPageRows)
+		l.onRevert = d.log.AddRevert
+		for !l.Complete {
+			if _, err := d.nextPage(ctx, d.cluster.exporter, l); err != nil {
+				return err
+			}
+		}
+		d.log.AddListing(&l.Listing)
+		return nil
+	})
+}

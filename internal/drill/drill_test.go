@@ -1,0 +1,135 @@
+package drill_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cli"
+	"github.com/harbor-mutual/recant/internal/drill"
+	"github.com/harbor-mutual/recant/internal/local"
+)
+
+// With this variable set, the test program is `recant`, and so are the nodes that it starts.
+const asRecant = "DRILL_TEST_AS_RECANT"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asRecant) != "" {
+		os.Exit(cli.Main())
+	}
+	os.Exit(m.Run())
+}
+
+// small is a drill that suits two cores.
+const small = "drill --json --seed 1 --records 12000 --bad-changes 4000 --rate 4000 --duration 2s"
+
+// recant returns a command whose temporary folder must be empty when the test ends.
+func recant(t *testing.T, args string) *exec.Cmd {
+	t.Helper()
+	temp := t.TempDir()
+	t.Cleanup(func() {
+		if left, err := os.ReadDir(temp); err != nil || len(left) > 0 {
+			t.Errorf("the drill left %v behind (%v)", left, err)
+		}
+	})
+	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(args)...)
+	cmd.Env = append(os.Environ(), asRecant+"=1", "TMPDIR="+temp, "RECANT_ADDR=")
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	return cmd
+}
+
+// runDrill requires a run in which every part of the bad day happened, and no answer was wrong.
+func runDrill(t *testing.T, args string) drill.Report {
+	t.Helper()
+	cmd := recant(t, args)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	var r drill.Report
+	if jsonErr := json.Unmarshal(out, &r); err != nil || jsonErr != nil || r.Violations != 0 {
+		t.Fatalf("%v, %v: %s", err, jsonErr, out)
+	}
+	if r.Reverted+r.Conflict != r.BadChanges || r.Conflict < r.BadChanges/5 || r.Conflict > r.BadChanges/3 {
+		t.Errorf("%d bad changes gave %d reverts and %d conflicts", r.BadChanges, r.Reverted, r.Conflict)
+	}
+	if r.Shares.Derived < 0.07 || r.Shares.Derived > 0.13 || r.Shares.Chained == 0 {
+		t.Errorf("the damage spread by %+v", r.Shares)
+	}
+	if c := r.Checked; c.Changes < r.Records+r.Changes+r.Reverted || c.AuditRows <= c.Changes || c.Reads < r.Changes || c.Conflicts == 0 {
+		t.Errorf("after %d changes, it checked only %+v", r.Changes, c)
+	}
+	return r
+}
+
+func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
+	for fault, nodes := range map[drill.Fault]int{drill.KillOne: 1, drill.KillAll: 3} {
+		t.Run(string(fault), func(t *testing.T) {
+			faults := runDrill(t, fmt.Sprint(small, " --faults ", fault)).Faults
+			if n := len(faults); n == 0 || !faults[n-1].MidUndo || len(faults[n-1].Nodes) != nodes {
+				t.Errorf("the faults were %+v", faults)
+			}
+		})
+	}
+}
+
+func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
+	t.Setenv(asRecant, "1")
+	cluster, err := local.Up(t.Context(), local.Options{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Down(context.Background()); err != nil {
+			t.Error(err)
+		}
+	})
+	if r := runDrill(t, small+" --dir "+cluster.Dir); len(r.Faults) != 0 {
+		t.Errorf("it killed nodes unasked: %+v", r.Faults)
+	}
+	// The same seed again, among the first run's records and history.
+	if r := runDrill(t, small+" --profile standard --dir "+cluster.Dir); r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
+		t.Errorf("%d rollbacks filled %v of the run", len(r.Rollbacks), r.UndoFilled)
+	}
+}
+
+// interrupter interrupts a command once its output has the cue.
+type interrupter struct {
+	cmd *exec.Cmd
+	cue string
+}
+
+func (i interrupter) Write(text []byte) (int, error) {
+	if strings.Contains(string(text), i.cue) {
+		return len(text), i.cmd.Process.Signal(os.Interrupt)
+	}
+	return len(text), nil
+}
+
+func TestAnInterruptedDrillCleansUp(t *testing.T) {
+	cmd := recant(t, fmt.Sprint(small, " --duration ", time.Hour))
+	cmd.Stderr = interrupter{cmd, "rate-fix-7 starts"}
+	if out, _ := cmd.Output(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "interrupted") {
+		t.Errorf("%v: %s", cmd.ProcessState, out)
+	}
+}
+
+func TestBadOptionsAreRefused(t *testing.T) {
+	for args, want := range map[string]string{
+		"--profile huge":                  "no profile",
+		"--records 10":                    "records must number",
+		"--bad-changes 40000":             "half the records",
+		"--duration -1s":                  "above zero",
+		"--faults flood":                  "no fault",
+		"--rate 1000000 --duration 1000h": "checker's limit",
+		"--peak --search":                 "peak",
+	} {
+		cmd := recant(t, "drill "+args)
+		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), want) {
+			t.Errorf("%s: %v: %s", args, cmd.ProcessState, out)
+		}
+	}
+}

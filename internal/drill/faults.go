@@ -1,0 +1,138 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/drill/check"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// downTime is long enough for the others to take over from a killed node.
+	downTime = 2 * time.Second
+	// watchedKeys are read over and over to catch a rollback's first reverts.
+	watchedKeys = 32
+	watchEvery  = time.Millisecond
+)
+
+// FaultReport is one fault that the drill caused.
+type FaultReport struct {
+	Kind  Fault    `json:"kind"`
+	Nodes []string `json:"nodes"`
+	// AtS and BackS are seconds into the measured time.
+	AtS   float64 `json:"at_s"`
+	BackS float64 `json:"back_s"`
+	// MidUndo says that the rollback made reverts both before and after the kill.
+	MidUndo bool `json:"mid_undo"`
+
+	at time.Time
+}
+
+func (d *drill) faultIsDue() bool {
+	return d.Fault != NoFault && !slices.ContainsFunc(d.report.Faults, func(f FaultReport) bool { return f.MidUndo })
+}
+
+// withFault runs a rollback, kills nodes as soon as one of its reverts shows, and starts them again.
+func (d *drill) withFault(ctx context.Context, rollBack func(context.Context) (*undo, error)) (*undo, error) {
+	if err := d.serverCPU.sample(ctx, d.cluster); err != nil {
+		return nil, err
+	}
+	watched, before, err := d.watchList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var u *undo
+	var fault *FaultReport
+	both, bothCtx := errgroup.WithContext(ctx)
+	running, stop := context.WithCancel(bothCtx)
+	both.Go(func() (err error) {
+		defer stop()
+		u, err = rollBack(bothCtx)
+		return err
+	})
+	both.Go(func() (err error) {
+		if d.awaitRevert(running, watched, before) {
+			fault, err = d.killAndRestart(bothCtx)
+		}
+		return err
+	})
+	if err := both.Wait(); err != nil || fault == nil {
+		return u, err
+	}
+
+	// The nodes share this machine's clock, so a revert's version says which side of the kill it is on.
+	after, err := d.cluster.operator.AuditPage(ctx, &recantpb.AuditRequest{Rollback: u.id, From: uint64(client.VersionAt(fault.at)), Limit: 1})
+	if err != nil {
+		return nil, fmt.Errorf("looking for reverts after the kill: %w", err)
+	}
+	fault.MidUndo = len(after.Changes) > 0
+	d.report.Faults = append(d.report.Faults, *fault)
+	return u, nil
+}
+
+// watchList returns bad records that nothing else has touched, and their versions. They are the
+// first that the bad job wrote, which a rollback is likeliest to reach first.
+func (d *drill) watchList(ctx context.Context) ([]string, []client.Record, error) {
+	var keys []check.Key
+	for _, k := range d.badKeys {
+		if d.mix.spread.marks[k].Load() == markBad && len(keys) < watchedKeys {
+			keys = append(keys, k)
+		}
+	}
+	watched := d.names.keys(keys)
+	records, err := d.cluster.operator.GetMany(ctx, watched)
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the records to watch: %w", err)
+	}
+	return watched, records, nil
+}
+
+// awaitRevert reports whether it saw a new revert before ctx ended.
+func (d *drill) awaitRevert(ctx context.Context, watched []string, before []client.Record) bool {
+	for sleep(ctx, watchEvery) == nil {
+		records, _ := d.cluster.operator.GetMany(ctx, watched) // a cluster that fails will fail the rollback too
+		for i, record := range records {
+			if record.Actor == operatorName && record.Version != before[i].Version {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// killAndRestart starts the nodes again even if ctx ends, since the cluster may not be the drill's own.
+func (d *drill) killAndRestart(ctx context.Context) (*FaultReport, error) {
+	processes, fault := d.cluster.processes, &FaultReport{Kind: d.Fault}
+	victim := d.mix.random().IntN(len(processes.Nodes))
+	for i, node := range processes.Nodes {
+		if d.Fault == KillAll || i == victim {
+			fault.Nodes = append(fault.Nodes, node.Name)
+		}
+	}
+	for _, name := range fault.Nodes {
+		if err := processes.Signal(name, syscall.SIGKILL); err != nil {
+			return nil, err
+		}
+		d.serverCPU.restarted(name)
+	}
+	fault.at = time.Now()
+	d.story.say("The first reverts are in. kill -9 %s", strings.Join(fault.Nodes, ", "))
+
+	interrupted := sleep(ctx, downTime)
+	for _, name := range fault.Nodes {
+		if err := processes.Start(context.WithoutCancel(ctx), name, 0); err != nil {
+			return nil, fmt.Errorf("starting %s again: %w", name, err)
+		}
+	}
+	d.story.say("Started %s again", strings.Join(fault.Nodes, ", "))
+	fault.AtS, fault.BackS = fault.at.Sub(d.start).Seconds(), time.Since(d.start).Seconds()
+	return fault, interrupted
+}

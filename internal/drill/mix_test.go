@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/drill/check"
+)
+
+func near(t *testing.T, what string, got, want, tolerance float64) {
+	t.Helper()
+	if math.Abs(got-want) > tolerance*want {
+		t.Errorf("%s is %v, want %v within %v%%", what, got, want, 100*tolerance)
+	}
+}
+
+func newTestMix(records, bad int) *mix {
+	return &mix{Options: &Options{Seed: 1, Records: records}, spread: newSpread(records+rateTables, bad)}
+}
+
+func TestHotKeysGetHalfOfTheStaffsTraffic(t *testing.T) {
+	const records, picks = 10_000, 400_000
+	m := newTestMix(records, 0)
+	r, hits := m.random(), map[check.Key]int{}
+	for range picks {
+		hits[m.staffKey(r)]++
+	}
+	var hotKeys, hotPicks float64
+	for _, n := range hits {
+		if n > 10*picks/records {
+			hotKeys, hotPicks = hotKeys+1, hotPicks+float64(n)
+		}
+	}
+	near(t, "hot keys", hotKeys, records/100, 0)
+	near(t, "their traffic", hotPicks/picks, 0.505, 0.01)
+}
+
+// However long jobs run over the bad records, the damage stays at its shares and the work stays whole.
+func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
+	const records, bad, chunks = 50_000, 10_000, 1000
+	m := newTestMix(records, bad)
+	m.startBadJob(keyRange(0, bad))
+	r := m.random()
+	tainted, rewritten := map[check.Key]bool{}, map[check.Key]bool{}
+	var changes, recordReads, tableReads float64
+	for range chunks {
+		by, keys := m.nextChunk(r)
+		for _, k := range keys {
+			changes++
+			if by.actor == badJob {
+				tainted[k], rewritten[k] = true, false
+			} else if _, isBad := rewritten[k]; isBad {
+				rewritten[k] = true
+			}
+			for _, source := range m.sources(k, r, m.anyKey) {
+				if source >= records {
+					tableReads++
+					continue
+				}
+				recordReads++
+				if tainted[source] {
+					tainted[k] = true
+				}
+			}
+		}
+	}
+	var conflicts float64
+	for _, again := range rewritten {
+		if again {
+			conflicts++
+		}
+	}
+	near(t, "changes", changes, chunks*chunkRecords, 0)
+	near(t, "other records read a change", recordReads/changes, 0.15*2.5, 0.02)
+	near(t, "rate tables read a change", tableReads/changes, 0.15, 0.02)
+	near(t, "bad records rewritten", conflicts, 0.2*bad, 0)
+	near(t, "derived records", float64(len(tainted)-bad), 0.1*bad, 0.15)
+}
+
+func TestWorstTenSecondsAreNotAveragedAway(t *testing.T) {
+	w := waits{start: time.Now().Add(-time.Hour)}
+	w.add(w.start.Add(-time.Second)) // in the warm-up
+	if len(w.seconds) != 0 {
+		t.Fatal("a wait from the warm-up was counted")
+	}
+	for range 60 {
+		w.seconds = append(w.seconds, &histogram{463: 1000}) // 1 ms
+	}
+	w.seconds[29][926], w.seconds[30][926] = 80, 80 // 100 ms, on both sides of a multiple of ten
+	near(t, "the whole run's p99", w.all().quantileMS(0.99), 1, 0.02)
+	near(t, "the worst p99", w.worstP99MS(), 100, 0.02)
+}
+
+func TestSearch(t *testing.T) {
+	for _, test := range []struct {
+		name              string
+		capacity, wrongAt int
+		lowest, highest   int
+		held              bool
+	}{
+		{name: "upwards", capacity: 70_000, lowest: 66_600, highest: 70_000, held: true},
+		{name: "downwards", capacity: 4000, lowest: 3800, highest: 4000, held: true},
+		{name: "nothing passes", lowest: 1250, highest: 1250},
+		{name: "a wrong answer ends it", capacity: 70_000, wrongAt: 40_000, lowest: 40_000, highest: 40_000},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			report, err := search(10_000, NewStory(io.Discard, false), func(rate int) (*Report, error) {
+				r := &Report{Options: Options{Rate: rate}, GatesHeld: rate <= test.capacity && rate != test.wrongAt}
+				if rate == test.wrongAt {
+					r.Violations = 1
+				}
+				return r, nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if report.Rate < test.lowest || report.Rate > test.highest || report.GatesHeld != test.held {
+				t.Errorf("it ended at %d with held=%t after %v", report.Rate, report.GatesHeld, report.Search)
+			}
+		})
+	}
+}

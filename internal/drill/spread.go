@@ -1,0 +1,93 @@
+package drill
+
+import (
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/drill/check"
+)
+
+// What has become of the bad records by the time of the undo, as parts of their number.
+const (
+	jobsShare    = 0.20 // rewritten by other jobs
+	staffShare   = 0.02 // rewritten by staff
+	derivedShare = 0.10 // other records built on them
+)
+
+// What the mix knows of a record. Zero means that nothing bad can have reached it.
+const (
+	markBad uint32 = 1 << iota
+	markRewritten
+	markDerived
+)
+
+// spread holds the damage to Harbor's proportions.
+//
+// The drill's records are rewritten thousands of times as often as Harbor's, so left alone the mix
+// would make every record a conflict within seconds. So it chooses keys freely until a share is
+// used up, and then chooses again where a choice would add to that share. It does as many reads and
+// writes as before. A record is marked before the write that taints it is sent, so whoever has read
+// a tainted version sees the mark.
+type spread struct {
+	badChanges           int
+	marks                []atomic.Uint32
+	jobs, staff, derived quota
+}
+
+type quota struct{ used, limit atomic.Int64 }
+
+// take may overshoot by the number of callers, which does no harm.
+func (q *quota) take() bool {
+	if q.spent() {
+		return false
+	}
+	q.used.Add(1)
+	return true
+}
+
+func (q *quota) spent() bool { return q.used.Load() >= q.limit.Load() }
+
+func newSpread(keys, badChanges int) *spread {
+	s := &spread{badChanges: badChanges, marks: make([]atomic.Uint32, keys)}
+	s.allow(1)
+	return s
+}
+
+// allow sets each quota to scale times its share.
+func (s *spread) allow(scale float64) {
+	scale *= float64(s.badChanges)
+	s.jobs.limit.Store(int64(scale * jobsShare))
+	s.staff.limit.Store(int64(scale * staffShare))
+	s.derived.limit.Store(int64(scale * derivedShare))
+}
+
+func (s *spread) reached() bool { return s.jobs.spent() && s.staff.spent() && s.derived.spent() }
+
+func (s *spread) mark(k check.Key, mark uint32) { s.marks[k].Or(mark) }
+
+// mayWrite reports whether k may be edited, and charges q if that makes a new conflict.
+func (s *spread) mayWrite(k check.Key, q *quota) bool {
+	marks := s.marks[k].Load()
+	if marks&(markBad|markRewritten) != markBad {
+		return true
+	}
+	if !q.take() {
+		return false
+	}
+	s.mark(k, markRewritten)
+	if marks&markDerived != 0 {
+		s.derived.used.Add(-1) // it will be listed as edited instead
+	}
+	return true
+}
+
+// mayBuild reports whether an edit of k may be built on source, and charges for a new derived record.
+func (s *spread) mayBuild(k, source check.Key) bool {
+	if s.marks[source].Load() == 0 || s.marks[k].Load() != 0 {
+		return true
+	}
+	if !s.derived.take() {
+		return false
+	}
+	s.mark(k, markDerived)
+	return true
+}

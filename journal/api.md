@@ -54,4 +54,11 @@ key and conflict lists are filtered instead, since the key list has no prefix to
 
 The plan was to record each vouch in history before acting. That deadlocks in the one case that vouching exists for: with one of
 three nodes dead and another rebooted, no shard can take the record. It now tries for 2 s, then acts and records afterwards. A node
-that dies between the two leaves a vouch unrecorded, and an operator who got no reply.
+that dies between the two leaves a vouch unrecorded, and an operator who got no reply. On a local cluster with one node killed and
+another emptied, the vouch returned in 2.7 s, was in history, and writes resumed.
+
+## HTTP under load
+
+A one-off check on three local processes: 64 callers each patched a 2 KB record on one node and read it back on the next, for 10 s,
+with idempotency keys and the causal token. It made 64,980 writes (p99 14 ms), and 60,319 (p99 16 ms) when one node was killed
+after 4 s. Both times every read saw its write, and history held exactly as many changes as were acknowledged.

@@ -130,7 +130,7 @@ func (c *Client) Observe(v Version) {
 
 type actorKey struct{}
 
-// ActingFor returns a context whose calls are made for actor. The token must have the role
+// ActingFor returns a context whose changes are made for actor. The token must have the role
 // "delegate"; changes then record its subject as their via.
 func ActingFor(ctx context.Context, actor string) context.Context {
 	return context.WithValue(ctx, actorKey{}, actor)

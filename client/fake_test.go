@@ -24,6 +24,8 @@ const fakeNodes = 3 // each leads one shard at first
 // replies that a real cluster gives only at bad moments.
 type fakeCluster struct {
 	nodes [fakeNodes]*fakeNode
+	// bytesPerSecond, if set before the first connection, is how fast each one is read.
+	bytesPerSecond int
 
 	mu       sync.Mutex
 	leaders  [fakeNodes]uint32
@@ -164,8 +166,12 @@ type pausableConn struct {
 }
 
 func (c pausableConn) Read(p []byte) (int, error) {
-	defer c.node.waitWhilePaused()
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if rate := c.node.cluster.bytesPerSecond; rate > 0 {
+		time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+	}
+	c.node.waitWhilePaused()
+	return n, err
 }
 
 func (c pausableConn) Write(p []byte) (int, error) {

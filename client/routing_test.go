@@ -272,3 +272,28 @@ func TestCloseEndsCalls(t *testing.T) {
 		wantCode(t, err, client.CodeUnavailable)
 	})
 }
+
+func TestASaveDoesNotWaitForABatchOnASlowConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		f.leaders, f.bytesPerSecond = [fakeNodes]uint32{}, 1<<20
+		c := dial(t, f.config())
+		writes := make([]client.Write, 100)
+		for i := range writes {
+			writes[i] = overwrite(fmt.Sprint("k", i), strings.Repeat("1", 50_000))
+		}
+		results := make(chan []client.Result)
+		go func() { results <- c.Write(t.Context(), writes) }()
+		time.Sleep(300 * time.Millisecond)
+
+		start := time.Now()
+		mustPut(t, c, "staff", "1")
+		if took := time.Since(start); took > 5*time.Millisecond {
+			t.Errorf("the save took %v", took)
+		}
+		// The batch takes longer than a probe may, and still gets through.
+		for _, result := range <-results {
+			wantCode(t, result.Err, 0)
+		}
+	})
+}

@@ -48,7 +48,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		if key == "" {
 			key = rand.Text()
 		}
-		ctx = metadata.AppendToOutgoingContext(ctx, idempotencyHeader, key)
+		ctx = metadata.AppendToOutgoingContext(withActorHeader(ctx), idempotencyHeader, key)
 	}
 	retry, unsure := c.newRetrier(), false
 	for {
@@ -79,7 +79,7 @@ func (a anyNode) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	if err != nil {
 		return nil, err
 	}
-	return l.conn.NewStream(a.client.withHeaders(ctx), desc, method, opts...)
+	return l.conn.NewStream(withActorHeader(a.client.withHeaders(ctx)), desc, method, opts...)
 }
 
 func (c *Client) withHeaders(ctx context.Context) context.Context {
@@ -87,8 +87,12 @@ func (c *Client) withHeaders(ctx context.Context) context.Context {
 	if after := c.After(); after != 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, afterHeader, after.String())
 	}
+	return ctx
+}
+
+func withActorHeader(ctx context.Context) context.Context {
 	if actor := actorOf(ctx); actor != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, actorHeader, actor)
+		return metadata.AppendToOutgoingContext(ctx, actorHeader, actor)
 	}
 	return ctx
 }

@@ -43,6 +43,8 @@ type app struct {
 	stderr io.Writer
 	// Whether each output is a terminal.
 	stdoutTerminal, stderrTerminal bool
+	// stdoutFile means that results cannot reach the terminal, as they can through a pipe.
+	stdoutFile bool
 
 	json   bool
 	target target
@@ -60,6 +62,9 @@ func Main() int {
 	a := &app{
 		stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr,
 		stdoutTerminal: term.IsTerminal(int(os.Stdout.Fd())), stderrTerminal: term.IsTerminal(int(os.Stderr.Fd())),
+	}
+	if info, err := os.Stdout.Stat(); err == nil {
+		a.stdoutFile = info.Mode().IsRegular()
 	}
 	return a.run(ctx, os.Args[1:])
 }

@@ -94,7 +94,7 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 		if err := cmp.Or(printPage(a, p, printed), a.stdout.Flush()); err != nil {
 			return err
 		}
-		if printed += uint64(len(p.rows)); !a.stdoutTerminal {
+		if printed += uint64(len(p.rows)); a.stdoutFile {
 			a.progressf("%d %s", printed, l.name)
 		}
 	}

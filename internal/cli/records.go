@@ -88,7 +88,7 @@ func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		w.Key, w.Reads = args[0], clientRefs(reads)
 		if len(args) > 1 {
-			if w.Value, err = a.document(args[1]); err != nil {
+			if w.Value, err = a.document(ctx, args[1]); err != nil {
 				return err
 			}
 		}
@@ -116,12 +116,19 @@ func clientRefs(messages []*recantpb.Ref) []client.Ref {
 }
 
 // document returns an argument's text, or standard input for "-".
-func (a *app) document(arg string) ([]byte, error) {
+func (a *app) document(ctx context.Context, arg string) ([]byte, error) {
 	if arg != "-" {
 		return []byte(arg), nil
 	}
-	// White space does not count toward a value's limit, so only a request's limit applies here.
-	text, err := io.ReadAll(io.LimitReader(a.stdin, recantpb.MaxBatchBytes+1))
+	// The pipe lets an interrupt end the read.
+	input, feed := io.Pipe()
+	defer context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })()
+	go func() {
+		// White space does not count toward a value's limit, so only a request's limit applies here.
+		_, err := io.Copy(feed, io.LimitReader(a.stdin, recantpb.MaxBatchBytes+1))
+		feed.CloseWithError(err)
+	}()
+	text, err := io.ReadAll(input)
 	if len(text) > recantpb.MaxBatchBytes {
 		return nil, recantpb.Errorf(client.CodeTooLarge, "standard input is too long; a value may have %d bytes", recantpb.MaxValueBytes)
 	}

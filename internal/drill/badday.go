@@ -55,7 +55,7 @@ func (d *drill) badDay(c *crew) error {
 	d.report.Shares.RewrittenByStaff = float64(d.mix.spread.staff.used.Load()) / float64(d.BadChanges)
 	c.Go(func() { // so that edits keep racing the undo
 		for from := time.Now(); sleep(c.open, lookEvery) == nil; {
-			d.mix.spread.allow(1 + racingShare*float64(time.Since(from))/float64(d.Duration))
+			d.mix.spread.allow(1 + racingShare*min(1, float64(time.Since(from))/float64(d.Duration)))
 		}
 	})
 	if err := d.undoUntilFilled(c.ctx); err != nil {

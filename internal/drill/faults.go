@@ -83,7 +83,7 @@ func (d *drill) withFault(ctx context.Context, rollBack func(context.Context) (*
 func (d *drill) watchList(ctx context.Context) ([]string, []client.Record, error) {
 	var keys []check.Key
 	for _, k := range d.badKeys {
-		if d.mix.spread.marks[k].Load() == markBad && len(keys) < watchedKeys {
+		if d.mix.spread.marks[k].Load() == markDoomed|markBad && len(keys) < watchedKeys {
 			keys = append(keys, k)
 		}
 	}

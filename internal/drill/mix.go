@@ -119,6 +119,9 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 
 // startBadJob gives the bad job half of the jobs' turns until it has rewritten keys.
 func (m *mix) startBadJob(keys []check.Key) {
+	for _, k := range keys {
+		m.spread.mark(k, markDoomed)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.badTodo = keys

@@ -13,11 +13,15 @@ const (
 	derivedShare = 0.10 // other records built on them
 )
 
-// What the mix knows of a record. Zero means that nothing bad can have reached it.
+// What the mix knows of a record.
 const (
-	markBad uint32 = 1 << iota
+	markDoomed uint32 = 1 << iota // the bad job will rewrite it, or has
+	markBad
 	markRewritten
 	markDerived
+
+	// mayBeTainted: without one of these, nothing bad can have reached the record.
+	mayBeTainted = markBad | markDerived
 )
 
 // spread holds the damage to Harbor's proportions.
@@ -66,26 +70,23 @@ func (s *spread) mark(k check.Key, mark uint32) { s.marks[k].Or(mark) }
 
 // mayWrite reports whether k may be edited, and charges q if that makes a new conflict.
 func (s *spread) mayWrite(k check.Key, q *quota) bool {
-	marks := s.marks[k].Load()
-	if marks&(markBad|markRewritten) != markBad {
+	if s.marks[k].Load()&(markBad|markRewritten) != markBad {
 		return true
 	}
 	if !q.take() {
 		return false
 	}
 	s.mark(k, markRewritten)
-	if marks&markDerived != 0 {
-		s.derived.used.Add(-1) // it will be listed as edited instead
-	}
 	return true
 }
 
 // mayBuild reports whether an edit of k may be built on source, and charges for a new derived record.
 func (s *spread) mayBuild(k, source check.Key) bool {
-	if s.marks[source].Load() == 0 || s.marks[k].Load() != 0 {
+	marks := s.marks[k].Load()
+	if s.marks[source].Load()&mayBeTainted == 0 || marks&mayBeTainted != 0 {
 		return true
 	}
-	if !s.derived.take() {
+	if marks&markDoomed != 0 || !s.derived.take() { // the share is of other records than the bad ones
 		return false
 	}
 	s.mark(k, markDerived)

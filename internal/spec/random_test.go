@@ -31,46 +31,67 @@ func (c caller) forSeeds(n int, test func(caller, *rand.Rand)) {
 	c.runAll(tests)
 }
 
-// testRandomHistories makes one change or rollback at a time, so the model predicts everything.
 func testRandomHistories(c caller) {
 	c.forSeeds(*seeds, func(c caller, rng *rand.Rand) {
-		w := newWorld(c)
-		w.pageRows = 2 + rng.IntN(30)
-		defer func() {
-			if c.Failed() {
-				c.logHistory(w.log)
-			}
-		}()
-		keys, rollbackOdds := someKeys[:2+rng.IntN(len(someKeys)-1)], 3+rng.IntN(6)
-		var planned, done []*model
-		check := func(m *model) {
-			c.Logf("checking %s, cut %s, %+v", m.id, m.cut, m.selector)
-			w.check(w.report(m.id, w.pageRows), m)
-		}
-		for step := range 70 {
-			if step < 4 || rng.IntN(rollbackOdds) > 0 {
-				w.write(randomWrite(rng, w, pick(rng, keys), fmt.Sprint(step)))
-				continue
-			}
-			switch kind := rng.IntN(8); {
-			case kind == 0:
-				planned = append(planned, w.create(c.randomSelector(rng, w.log.all()), true))
-				check(planned[len(planned)-1])
-			case kind <= 2 && len(planned) > 0:
-				w.start(planned[0])
-				planned, done = planned[1:], append(done, planned[0])
-			default:
-				done = append(done, w.create(c.randomSelector(rng, w.log.all()), false))
-			}
-			if len(done) > 0 {
-				check(recent(rng, done))
-			}
-		}
-		w.checkRecords()
-		for _, m := range done {
-			check(m)
+		s := newStory(c, rng)
+		s.play(70)
+		s.checkAll()
+	})
+}
+
+// A story makes one random change or rollback at a time, so the model predicts everything.
+type story struct {
+	*world
+	rng           *rand.Rand
+	keys          []string
+	rollbackOdds  int
+	steps         int
+	planned, done []*model
+}
+
+func newStory(c caller, rng *rand.Rand) *story {
+	s := &story{world: newWorld(c), rng: rng, keys: someKeys[:2+rng.IntN(len(someKeys)-1)], rollbackOdds: 3 + rng.IntN(6)}
+	s.pageRows = 2 + rng.IntN(30)
+	c.Cleanup(func() {
+		if c.Failed() {
+			c.logHistory(s.log)
 		}
 	})
+	return s
+}
+
+func (s *story) play(steps int) {
+	for range steps {
+		if s.steps++; s.steps <= 4 || s.rng.IntN(s.rollbackOdds) > 0 {
+			s.write(randomWrite(s.rng, s.world, pick(s.rng, s.keys), fmt.Sprint(s.steps)))
+			continue
+		}
+		switch kind := s.rng.IntN(8); {
+		case kind == 0:
+			s.planned = append(s.planned, s.create(s.randomSelector(s.rng, s.log.all()), true))
+			s.checkOne(s.planned[len(s.planned)-1])
+		case kind <= 2 && len(s.planned) > 0:
+			s.start(s.planned[0])
+			s.planned, s.done = s.planned[1:], append(s.done, s.planned[0])
+		default:
+			s.done = append(s.done, s.create(s.randomSelector(s.rng, s.log.all()), false))
+		}
+		if len(s.done) > 0 {
+			s.checkOne(recent(s.rng, s.done))
+		}
+	}
+}
+
+func (s *story) checkOne(m *model) {
+	s.Logf("step %d: checking %s, cut %s, %+v", s.steps, m.id, m.cut, m.selector)
+	s.check(s.report(m.id, s.pageRows), m)
+}
+
+func (s *story) checkAll() {
+	s.checkRecords()
+	for _, m := range s.done {
+		s.checkOne(m)
+	}
 }
 
 func randomWrite(rng *rand.Rand, w *world, key, mark string) write {

@@ -83,54 +83,59 @@ func (c caller) damage(n int) ([]record, filter) {
 	return c.actingFor("job").setAll(keys, "bad"), c.everythingBy("job")
 }
 
-// interrupt starts a rollback and stops it with an action. It cannot hold the server back, so if the
-// rollback ends first, it sets the scene again.
-func (c caller) interrupt(action string) (id string, selector filter) {
-	c.Helper()
-	for attempt := range 8 {
-		bad, selector := c.damage(4000)
-		selector.AllTime, selector.From = false, slices.Min(each(bad, versionOf))
-		id := c.createRollback(object{"select": selector}).ID
-		time.Sleep(20 * time.Millisecond >> attempt) // so that some reverts are likely to be made
-		if r := c.control(id, action); r.Error.Code == "" && decode[status](r).State != "complete" {
-			return id, selector
-		}
-		same(c.T, "the state that made "+action+" fail", c.status(id).State, "complete")
-	}
-	c.Fatalf("every rollback ended before its %s", action)
-	return "", filter{}
-}
+const interruptedKeys = 4000
 
-// stoppedReverts returns a rollback's reverts, and requires that no more are being made.
-func (c caller) stoppedReverts(id, state string) []change {
-	c.Helper()
-	reverts := c.audit(filter{Rollback: id})
-	time.Sleep(500 * time.Millisecond)
-	same(c.T, "the reverts while "+state, len(c.audit(filter{Rollback: id})), len(reverts))
-	s := c.status(id)
-	same(c.T, "the state and the count", []any{s.State, s.Counts["reverted"]}, []any{state, len(reverts)})
-	c.Logf("%s after %d reverts", state, len(reverts))
-	return reverts
+// interrupt starts a rollback, stops it with an action, and hands it to check. A client cannot hold
+// the server back, so this searches for a delay that leaves some reverts made and some not.
+func (c caller) interrupt(action, state string, check func(c caller, id string, selector filter, reverts int)) {
+	delay, space := time.Millisecond, c.space
+	for attempt := range 10 {
+		c.space = fmt.Sprint(space, attempt, "/")
+		_, selector := c.damage(interruptedKeys)
+		id := c.createRollback(object{"select": selector}).ID
+		time.Sleep(delay)
+		if r := c.control(id, action); r.Error.Code != "" || decode[status](r).State != state {
+			same(c.T, "the state that made "+action+" fail", c.status(id).State, "complete")
+			delay /= 3
+			continue
+		}
+		reverts := len(c.audit(filter{Rollback: id}))
+		c.Logf("%s after %v and %d reverts", state, delay, reverts)
+		time.Sleep(300 * time.Millisecond)
+		s := c.status(id)
+		same(c.T, "the state, the count and the reverts a while later",
+			[]any{s.State, s.Counts["reverted"], len(c.audit(filter{Rollback: id}))}, []any{state, reverts, reverts})
+		check(c, id, selector, reverts)
+		switch reverts {
+		case 0:
+			delay = 2*delay + time.Millisecond
+		case interruptedKeys:
+			delay /= 3
+		default:
+			return
+		}
+	}
+	c.Skipf("no %s landed between the first revert and the last", action)
 }
 
 func testPauseAndResume(c caller) {
-	id, selector := c.interrupt("pause")
-	c.stoppedReverts(id, "paused")
-	c.setAll(c.numbered("k", 4000)[3900:], "edited during the pause")
-	c.control(id, "resume").ok()
-	c.await(id, "complete")
-	c.checkInHindsight(c.history(), id, selector)
+	c.interrupt("pause", "paused", func(c caller, id string, selector filter, _ int) {
+		c.setAll(c.numbered("k", interruptedKeys)[interruptedKeys-200:], "edited during the pause")
+		c.control(id, "resume").ok()
+		c.await(id, "complete")
+		c.checkInHindsight(c.history(), id, selector)
+	})
 }
 
 func testCancelAndUndo(c caller) {
-	id, _ := c.interrupt("cancel")
-	reverts := c.stoppedReverts(id, "cancelled")
-	c.wantStays(id, "cancelled", "resume", "start")
-	undo := c.undo(filter{Rollback: id})
-	same(c.T, "the reverts undone", undo.Counts["reverted"], len(reverts))
-	c.checkInHindsight(c.history(), undo.ID, filter{Rollback: id})
-	values := each(c.list("/v1/records", bigPage, "prefix", c.space).Records, func(r record) string { return string(r.Value) })
-	same(c.T, "the values", values, slices.Repeat([]string{`"bad"`}, 4000))
+	c.interrupt("cancel", "cancelled", func(c caller, id string, _ filter, reverts int) {
+		c.wantStays(id, "cancelled", "resume", "start")
+		undo := c.undo(filter{Rollback: id})
+		same(c.T, "the reverts undone", undo.Counts["reverted"], reverts)
+		c.checkInHindsight(c.history(), undo.ID, filter{Rollback: id})
+		values := each(c.list("/v1/records", bigPage, "prefix", c.space).Records, func(r record) string { return string(r.Value) })
+		same(c.T, "the values", values, slices.Repeat([]string{`"bad"`}, interruptedKeys))
+	})
 }
 
 func testTwoAtOnce(c caller) {

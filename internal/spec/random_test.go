@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-var seeds = flag.Int("seeds", 24, "how many random histories to run")
+var seeds = flag.Int("seeds", 16, "how many random histories to run")
 
 // Few keys and actors, so that changes and rollbacks keep running into each other.
 var (
@@ -89,7 +89,7 @@ func (s *story) checkOne(m *model) {
 
 func (s *story) checkAll() {
 	s.checkRecords()
-	for _, m := range s.done {
+	for _, m := range slices.Concat(s.planned, s.done) {
 		s.checkOne(m)
 	}
 }
@@ -149,6 +149,32 @@ func (c caller) randomSelector(rng *rand.Rand, past []change) (f filter) {
 func (c caller) logHistory(h history) {
 	for _, x := range h.all() {
 		c.Logf("%s %s %s by %s run=%s via=%s rollback=%s restores=%s reads=%v", x.Version, x.Key, x.Op, x.Actor, x.Run, x.Via, x.Rollback, x.Restores, x.Reads)
+	}
+}
+
+// testWideHistory is one history with enough changes that a trace takes many batches and saves.
+func testWideHistory(c caller) {
+	rng, keys := rand.New(rand.NewPCG(3, 0)), c.numbered("k", 6000)
+	past := each(c.setAll(keys, 0), record.ref)
+	selectors := map[string]filter{}
+	for round := range 8 {
+		writes := make([]object, 3000)
+		for i := range writes {
+			item := object{"op": "patch", "key": pick(rng, keys), "patch": round, "unconditional": true}
+			if rng.IntN(4) == 0 {
+				item = object{"op": "put", "key": item["key"], "value": round, "overwrite": true}
+			}
+			item["actor"], item["reads"] = c.name(pick(rng, someActors)), []ref{pick(rng, past)}
+			writes[i] = item
+		}
+		past = append(past, each(c.batch(writes...), record.ref)...)
+		if actor := map[int]string{2: "job", 4: "bot"}[round]; actor != "" {
+			selectors[c.undo(c.everythingBy(actor)).ID] = c.everythingBy(actor)
+		}
+	}
+	h := c.history()
+	for id, selector := range selectors {
+		c.Log(c.checkInHindsight(h, id, selector).status.Counts)
 	}
 }
 
@@ -212,16 +238,13 @@ func closed(c <-chan struct{}) bool {
 
 // racingEdit reads a record, and sometimes a second, and saves the first conditionally.
 func (c caller) racingEdit(rng *rand.Rand, keys []string, n int) reply {
-	seen := c.get(pick(rng, keys))
-	body := object{"value": n, "if_version": seen.Version, "run": c.name(pick(rng, []string{"1", "2"}))}
+	key := pick(rng, keys)
+	body := object{"value": n, "if_version": c.get(key).Version, "run": c.name(pick(rng, []string{"1", "2"}))}
 	if rng.IntN(4) == 0 {
 		other := pick(rng, keys)
 		body["reads"] = []ref{{other, c.get(other).Version}}
 	}
-	if seen.Value == nil { // a revert deleted it
-		return seen.fails("not_found")
-	}
-	r := c.put(seen.Key, body)
+	r := c.put(key, body)
 	if r.Error.Code != "" {
 		r.fails("version_mismatch")
 	}

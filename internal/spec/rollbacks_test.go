@@ -203,8 +203,17 @@ func testSuspension(c caller) {
 	job.put(keys[0], object{"value": 1}).fails("actor_suspended")
 	job.get(keys[0]).fails("not_found")
 	c.actingFor("job2").setAll(keys, 1)
+	same(c.T, "listed while suspended", c.listedAsSuspended("job"), true)
 	c.lift("job")
+	same(c.T, "listed once lifted", c.listedAsSuspended("job"), false)
 	job.setAll(keys, 1)
+}
+
+func (c caller) listedAsSuspended(short string) bool {
+	list := decode[struct {
+		Suspensions []record `json:"suspensions"`
+	}](c.call("GET", "/v1/suspensions", nil).ok())
+	return slices.ContainsFunc(list.Suspensions, func(r record) bool { return r.Actor == c.name(short) })
 }
 
 func testRollbackLists(c caller) {

@@ -31,6 +31,7 @@ func TestSpec(t *testing.T) {
 		"scenarios":        testScenarios,
 		"rollbacks":        testRollbacks,
 		"random histories": testRandomHistories,
+		"wide history":     testWideHistory,
 		"racing histories": testRacingHistories,
 	})
 }

@@ -80,9 +80,12 @@ const crashRecords = 24_000
 func (h *harness) halfDone(d *badDay) (id string, status *recantpb.Rollback) {
 	h.t.Helper()
 	id = h.create(d.request())
-	for status = h.control(id, pause); status.GetCounts().GetKeys() == 0; status = h.control(id, pause) {
+	status = h.control(id, pause)
+	// A pause throws away the chunks in hand, so the time allowed grows until it holds one.
+	for allowed := time.Millisecond; status.GetCounts().GetKeys() == 0; allowed *= 2 {
 		h.control(id, resume)
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(allowed)
+		status = h.control(id, pause)
 	}
 	if status.GetCounts().GetKeys() == uint64(d.n) {
 		h.t.Fatal("the rollback decided every key before it could be paused")

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -39,7 +40,8 @@ type worker struct {
 	set     *target.Set
 	job     *budget.Job
 
-	tally *pb.Tally // as stored
+	tally *pb.Tally     // as stored
+	first hlc.Timestamp // the group's oldest target, once met
 	// The chunk being gathered:
 	cases   []*target.Case
 	keys    map[string]bool
@@ -57,7 +59,7 @@ func (s *Rollbacks) handleDecide(ctx context.Context, r *replica.Replica, req *p
 	}
 	w := &worker{
 		replica: r, req: req, set: targetSet(req.GetTargets()), job: s.budget.Start(budget.Rollback, req.GetPass().GetId()),
-		tally: tally, keys: map[string]bool{},
+		tally: tally, first: hlc.Timestamp(tally.GetFirst()), keys: map[string]bool{},
 	}
 	defer w.job.Pause()
 	err = w.run(ctx, w.set.Candidates(ctx, w.job, r.Store(), s.heldBy(r), hlc.Timestamp(tally.GetCursor())))
@@ -102,8 +104,12 @@ func (w *worker) gather(c *change.Change, outcomes string) error {
 	}
 	w.keys[c.Key] = true
 	g := w.replica.Store()
-	if outcome, err := g.Row(store.Rollbacks, outcomes+c.Key); outcome != nil || err != nil {
-		return err
+	w.first = cmp.Or(w.first, c.Version)
+	// A key that has not changed since before the group's first target cannot have been decided.
+	if c.Prev >= w.first {
+		if outcome, err := g.Row(store.Rollbacks, outcomes+c.Key); outcome != nil || err != nil {
+			return err
+		}
 	}
 	opened, err := w.set.Open(c, g.Change)
 	w.cases = append(w.cases, opened)
@@ -124,7 +130,8 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 			if next, err = w.recheck(sw); err != nil {
 				return err
 			}
-			next.Cursor, next.Done, next.Targets = uint64(cursor), last, next.GetTargets()+w.targets
+			next.Cursor, next.First, next.Done = uint64(cursor), uint64(w.first), last
+			next.Targets += w.targets
 			return w.write(sw, next, steps)
 		})
 		if err == nil {

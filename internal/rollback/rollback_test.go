@@ -42,6 +42,25 @@ func TestHotKeyDoesNotStarveItsChunk(t *testing.T) {
 	}
 }
 
+// A key's targets fall in different chunks, and it still gets one outcome.
+func TestKeyWithTargetsFarApart(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	const keys = 6000
+	for range 2 {
+		h.write(keys, func(i int) *recantpb.Write {
+			return &recantpb.Write{
+				Op: recantpb.Op_OP_PUT, Key: fmt.Sprint("k", i), Value: []byte("{}"), Overwrite: true, Run: "job",
+			}
+		})
+	}
+	id := h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}})
+	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * keys, Keys: keys, Reverted: keys}
+	if reverts := h.audit(&recantpb.AuditRequest{Rollback: id}); got.String() != want.String() || len(reverts) != keys {
+		t.Errorf("got %v and %d reverts, want %v", got, len(reverts), want)
+	}
+}
+
 func TestFollowsInTheBackgroundAndThenRests(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

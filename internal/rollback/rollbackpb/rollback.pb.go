@@ -201,6 +201,8 @@ type Tally struct {
 	Reverted      uint64 `protobuf:"varint,5,opt,name=reverted,proto3" json:"reverted,omitempty"`
 	Conflict      uint64 `protobuf:"varint,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	AlreadyUndone uint64 `protobuf:"varint,7,opt,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
+	// The group's oldest target, once the cursor has passed it.
+	First         uint64 `protobuf:"fixed64,8,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *Tally) GetConflict() uint64 {
 func (x *Tally) GetAlreadyUndone() uint64 {
 	if x != nil {
 		return x.AlreadyUndone
+	}
+	return 0
+}
+
+func (x *Tally) GetFirst() uint64 {
+	if x != nil {
+		return x.First
 	}
 	return 0
 }
@@ -1483,7 +1492,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xcb\x01\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xe1\x01\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -1492,7 +1501,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\atargets\x18\x04 \x01(\x04R\atargets\x12\x1a\n" +
 	"\breverted\x18\x05 \x01(\x04R\breverted\x12\x1a\n" +
 	"\bconflict\x18\x06 \x01(\x04R\bconflict\x12%\n" +
-	"\x0ealready_undone\x18\a \x01(\x04R\ralreadyUndone\"A\n" +
+	"\x0ealready_undone\x18\a \x01(\x04R\ralreadyUndone\x12\x14\n" +
+	"\x05first\x18\b \x01(\x06R\x05first\"A\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\"\xcd\x01\n" +

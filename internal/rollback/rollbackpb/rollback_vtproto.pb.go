@@ -215,6 +215,12 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.First != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.First))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.AlreadyUndone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AlreadyUndone))
 		i--
@@ -1524,6 +1530,9 @@ func (m *Tally) SizeVT() (n int) {
 	if m.AlreadyUndone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AlreadyUndone))
 	}
+	if m.First != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2468,6 +2477,16 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
+			}
+			m.First = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.First = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

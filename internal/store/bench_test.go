@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/delta"
 	"github.com/harbor-mutual/recant/internal/drill/policy"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -206,4 +207,39 @@ func BenchmarkReads(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.N)*float64(g.store.StoredBytes())/1e6/b.Elapsed().Seconds(), "MB/s")
 	})
+}
+
+// BenchmarkRandomKeys writes small values under new random keys in 12 groups, which is the worst
+// case for the heads, and then restarts. Run it with -benchtime=4000000x.
+func BenchmarkRandomKeys(b *testing.B) {
+	const checkpointDirtyBytes, entryChanges = 64 << 20, 100
+	groups, dir, d := make([]cluster.GroupID, 12), b.TempDir(), newDice(1)
+	for i := range groups {
+		groups[i] = cluster.GroupID(i)
+	}
+	s := must(Open(vfs.Default, dir, groups, Options{}))(b)
+	content := Content{Value: d.text(300)}
+	var slowest time.Duration
+	for n := 0; n < b.N; n += entryChanges {
+		w := s.Group(groups[d.IntN(len(groups))]).NewWriter()
+		w.Begin(1)
+		for range entryChanges {
+			if err := w.Append(&change.Change{Key: fmt.Sprintf("%016x", d.Uint64()), Op: change.Put, Actor: "importer"}, content); err != nil {
+				b.Fatal(err)
+			}
+		}
+		flush(b, w)
+		if s.DirtyBytes() >= checkpointDirtyBytes || n+entryChanges >= b.N {
+			start := time.Now()
+			check(b, s.Checkpoint())
+			slowest = max(slowest, time.Since(start))
+		}
+	}
+	b.StopTimer()
+	check(b, s.Close())
+	start := time.Now()
+	s = must(Open(vfs.Default, dir, groups, Options{}))(b)
+	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
+	b.ReportMetric(slowest.Seconds()*1000, "slowest-checkpoint-ms")
+	check(b, s.Close())
 }

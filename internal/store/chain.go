@@ -10,6 +10,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
+// replayStepBytes is how much a replay hashes between two steps.
+const replayStepBytes = 128 << 10
+
 // Hash is a value of a group's hash chain. It is zero before the first change.
 type Hash [sha256.Size]byte
 
@@ -39,17 +42,21 @@ func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
 	if err != nil {
 		return Hash{}, g.notice(err)
 	}
-	sum, err := g.replay(start, Range{block - 1, upTo}, func(hlc.Timestamp, Hash) error { return nil })
+	sum, err := g.replay(start, Range{block - 1, upTo}, noStep, anyHash)
 	return sum, g.notice(err)
 }
 
-// RecomputeChain returns what Chain should, from the history files alone. It calls step for each
-// block of changes, and stops at its first error.
+// RecomputeChain returns what Chain should, from the history files alone. It calls step as Scrub
+// does.
 func (g *Group) RecomputeChain(upTo hlc.Timestamp, step func() error) (Hash, error) {
 	span := Range{UpTo: min(upTo, g.Applied().Stamp)}
-	sum, err := g.replay(Hash{}, span, func(hlc.Timestamp, Hash) error { return step() })
+	sum, err := g.replay(Hash{}, span, step, anyHash)
 	return sum, g.notice(err)
 }
+
+func noStep() error { return nil }
+
+func anyHash(hlc.Timestamp, Hash) error { return nil }
 
 func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
 	row, err := g.get(chainPrefix + versionText(block))
@@ -61,7 +68,7 @@ func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
 
 // replay extends a chain over the stored changes in an applied range, and calls atBlock with its
 // value before each meta block.
-func (g *Group) replay(start Hash, span Range, atBlock func(block hlc.Timestamp, before Hash) error) (Hash, error) {
+func (g *Group) replay(start Hash, span Range, step func() error, atBlock func(block hlc.Timestamp, before Hash) error) (Hash, error) {
 	var cursors [columnCount]*column.Cursor
 	for i, col := range g.columns {
 		cursors[i] = col.Scan(span.After + 1)
@@ -75,7 +82,13 @@ func (g *Group) replay(start Hash, span Range, atBlock func(block hlc.Timestamp,
 		records[i] = cursors[i].Record()
 		return nil
 	}
-	for meta.Next() && meta.Version() <= span.UpTo {
+	for untilStep := 0; meta.Next() && meta.Version() <= span.UpTo; untilStep -= len(chain.buf) {
+		if untilStep <= 0 {
+			if err := step(); err != nil {
+				return Hash{}, err
+			}
+			untilStep = replayStepBytes
+		}
 		if meta.Version() == meta.Block() {
 			if err := atBlock(meta.Block(), chain.sum); err != nil {
 				return Hash{}, err

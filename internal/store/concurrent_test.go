@@ -8,8 +8,10 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/change"
@@ -105,6 +107,43 @@ func TestReadsAreWholeAndFreshBesideApplyCheckpointAndImport(t *testing.T) {
 		}
 	}
 	same(t, "Damaged", leader.Damaged() || follower.Damaged(), false)
+}
+
+func TestASlowReadDoesNotCacheAnOldHead(t *testing.T) {
+	for _, checkpoint := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := vfs.NewMem()
+			old := openStore(t, disk, tiny).Group(testGroups[0])
+			w := old.NewWriter()
+			check(t, old.Apply(1, 1, must(writeRound(w, 1))(t)))
+			check(t, old.store.Checkpoint())
+			second := must(writeRound(w, 2))(t)
+			check(t, old.store.Close())
+
+			var stall atomic.Bool
+			resume := make(chan struct{})
+			g := openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && stall.Swap(false) {
+					<-resume
+				}
+				return nil
+			})), tiny).Group(old.id)
+			synctest.Wait()
+			stall.Store(true)
+			var slow errgroup.Group
+			slow.Go(func() error { _, err := g.VersionAt("0", hlc.Max); return err })
+			synctest.Wait()
+			same(t, "the read waits for the disk", stall.Load(), false)
+
+			check(t, g.Apply(2, 1, second))
+			if checkpoint {
+				check(t, g.store.Checkpoint())
+			}
+			close(resume)
+			check(t, slow.Wait())
+			same(t, "the head", must(g.VersionAt("0", hlc.Max))(t), 2000)
+		})
+	}
 }
 
 func TestCallsAfterCloseFail(t *testing.T) {

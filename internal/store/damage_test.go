@@ -185,6 +185,19 @@ func TestBadRowsAreNeverServedAndWipeCuresThem(t *testing.T) {
 	}
 }
 
+func TestABadPebbleOptionsFileIsHarmless(t *testing.T) {
+	d, disk := newDice(13), newDisk(t)
+	g, log := d.lead(t, disk, 10)
+	check(t, g.store.Close())
+	paths := filesIn(t, disk, disk.PathJoin(testDir, rowsDir))
+	path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, "OPTIONS") })]
+	bad := bytes.Replace(readFile(t, disk, path), []byte("Bytewise"), []byte("Bytewisd"), 1)
+	file := must(disk.Create(path, vfs.WriteCategoryUnspecified))(t)
+	must(file.Write(bad))(t)
+	check(t, file.Close())
+	d.checkAll(t, openStore(t, disk, tiny).Group(g.id), log.last().after)
+}
+
 func TestChainShowsWhereReplicasDiverge(t *testing.T) {
 	d := newDice(10)
 	a, log := d.lead(t, newDisk(t), 60)

@@ -242,8 +242,6 @@ func (d dice) checkAll(t testing.TB, g *Group, m model) {
 	same(t, "Damaged", g.Damaged(), false)
 }
 
-func noStep() error { return nil }
-
 func collect[T any](seq iter.Seq2[T, error]) (items []T, _ error) {
 	for item, err := range seq {
 		if err != nil {

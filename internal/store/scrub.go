@@ -12,8 +12,8 @@ const scrubRows = 256
 
 // Scrub reads everything that the group has on disk, and checks it: each segment against its
 // checksum, the rows against theirs, and the history against the hash chain. It goes on past a bad
-// segment, so that one Import repairs them all. It calls step between pieces of well under a
-// millisecond, and stops at step's first error.
+// segment, so that one Import repairs them all. It calls step between pieces of at most 256 KiB
+// or one change, and stops at step's first error.
 func (g *Group) Scrub(step func() error) error {
 	err := g.scrubSegments(step)
 	if err == nil {
@@ -68,15 +68,12 @@ func (g *Group) scrubChain(step func() error) error {
 	g.applyMu.Lock()
 	upTo, want := g.applied.Stamp, g.chain.sum
 	g.applyMu.Unlock()
-	got, err := g.replay(Hash{}, Range{UpTo: upTo}, func(block hlc.Timestamp, before Hash) error {
+	got, err := g.replay(Hash{}, Range{UpTo: upTo}, step, func(block hlc.Timestamp, before Hash) error {
 		kept, err := g.chainBefore(block)
-		if err != nil {
-			return err
-		}
-		if kept != before {
+		if err == nil && kept != before {
 			return codec.Damaged("the history before %v does not match its hash chain", block)
 		}
-		return step()
+		return err
 	})
 	if err == nil && got != want {
 		return codec.Damaged("the history up to %v does not match its hash chain", upTo)

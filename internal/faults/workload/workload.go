@@ -1,0 +1,231 @@
+// Package workload drives a cluster as its users would, and records all that they send and get.
+//
+// It uses only public interfaces: HTTP and gRPC against every node, and the Go client. It needs a
+// dialer and addresses, starts no process, and leaves no goroutine behind, so it also runs inside
+// testing/synctest. Each run has keys and actors of its own, so the cluster need not be new.
+package workload
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/faults/history"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+// Node says where a node takes calls.
+type Node struct {
+	Name string
+	// HTTP is a base URL. If it is empty, the node is called by gRPC alone.
+	HTTP string
+	// GRPC is host:port.
+	GRPC string
+}
+
+// Config describes a run.
+type Config struct {
+	Nodes []Node
+	// Token has every role.
+	Token string
+	// TLS is nil for plain connections.
+	TLS *tls.Config
+	// Dial is nil for TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Seed uint64
+	Mix  Mix
+
+	// Faults runs beside the traffic, which stops when it returns. By then it must have healed the
+	// cluster. It returns the windows in which the promises about time and availability apply.
+	Faults func(ctx context.Context) []history.Window
+	// OnStep, if set, is told of each step of a rollback or an audit just before it is taken.
+	OnStep func(Step)
+	// Patience is how long a healed cluster may take to answer, or to finish a rollback.
+	Patience time.Duration
+	// ClockTolerance is copied to the history.
+	ClockTolerance time.Duration
+}
+
+// Mix sizes the traffic. Each caller rests for a random time of up to twice its pause.
+type Mix struct {
+	// Staff read and save single records: HotKeys of their own, and those being rolled back.
+	Staff      int
+	StaffPause time.Duration
+	HotKeys    int
+	// Auditors take snapshots, scans and audits.
+	Auditors     int
+	AuditorPause time.Duration
+	// Jobs read JobBatch of the JobKeys records in key order, and write them back conditionally.
+	Jobs              int
+	JobPause          time.Duration
+	JobBatch, JobKeys int
+	// JobValueBytes is about the size of a job's record.
+	JobValueBytes int
+	// A story is a bad job on StoryKeys new records, and its rollback. Zero means no stories.
+	StoryKeys  int
+	StoryPause time.Duration
+	// ProbeEvery is how often every group is written to, to time a failover. Zero means never.
+	ProbeEvery time.Duration
+}
+
+// Light is a few hundred calls a second, for a simulation.
+func Light() Mix {
+	return Mix{
+		Staff: 6, StaffPause: 60 * time.Millisecond, HotKeys: 6,
+		Auditors: 2, AuditorPause: 200 * time.Millisecond,
+		Jobs: 1, JobPause: 500 * time.Millisecond, JobBatch: 20, JobKeys: 100, JobValueBytes: 300,
+		StoryKeys: 40, StoryPause: 200 * time.Millisecond,
+	}
+}
+
+// Step is a point in a rollback or an audit at which a fault can be aimed.
+type Step struct {
+	// Name is one of Steps.
+	Name string
+	// Rollback is empty for an audit, and before a rollback has its ID.
+	Rollback string
+}
+
+// The steps.
+const (
+	StepCreate    = "create"
+	StepPlanning  = "planning"
+	StepStart     = "start"
+	StepRunning   = "running"
+	StepPause     = "pause"
+	StepResume    = "resume"
+	StepCancel    = "cancel"
+	StepOutcomes  = "outcomes"
+	StepConflicts = "conflicts"
+	StepFirstPage = "first audit page"
+	StepNextPage  = "next audit page"
+)
+
+// Steps lists every step.
+func Steps() []string {
+	return []string{
+		StepCreate, StepPlanning, StepStart, StepRunning, StepPause, StepResume, StepCancel,
+		StepOutcomes, StepConflicts, StepFirstPage, StepNextPage,
+	}
+}
+
+// run is the state that a run's callers share.
+type run struct {
+	Config
+	doors []*door
+	// name makes the run's keys, actors and idempotency keys its own.
+	name string
+
+	seq, writes, callers atomic.Int64
+	// acked is a version acknowledged lately, and highest the highest token or version seen.
+	acked, highest atomic.Uint64
+	story          atomic.Int64
+	probeKeys      []string
+
+	mu sync.Mutex
+	h  *history.History
+	// rollbackIDs has the rollbacks known so far.
+	rollbackIDs []string
+}
+
+// Run sends traffic while cfg.Faults runs, then waits for every rollback and reads the whole
+// history back. It fails only if it cannot begin: whatever goes wrong later is in the history.
+func Run(ctx context.Context, cfg Config) (*history.History, error) {
+	r := &run{Config: cfg, name: fmt.Sprintf("f%d-%x", cfg.Seed, time.Now().UnixMilli())}
+	r.h = &history.History{Prefix: r.name + "/", ClockTolerance: cfg.ClockTolerance}
+	closeDoors, err := r.openDoors(ctx)
+	defer closeDoors()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.learnGroups(ctx); err != nil {
+		return nil, err
+	}
+
+	traffic, stop := context.WithCancel(ctx)
+	var callers sync.WaitGroup
+	repeat := func(n int, pause time.Duration, act func(*caller, context.Context)) {
+		for i := range n {
+			c := r.newCaller(r.doors[i%len(r.doors)])
+			callers.Go(func() {
+				for c.rest(traffic, pause) {
+					act(c, traffic)
+				}
+			})
+		}
+	}
+	m := cfg.Mix
+	repeat(m.Staff, m.StaffPause, (*caller).actAsStaff)
+	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
+	repeat(m.Jobs, m.JobPause, (*caller).actAsJob)
+	repeat(min(m.StoryKeys, 1), m.StoryPause, (*caller).tellStory)
+	repeat(1, 250*time.Millisecond, (*caller).noteTerms)
+	if m.ProbeEvery > 0 {
+		callers.Go(func() { r.probeOften(traffic) })
+	}
+	windows := cfg.Faults(ctx)
+	stop()
+	callers.Wait()
+
+	r.h.Windows = windows
+	if err := r.newCaller(r.doors[0]).settle(ctx); err != nil {
+		r.h.Unsettled = err.Error()
+	}
+	return r.h, nil
+}
+
+// learnGroups asks which shards fail over together, and finds a key in each group.
+func (r *run) learnGroups(ctx context.Context) error {
+	c := r.newCaller(r.doors[0])
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	routes, _, err := insist(ctx, c, "routes", api.Routes, &pb.RoutesRequest{})
+	if err != nil {
+		return fmt.Errorf("asking for the routes: %w", err)
+	}
+	r.h.Shards = routes.Shards
+	for _, g := range routes.Groups {
+		r.h.FirstShards = append(r.h.FirstShards, g.FirstShard)
+	}
+	r.probeKeys = make([]string, probeSets*len(routes.Groups))
+	found := make([]int, len(routes.Groups))
+	for i, left := 0, len(r.probeKeys); left > 0; i++ {
+		key := r.key("probe", i)
+		if g := r.h.GroupOf(key); found[g] < probeSets {
+			r.probeKeys[found[g]*len(found)+g] = key
+			found[g]++
+			left--
+		}
+	}
+	return nil
+}
+
+func (r *run) now() history.Moment { return history.Moment{Seq: r.seq.Add(1), At: time.Now()} }
+
+// note changes the history.
+func (r *run) note(change func(h *history.History)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(r.h)
+}
+
+func (r *run) step(name, rollback string) {
+	if r.OnStep != nil {
+		r.OnStep(Step{name, rollback})
+	}
+}
+
+func (r *run) key(area string, i int) string { return fmt.Sprintf("%s%s/%06d", r.h.Prefix, area, i) }
+
+func (r *run) actor(role string, i int) string { return fmt.Sprintf("%s-%s-%d", r.name, role, i) }
+
+func (r *run) newCaller(d *door) *caller {
+	id := r.callers.Add(1)
+	random := rand.New(rand.NewPCG(r.Seed, uint64(id)))
+	return &caller{run: r, id: int(id), Rand: random, door: d, carriesToken: random.IntN(2) == 0}
+}

@@ -64,10 +64,6 @@ func poisson(ctx context.Context, r *rand.Rand, perSecond float64, arrive func(d
 
 // start offers the mix until the crew closes.
 func (m *mix) start(c *crew) {
-	r := m.random()
-	for job := range m.cursors {
-		m.cursors[job] = m.anyKey(r)
-	}
 	// A person keeps a seat for the think time, so this is twenty times what the rate needs.
 	seats := make(chan struct{}, max(1024, m.Rate/10))
 	visit := func(due time.Time) {

@@ -134,13 +134,10 @@ func (d *drill) connect(ctx context.Context) error {
 		return fmt.Errorf("asking for the cluster's time: %w", err)
 	}
 	d.began = check.Version(now.AsOf)
-	d.mix = &mix{
-		Options: d.Options,
-		staff:   &session{client: d.cluster.staff, log: d.log, names: d.names, data: data},
-		jobs:    &session{client: d.cluster.jobs, log: d.log, names: d.names, data: data},
-		spread:  newSpread(d.names.keyCount(), d.BadChanges),
-		badRun:  run,
-	}
+	d.mix = newMix(d.Options)
+	d.mix.staff = &session{client: d.cluster.staff, log: d.log, names: d.names, data: data}
+	d.mix.jobs = &session{client: d.cluster.jobs, log: d.log, names: d.names, data: data}
+	d.mix.badRun = run
 	d.badKeys, err = d.pickBadKeys(status.Shards, d.mix.random())
 	return err
 }

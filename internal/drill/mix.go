@@ -42,6 +42,16 @@ type mix struct {
 	badDone atomic.Int64
 }
 
+// newMix returns a mix with each job at a random record. It needs sessions and meters before it starts.
+func newMix(o *Options) *mix {
+	m := &mix{Options: o, spread: newSpread(o.Records+rateTables, o.BadChanges)}
+	r := m.random()
+	for job := range m.cursors {
+		m.cursors[job] = m.anyKey(r)
+	}
+	return m
+}
+
 // random returns a source of its own to each caller.
 func (m *mix) random() *rand.Rand {
 	seeder := rand.NewPCG(m.Seed, m.streams.Add(1))

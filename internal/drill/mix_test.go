@@ -17,7 +17,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func newTestMix(records, bad int) *mix {
-	return &mix{Options: &Options{Seed: 1, Records: records}, spread: newSpread(records+rateTables, bad)}
+	return newMix(&Options{Seed: 1, Records: records, BadChanges: bad})
 }
 
 func TestHotKeysGetHalfOfTheStaffsTraffic(t *testing.T) {

@@ -42,6 +42,8 @@ type doubt struct {
 	// term and end are the highest so far, this replica's own included.
 	term uint64
 	end  entryID
+	// rounds counts the times that every member has answered with an empty log.
+	rounds int
 }
 
 func (r *Replica) belowFloor() bool { return r.log.end().before(r.voter.floor) }
@@ -57,11 +59,13 @@ func (r *Replica) distrust() {
 }
 
 func (r *Replica) beginDoubt() {
-	self := r.host.Self
-	others := slices.DeleteFunc(slices.Clone(r.members), func(id cluster.NodeID) bool { return id == self })
-	r.doubt = &doubt{silent: others, term: r.voter.term, end: r.bestEnd()}
+	r.doubt = &doubt{silent: r.others(), term: r.voter.term, end: r.bestEnd()}
 	r.host.pollNonce = rand.Uint64() // so that only answers given from now on count
 	r.settleDoubt()
+}
+
+func (r *Replica) others() []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.members), func(id cluster.NodeID) bool { return id == r.host.Self })
 }
 
 func (r *Replica) waitingFor() []cluster.NodeID {
@@ -115,7 +119,10 @@ func (r *Replica) settleDoubt() {
 		return
 	}
 	if d.end.index == 0 { // a new cluster's logs start at 1, so this is not a new cluster
-		r.host.Log.Error("every replica's disk is empty; put a data folder back and restart its node", "shards", r)
+		if d.rounds++; d.rounds == 1 {
+			r.host.Log.Error("every replica's disk is empty; put a data folder back and restart its node", "shards", r)
+		}
+		d.silent = r.others() // it asks again until that is done
 		return
 	}
 	r.doubt, r.voter = nil, voter{term: d.term + 1, floor: d.end}

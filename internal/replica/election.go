@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
@@ -12,8 +13,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
-// Raft's own timers replace a silent leader. This file does what they would do too slowly or not at
-// all: replace one that is known to be gone, and move leadership on purpose.
+// Raft's own timers replace a lost leader in the end. This file does what they would do too slowly or
+// not at all: replace one that is gone or silent without splitting the vote, and move leadership on purpose.
 const (
 	// hurryTicks is how long a replica campaigns in turns, before it leaves the election to Raft's timers.
 	hurryTicks = 10
@@ -48,7 +49,7 @@ func (r *Replica) hurry() {
 	r.election.hurryFrom, r.election.hurryUntil = r.host.ticks+1, r.host.ticks+hurryTicks
 }
 
-// suspect reacts to a peer's closed connection. If the peer lives, the others refuse the pre-vote.
+// suspect reacts to a peer's silence or closed connection. If the peer lives, the others refuse the pre-vote.
 func (r *Replica) suspect(node cluster.NodeID) {
 	if r.raft != nil && r.Leader() == node {
 		_ = r.raft.ForgetLeader()
@@ -60,10 +61,14 @@ func (r *Replica) tendLeadership() {
 	h, e := r.host, &r.election
 	l := r.lead.Load()
 	if l == nil {
+		if leader := r.Leader(); h.Peers.Silent(leader) {
+			r.suspect(leader)
+		}
 		r.campaignInTurn()
 		return
 	}
-	if e.slowFor++; e.lastCommit <= r.store.Applied().Index {
+	r.yieldIfDeaf(l.term)
+	if e.slowFor++; e.lastCommit <= r.raft.BasicStatus().Applied { // Raft counts only what is synced here
 		e.slowFor = 0
 	}
 	e.lastCommit = r.commit.Load()
@@ -79,6 +84,20 @@ func (r *Replica) tendLeadership() {
 		r.transferIfDrained()
 	case h.stopping.Load() || e.slowFor > slowTicks || h.disk.full() || r.wantsRepair():
 		r.handOver(r.bestHeir())
+	}
+}
+
+// yieldIfDeaf tells the peers that a leader cannot hear, one after another, to replace it. If they
+// still hear it, their timers would not even start until Raft had made it step down.
+func (r *Replica) yieldIfDeaf(term uint64) {
+	h := r.host
+	if h.ticks%heartbeatTicks != 0 {
+		return
+	}
+	silent := slices.DeleteFunc(r.others(), func(id cluster.NodeID) bool { return !h.Peers.Silent(id) })
+	if len(r.members)-len(silent) < r.quorum() {
+		heir := silent[h.ticks/heartbeatTicks%len(silent)]
+		r.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(heir)), Term: &term}, true)
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 
 const (
 	heartbeatTicks = 2
-	// A silent leader is replaced after one to two times electionTicks: 600 to 1,200 ms.
-	electionTicks = 12
+	// Raft campaigns after one to two times electionTicks: 800 to 1,600 ms. By then a silent leader has
+	// been noticed and the members campaign in turn, whereas two timers that end together split the vote.
+	electionTicks = 16
 
 	maxAppendBytes   = 1 << 20
 	maxInflightBytes = 8 << 20
@@ -108,7 +109,7 @@ func (r *Replica) tick() {
 	if r.copiedTick != 0 && h.ticks < r.copiedTick+copyGraceTicks {
 		keep *= copyRetention
 	}
-	r.log.trim(r.store.Applied().Index, keep)
+	r.log.trim(r.raft.BasicStatus().Applied, keep)
 }
 
 // receive takes a peer's message, unless this replica must not act on it.
@@ -159,9 +160,10 @@ func (r *Replica) advance() error {
 	for applied := 0; r.raft != nil && r.raft.HasReady(); {
 		if applied >= maxApplyBytes {
 			r.host.inbox.put(r.touch)
-			break
+			return nil
 		}
-		ready := r.raft.Ready()
+		node := r.raft
+		ready := node.Ready()
 		r.publish()
 		var committed *raftpb.Message
 		for _, m := range ready.Messages {
@@ -176,12 +178,28 @@ func (r *Replica) advance() error {
 		}
 		if committed != nil {
 			applied += bytesOf(committed.Entries)
-			if err := r.apply(committed); err != nil {
+			if err := r.apply(committed.Entries); err != nil {
 				return err
 			}
+			r.stepOwn(node, committed.Responses)
 		}
 	}
-	return nil
+	return r.applyAhead()
+}
+
+// applyAhead has a leader apply what its followers have committed before its own sync. Raft would
+// wait for that, and so let one slow disk hold up a majority. It is safe as a copy is: the entries
+// are committed, and start fits the log to a store that has overtaken it.
+func (r *Replica) applyAhead() error {
+	next, commit := r.store.Applied().Index+1, r.commit.Load()
+	if r.lead.Load() == nil || next > commit {
+		return nil
+	}
+	entries, err := r.log.Entries(next, commit+1, maxApplyBytes)
+	if err != nil {
+		return err
+	}
+	return r.apply(entries)
 }
 
 // publish runs before Raft's messages go out. So once a vote for a later term can be counted
@@ -231,10 +249,12 @@ func (r *Replica) appendToLog(m *raftpb.Message) {
 	r.persist(record, m.Responses)
 }
 
-func (r *Replica) apply(m *raftpb.Message) error {
+// apply passes over the entries that applyAhead has applied.
+func (r *Replica) apply(entries []*raftpb.Entry) error {
 	defer r.changed.fire()
-	r.host.appliedBytes += bytesOf(m.Entries)
-	for _, e := range m.Entries {
+	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
+	r.host.appliedBytes += bytesOf(entries)
+	for _, e := range entries {
 		err := r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
 		if errors.Is(err, store.ErrDamaged) {
 			r.startFetch(r.nextSource())
@@ -242,9 +262,6 @@ func (r *Replica) apply(m *raftpb.Message) error {
 		} else if err != nil {
 			return err
 		}
-	}
-	for _, response := range m.Responses {
-		r.step(response)
 	}
 	applied := r.store.Applied()
 	r.host.Clock.Observe(applied.Stamp)

@@ -1,0 +1,8 @@
+# Bugs found
+
+One line for each: what went wrong, why, and the test that holds the fix.
+
+- After every disk was emptied, putting one data folder back did not help: the empty replicas had finished their poll and never asked again. `sim.TestEmptiedDisksAreNotANewCluster`.
+- A leader with a slow disk held up writes that both followers had synced, and left them with an unknown outcome when it handed over: Raft applies only what is synced locally. The leader now applies ahead. `sim.TestOneSlowDiskDoesNotHoldUpTheMajority/leader`.
+- A leader that could send but not receive took over 2 s to replace, as its heartbeats held off elections until Raft's quorum check. It now tells its peers to replace it. `sim.TestWritesResumeWithinTwoSeconds/deaf`.
+- A silent leader took up to 3 s to replace in 2 of 64 runs, probably through split votes. Followers now notice the silence before Raft's timers end, and campaign in turn. `sim.TestWritesResumeWithinTwoSeconds/power_lost`.

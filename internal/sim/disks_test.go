@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/sim/simdisk"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Free space at which a node takes no writes as leader, and at which it takes none as follower either.
+const (
+	nearlyFull = 900 << 20
+	quiteFull  = 100 << 20
+	roomy      = simdisk.Capacity / 2
+)
+
+// The write needs the follower's sync, as the third replica is dead.
+func TestAFailedLogSyncIsNotAcknowledged(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		others[1].kill()
+		others[0].failOnce(syscall.EIO, isLogSync)
+		if _, err := s.tryWrite(leader); err == nil {
+			t.Error("a write that only one replica synced was acknowledged")
+		}
+		others[0].requireExit(syscall.EIO)
+		others[0].start()
+		others[1].start()
+	})
+}
+
+func TestAFailedSyncStopsTheNode(t *testing.T) {
+	for name, matches := range map[string]func(simdisk.Op) bool{"log": isLogSync, "history": isHistorySync} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				leader, others := s.roles()
+				leader.failOnce(syscall.EIO, matches)
+				for range 100 {
+					_, _ = s.tryWrite(others[0]) // one that is in flight may have an unknown outcome
+				}
+				leader.requireExit(syscall.EIO)
+				s.write(others[0], 3)
+				leader.start()
+			})
+		})
+	}
+}
+
+func TestFullDisksRefuseWritesAndServeReads(t *testing.T) {
+	for _, free := range []uint64{nearlyFull, quiteFull} {
+		t.Run(fmt.Sprint(free>>20, " MiB free"), func(t *testing.T) {
+			sh := oneGroup(3)
+			sh.groups = 3
+			runScenario(t, sh, func(s *scenario) {
+				for i, m := range s.machines {
+					m.disk.SetFree(free)
+					time.Sleep(2 * time.Second)
+					if i == 0 { // the other two are a majority
+						s.write(m, 20)
+					} else if _, err := s.tryWrite(m); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE || !strings.Contains(err.Error(), "full") {
+						t.Fatalf("with %d full disks a write gave %v", i+1, err)
+					}
+					s.requireAcked(m)
+					if status, err := m.status(); err != nil || !status.Nodes[i].DiskFull {
+						t.Errorf("the status should show that %s is full: %v, %v", m, status, err)
+					}
+				}
+				for _, m := range s.machines {
+					m.disk.SetFree(roomy)
+				}
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
+func TestOneSlowDiskDoesNotHoldUpTheMajority(t *testing.T) {
+	const slow, quick = 2 * time.Second, 50 * time.Millisecond
+	for i, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				leader, others := s.roles()
+				sluggish := set(leader, others[0])[i]
+				sluggish.disk.SetSyncTime(slow)
+				var took []time.Duration
+				for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(quick) {
+					began := time.Now()
+					s.write(others[1], 1)
+					took = append(took, time.Since(began))
+				}
+				// A slow leader delays the write in flight, while it is found out and hands over.
+				if slowed := slices.DeleteFunc(took, func(d time.Duration) bool { return d < quick }); len(slowed) > 1-i {
+					t.Errorf("writes took %v", slowed)
+				}
+				sluggish.disk.SetSyncTime(s.syncTime)
+			})
+		})
+	}
+}
+
+// No read meets the damage before the scrub does. The mended node is then the only source for the others.
+func TestDamageIsFoundAndRepaired(t *testing.T) {
+	for _, dir := range []string{logDir, historyDir, rowsDir} {
+		t.Run(dir[strings.LastIndex(dir, "/")+1:], func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				leader, others := s.roles()
+				s.write(leader, 200)
+				leader.stop()
+				for _, name := range leader.disk.Files(dir) {
+					if dir != rowsDir || strings.HasSuffix(name, ".sst") {
+						leader.disk.Flip(name)
+					}
+				}
+				leader.start()
+				time.Sleep(90 * time.Second)
+				s.awaitHealth()
+				for _, m := range others {
+					m.lose(dataDir)
+				}
+				for _, m := range others {
+					m.start()
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// The writers make one attempt each, so no retry of theirs hides an error.
+func TestACleanStopCostsCallersNothing(t *testing.T) {
+	const writers, longest = 4, 300 * time.Millisecond
+	sh := oneGroup(3)
+	sh.groups = 6
+	runScenario(t, sh, func(s *scenario) {
+		for _, stopping := range s.machines {
+			ctx, done := context.WithCancel(context.Background())
+			var wg sync.WaitGroup
+			for i := range writers {
+				wg.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+						began := time.Now()
+						if _, err := s.tryWrite(s.except(stopping)[i%2]); err != nil || time.Since(began) > longest {
+							t.Errorf("while %s stopped, a write took %v and gave %v", stopping, time.Since(began), err)
+						}
+					}
+				})
+			}
+			time.Sleep(100 * time.Millisecond)
+			stopping.stop()
+			time.Sleep(100 * time.Millisecond)
+			done()
+			wg.Wait()
+			stopping.start()
+			time.Sleep(2 * time.Second) // it takes its groups back
+		}
+	})
+}
+
+func TestWritesResumeWithinTwoSeconds(t *testing.T) {
+	for name, fault := range map[string]func(*machine) (heal func()){
+		"killed":     func(m *machine) func() { m.kill(); return m.start },
+		"power lost": func(m *machine) func() { m.losePower(0); return m.start },
+		"cut off":    func(m *machine) func() { return m.world.isolate(m) },
+		"deaf":       func(m *machine) func() { return m.world.cutOneWay(m.world.except(m), set(m)) },
+		"mute":       func(m *machine) func() { return m.world.cutOneWay(set(m), m.world.except(m)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				leader, others := s.roles()
+				heal, began := fault(leader), time.Now()
+				s.await(func() error { _, err := s.tryWrite(others[0]); return err })
+				if took := time.Since(began); took > 2*time.Second {
+					t.Errorf("writes resumed after %v", took)
+				}
+				heal()
+			})
+		})
+	}
+}
+
+// The others see their connections break and elect at once, while the old leader's own timer has yet to run out.
+func TestADeposedLeaderServesNoStaleRead(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		deposed, others := s.roles()
+		heal := s.isolate(deposed)
+		for _, m := range others {
+			s.network.Reset(deposed.host, m.host)
+		}
+		key, err := s.tryWrite(others[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if record, err := get(deposed, key); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
+			t.Errorf("a read through the deposed leader gave %v, %v", record, err)
+		}
+		heal()
+	})
+}

@@ -206,10 +206,11 @@ func TestIteratorsFollowARollback(t *testing.T) {
 	if !slices.Equal(scanned, keys) || !slices.Equal(conflicts, keys[:edited]) || len(outcomes) != records || len(changes) != records {
 		t.Errorf("scanned %v, conflicts %v, %d outcomes, %d changes", scanned, conflicts, len(outcomes), len(changes))
 	}
-	var last error
-	for _, last = range c.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: "rb-unknown"}) {
+	var errs []error
+	for _, err := range c.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: "rb-unknown"}) {
+		errs = append(errs, err)
 	}
-	wantCode(t, last, client.CodeNotFound)
+	wantCode(t, errors.Join(errs...), client.CodeNotFound)
 }
 
 // Callers see no error while each node in turn crashes or stops, and history has each of their

@@ -30,7 +30,9 @@ func (a *app) localCommand() *cobra.Command {
 	}
 	cmd := parent("local", "Run a cluster of separate processes on this machine",
 		a.upCommand(),
-		a.managing(start, func(ctx context.Context, c *local.Cluster, args []string) error { return c.Start(ctx, args[0], *offset) }),
+		a.managing(start, func(ctx context.Context, c *local.Cluster, args []string) error {
+			return c.Start(ctx, args[0], *offset)
+		}),
 		a.managing(stop, func(ctx context.Context, c *local.Cluster, args []string) error { return c.Stop(ctx, args[0]) }),
 		a.managing(down, func(ctx context.Context, c *local.Cluster, _ []string) error { return c.Down(ctx) }),
 	)

@@ -152,7 +152,9 @@ func counted[N int | uint32 | uint64](n N, noun string) string {
 
 // shellWord quotes text, if need be, for a command that the user is invited to paste.
 func shellWord(text string) string {
-	special := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("-_/.:@", r) }
+	special := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("-_/.:@", r)
+	}
 	if text != "" && !strings.ContainsFunc(text, special) {
 		return text
 	}

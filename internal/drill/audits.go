@@ -38,6 +38,8 @@ func (d *drill) newListing(q check.Query, pageRows uint32) *listing {
 
 // nextPage adds a page to the listing, and returns how many rows it had.
 func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	page, err := c.AuditPage(ctx, &l.request)
 	if err != nil {
 		return 0, fmt.Errorf("auditing: %w", err)

@@ -51,6 +51,11 @@ func (d *drill) badDay(c *crew) error {
 	if err := waitFor(c.ctx, d.mix.spread.reached); err != nil {
 		return err
 	}
+	// The edits that used up the quotas may still be on their way.
+	offered := d.meters.offered.Load()
+	if err := waitFor(c.ctx, func() bool { return d.meters.saved.Load()+d.meters.dropped.Load() >= offered }); err != nil {
+		return err
+	}
 	d.report.Shares.RewrittenByJobs = float64(d.mix.spread.jobs.used.Load()) / float64(d.BadChanges)
 	d.report.Shares.RewrittenByStaff = float64(d.mix.spread.staff.used.Load()) / float64(d.BadChanges)
 	c.Go(func() { // so that edits keep racing the undo

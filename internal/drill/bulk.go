@@ -40,6 +40,8 @@ func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx co
 func (d *drill) eachChunk(ctx context.Context, what string, work func(ctx context.Context, keys []check.Key) error) error {
 	total := d.names.keyCount()
 	return d.inBulk(ctx, what, (total+chunkRecords-1)/chunkRecords, func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		return work(ctx, keyRange(i*chunkRecords, min(chunkRecords, total-i*chunkRecords)))
 	})
 }

@@ -14,8 +14,9 @@ import (
 
 const (
 	shards = 512
-	// retryFor outlasts a restart of every node.
-	retryFor = 2 * time.Minute
+	// patience outlasts a restart of every node. Work that takes longer ends the drill, which would
+	// otherwise wait for ever on a cluster that hangs.
+	patience = 2 * time.Minute
 )
 
 // cluster is the system under test, with a client for each kind of user, so that none queues behind another.
@@ -40,7 +41,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 	if err != nil {
 		return err
 	}
-	config.RetryFor = retryFor
+	config.RetryFor = patience
 	if c.admin, err = c.dial(ctx, config); err != nil {
 		return err
 	}
@@ -121,6 +122,8 @@ func (c *cluster) remove(keepLogs bool) (err error) {
 }
 
 func (c *cluster) status(ctx context.Context) (*recantpb.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	status, err := c.admin.Service().Status(ctx, &recantpb.StatusRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("asking for the cluster's status: %w", err)

@@ -159,6 +159,7 @@ func (d *drill) measure(ctx context.Context) error {
 	if err := d.measureBadDay(c); err != nil {
 		c.abort(err)
 	}
+	defer d.story.showNow("")
 	return c.finish()
 }
 

@@ -92,6 +92,8 @@ func (m *mix) buildOn(e *edit, source check.Ref) {
 
 // visit is one person's work: ten reads, the last of the record to change, and a save.
 func (m *mix) visit(ctx context.Context, due time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	r := m.random()
 	target := m.staffKey(r)
 	for !m.spread.mayWrite(target, &m.spread.staff) {
@@ -169,6 +171,8 @@ func (m *mix) recentKeys(r *rand.Rand, count int) (check.Actor, []check.Key) {
 
 // chunk is one turn of a job: it reads some records and what else their edits need, and rewrites them.
 func (m *mix) chunk(ctx context.Context, r *rand.Rand) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	by, keys := m.nextChunk(r)
 	sources := make([][]check.Key, len(keys))
 	for i, k := range keys {

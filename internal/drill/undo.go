@@ -20,8 +20,15 @@ type undo struct {
 	took time.Duration
 }
 
+// undoPatience allows a rollback a millisecond for each target, on top of the usual.
+func (d *drill) undoPatience() time.Duration {
+	return patience + time.Duration(d.BadChanges)*time.Millisecond
+}
+
 // rollBack undoes the bad job or, if of is not nil, that rollback. It returns with the whole conflict list.
 func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
+	defer cancel()
 	u := &undo{Rollback: check.Rollback{Actor: badJob, StartedBy: operator, Acknowledged: d.log.Acknowledged()}}
 	selector := &recantpb.Selector{Actors: []string{d.names.actors[badJob]}, Run: d.mix.badRun}
 	if of != nil {
@@ -37,7 +44,7 @@ func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
 	// The client's WaitRollback asks less and less often, which would add to the time measured.
 	for status.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING || status.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
 		if err := sleep(ctx, statusEvery); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("rollback %s had done %d of %d shards: %w", u.id, status.ShardsDone, status.Shards, err)
 		}
 		if status, err = d.cluster.operator.Rollback(ctx, u.id); err != nil {
 			return nil, fmt.Errorf("following rollback %s: %w", u.id, err)
@@ -104,6 +111,8 @@ var outcomes = map[recantpb.Outcome]check.Outcome{
 
 // readReport fetches a rollback's outcomes, conflicts and counts, once all writing has stopped.
 func (d *drill) readReport(ctx context.Context, u *undo) error {
+	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
+	defer cancel()
 	request := &recantpb.ListRollbackKeysRequest{Id: u.id, Limit: recantpb.MaxPageRows}
 	for entry, err := range d.cluster.operator.RollbackKeys(ctx, request) {
 		if err != nil {

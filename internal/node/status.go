@@ -138,14 +138,24 @@ func (o overseer) Vouch(ctx context.Context, name string) (resp *recantpb.VouchR
 	return resp, err
 }
 
+// handoverPatience is how long Ready waits for a leader. Every replica of a group is without one for
+// a moment at each handover, and a load balancer that saw that would drop all their nodes at once.
+// It is under the one second that probes commonly allow.
+const handoverPatience = 750 * time.Millisecond
+
 // Ready returns nil if the node knows the time, and a leader for each of its groups.
 func (o overseer) Ready() error {
 	if !o.host.Clock.Known() {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned the time from its peers")
 	}
+	tooLong := time.After(handoverPatience)
 	for _, r := range o.host.Replicas() {
-		if !r.Following() {
-			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node knows no leader for %s", r)
+		for changed := r.Changed(); !r.Following(); changed = r.Changed() {
+			select {
+			case <-changed:
+			case <-tooLong:
+				return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node knows no leader for %s", r)
+			}
 		}
 	}
 	return nil

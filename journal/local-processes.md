@@ -13,3 +13,9 @@ bystander's PID into the file and checks that `Kill` and `Down` leave it alone.
 Two consequences shaped `Start`. A script that sends SIGKILL and starts the node at once can find the lock
 still held, so `Start` waits until the old process either answers or is gone. And a stopped node keeps its
 last PID in `cluster.json` rather than 0, because a script that signals PID 0 kills its own process group.
+
+## Free ports
+
+The first version asked the kernel for ports by listening on port 0. On a busy machine, 3 of about 40
+scripted clusters then failed to start: another socket had been given the port before the node bound it.
+Ports are now drawn at random from below the kernel's own range, where only another such draw competes.

@@ -2,8 +2,6 @@ package cli_test
 
 import (
 	"errors"
-	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,21 +69,9 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 
 // freeports NAME... sets each variable to the first of three free ports in a row.
 func freePorts(ts *testscript.TestScript, _ bool, names []string) {
-	for len(names) > 0 {
-		first, err := net.Listen("tcp", "127.0.0.1:0")
-		ts.Check(err)
-		defer first.Close()
-		port, free := first.Addr().(*net.TCPAddr).Port, 1
-		for ; free < 3; free++ {
-			next, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+free))
-			if err != nil {
-				break
-			}
-			defer next.Close()
-		}
-		if free == 3 {
-			ts.Setenv(names[0], strconv.Itoa(port))
-			names = names[1:]
-		}
+	base, err := local.FreePorts(3 * len(names))
+	ts.Check(err)
+	for i, name := range names {
+		ts.Setenv(name, strconv.Itoa(base+3*i))
 	}
 }

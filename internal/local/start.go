@@ -46,7 +46,7 @@ func (c *Cluster) Start(ctx context.Context, name string, clockOffset time.Durat
 	}
 	// Without this check, another cluster on the same ports would answer for the node.
 	err := poll(ctx, releaseTimeout, func() (bool, error) {
-		_, err := tryListening(c.launch.Addrs[name])
+		err := tryListening(c.launch.Addrs[name])
 		return err == nil, err
 	})
 	if err == nil {

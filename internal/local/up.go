@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -134,34 +131,4 @@ func (c *Cluster) adjust(o Options) error {
 		c.launch.NodeArgs = o.NodeArgs
 	}
 	return c.write(launchFile, c.launch)
-}
-
-// freeAddrs returns loopback addresses that nothing listens on: from base upward, or any if it is zero.
-func freeAddrs(base, count int) ([]string, error) {
-	if base < 0 || base > math.MaxUint16+1-count {
-		return nil, fmt.Errorf("the base port must be from 1 to %d, not %d", math.MaxUint16+1-count, base)
-	}
-	wanted := make([]string, count)
-	for i := range wanted {
-		port := 0
-		if base != 0 {
-			port = base + i
-		}
-		wanted[i] = net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	}
-	return tryListening(wanted)
-}
-
-// tryListening listens on all the addresses at once, and returns the ones that it got.
-func tryListening(addrs []string) ([]string, error) {
-	got := make([]string, len(addrs))
-	for i, addr := range addrs {
-		listener, err := net.Listen("tcp", addr)
-		if err != nil {
-			return nil, fmt.Errorf("a port is taken: %w", err)
-		}
-		defer listener.Close()
-		got[i] = listener.Addr().String()
-	}
-	return got, nil
 }

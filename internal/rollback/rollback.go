@@ -41,10 +41,12 @@ type Rollbacks struct {
 	tally    *route.Method[*pb.TallyRequest, *pb.Tally]
 	outcomes *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
 	suspend  *route.Method[*recantpb.Suspension, *pb.Stamp]
+	// Any replica could serve pull, but leaders are spread evenly, while this node's own replicas
+	// would charge the decoding of all history to the one budget that the sweep needs.
+	pull *route.Method[*pb.PullRequest, *pb.PullResponse]
 	// Calls that read history on any replica.
 	firstTarget *route.Method[*pb.Targets, *pb.Stamp]
 	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
-	pull        *route.Method[*pb.PullRequest, *pb.PullResponse]
 	missing     *route.Method[*pb.Refs, *pb.Refs]
 	expand      *route.Method[*pb.ExpandRequest, *pb.ExpandResponse]
 
@@ -68,7 +70,7 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.
 	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
 	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
 	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
-	s.pull = route.Register(rt, "rollback.pull", route.AnyReplica, s.handlePull)
+	s.pull = route.Register(rt, "rollback.pull", route.Leader, s.handlePull)
 	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
 	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand)
 	host.OnLead(s.lead)

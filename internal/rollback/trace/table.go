@@ -16,6 +16,8 @@ type slot struct {
 	hash   uint64
 	check  uint32
 	state  state
+	// firstState is the state at first, which is usually a target and so the version most often asked about.
+	firstState state
 }
 
 // table finds a key's slot by a 96-bit fingerprint under seeds that nobody outside the process
@@ -76,7 +78,7 @@ func (t *table) add(key []byte, spans []span) *slot {
 	s := slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
-		s.first, s.since, s.state = spans[0].from, last.from, last.state
+		s.first, s.firstState, s.since, s.state = spans[0].from, spans[0].state, last.from, last.state
 	}
 	return t.place(s)
 }

@@ -86,7 +86,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 func (t *Trace) begin(s *slot, next unsaved, key, because []byte) {
 	t.progress.move(s.state, next.state)
 	if s.first == 0 {
-		s.first = next.from
+		s.first, s.firstState = next.from, next.state
 	}
 	if (s.state^next.state)&^ofKey != 0 {
 		s.since = next.from
@@ -151,6 +151,8 @@ func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, erro
 		return s.state, nil
 	case version < s.first:
 		return 0, nil
+	case version == s.first:
+		return s.firstState, nil
 	case version > t.saved.Through:
 		if then, ok := t.backlog.at(s.newest, version); ok {
 			return then, nil

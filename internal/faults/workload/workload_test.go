@@ -1,0 +1,40 @@
+package workload_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/faults/check"
+	"github.com/harbor-mutual/recant/internal/faults/history"
+	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
+)
+
+func TestASoundClusterKeepsItsPromises(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cfg := workload.Config{
+		Token: cluster.Token, Seed: 1, Mix: workload.Light(), Patience: time.Minute, ClockTolerance: 20 * time.Millisecond,
+		Faults: func(context.Context) []history.Window {
+			time.Sleep(8 * time.Second)
+			return nil
+		},
+	}
+	for _, n := range cluster.Layout.Nodes {
+		cfg.Nodes = append(cfg.Nodes, workload.Node{Name: n.Name, HTTP: n.URL(), GRPC: n.GRPC})
+	}
+	h, err := workload.Run(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := check.All(h)
+	if err := report.Err(); err != nil {
+		t.Error(err)
+	}
+	for _, r := range report.Results {
+		t.Log(r.Promise, r.Checked)
+	}
+	for _, f := range h.Failures {
+		t.Log(f.What, f.Call, f.Err, f.Future, f.GaveUp)
+	}
+}

@@ -47,6 +47,7 @@ func promises() []promise {
 		{"minority-refuses", (*checker).minorityRefuses, false},
 		{"true-time", (*checker).trueTime, false},
 		{"tokenless-order", (*checker).tokenlessOrder, false},
+		{"bad-clock-serves", (*checker).badClockServes, false},
 		{"future-refused", (*checker).futureRefused, false},
 		{"valid-requests-accepted", (*checker).validRequestsAccepted, false},
 		{"fast-failover", (*checker).fastFailover, false},

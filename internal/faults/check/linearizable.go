@@ -43,7 +43,7 @@ func (c *checker) linearizableKeys() {
 	}
 	for _, u := range c.undos {
 		for _, e := range c.byRollback[u.id] {
-			add(e.Key, u.Released.Seq, u.completeSeq, step{
+			add(e.Key, u.Released.Seq, u.endSeq, step{
 				func(r register) (bool, register) { return r.version == e.Prev, register{e.Version, len(e.Value) > 0} },
 				func() string { return fmt.Sprintf("the revert %v of rollback %s", version(e.Version), u.id) },
 			})

@@ -27,11 +27,11 @@ type undo struct {
 	id        string
 	cut       uint64
 	startedBy string
-	// completeSeq is when it was first reported complete.
-	completeSeq int64
-	isTarget    map[*entry]bool
-	targets     map[string][]*entry
-	afterCut    int
+	// endSeq is when it was first reported complete or cancelled. No revert comes later.
+	endSeq   int64
+	isTarget map[*entry]bool
+	targets  map[string][]*entry
+	afterCut int
 }
 
 func (c *checker) newUndos() (undos []*undo) {
@@ -42,11 +42,11 @@ func (c *checker) newUndos() (undos []*undo) {
 		last := rb.Statuses[len(rb.Statuses)-1]
 		u := &undo{
 			Rollback: rb, ledger: c.ledger, id: last.Id, cut: last.Cut, startedBy: last.StartedBy,
-			completeSeq: never, isTarget: map[*entry]bool{}, targets: map[string][]*entry{},
+			endSeq: never, isTarget: map[*entry]bool{}, targets: map[string][]*entry{},
 		}
 		for _, s := range rb.Statuses {
-			if s.State == complete {
-				u.completeSeq = min(u.completeSeq, s.End.Seq)
+			if s.State == complete || s.State == cancelled {
+				u.endSeq = min(u.endSeq, s.End.Seq)
 			}
 		}
 		s := rb.Request.Select

@@ -158,6 +158,15 @@ func (c *checker) invisibleCleanStop() {
 	}
 }
 
+// badClockServes: one wrong clock shows no client an error.
+func (c *checker) badClockServes() {
+	for _, w := range c.windows(history.BadClock) {
+		w.Nodes = nil
+		c.noErrors(w)
+	}
+}
+
+// noErrors excuses only the calls that were sent straight to the window's nodes.
 func (c *checker) noErrors(w history.Window) {
 	c.result.Checked++
 	for _, f := range c.Failures {

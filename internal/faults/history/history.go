@@ -215,6 +215,8 @@ const (
 	Calm WindowKind = "calm"
 	// CleanStop: Nodes are stopped cleanly, and nothing else is wrong.
 	CleanStop WindowKind = "clean stop"
+	// BadClock: one node's clock is wrong, and nothing else is.
+	BadClock WindowKind = "bad clock"
 	// Failover: Nodes are lost at From and stay so until To, and a sound majority remains.
 	Failover WindowKind = "failover"
 	// Minority: throughout, Nodes reach no majority of any shard.

@@ -55,7 +55,9 @@ func (c *caller) tellStory(ctx context.Context) {
 			if other.chance(30) {
 				editSome(racing, other, 2, bad, runName)
 			}
-			other.rest(racing, c.Mix.StoryPause/2)
+			if !other.rest(racing, c.Mix.StoryPause/2) {
+				return
+			}
 		}
 	})
 	editSome(ctx, c, 15, bad, runName)

@@ -83,6 +83,17 @@ func Light() Mix {
 	}
 }
 
+// Heavy is thousands of changes a second, most of them in jobs' batches, as in the drill.
+func Heavy() Mix {
+	return Mix{
+		Staff: 16, StaffPause: 30 * time.Millisecond, HotKeys: 16,
+		Auditors: 3, AuditorPause: 150 * time.Millisecond,
+		Jobs: 3, JobPause: 400 * time.Millisecond, JobBatch: 500, JobKeys: 20_000, JobValueBytes: 1000,
+		StoryKeys: 2000, StoryPause: 300 * time.Millisecond,
+		ProbeEvery: 50 * time.Millisecond,
+	}
+}
+
 // Step is a point in a rollback or an audit at which a fault can be aimed.
 type Step struct {
 	// Name is one of Steps.

@@ -2,6 +2,7 @@ package workload_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestASoundClusterKeepsItsPromises(t *testing.T) {
 	cfg := workload.Config{
 		Token: cluster.Token, Seed: 1, Mix: workload.Light(), Patience: time.Minute, ClockTolerance: 20 * time.Millisecond,
 		Faults: func(context.Context) []history.Window {
-			time.Sleep(8 * time.Second)
+			time.Sleep(4 * time.Second)
 			return nil
 		},
 	}
@@ -31,10 +32,10 @@ func TestASoundClusterKeepsItsPromises(t *testing.T) {
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
+	needed := []string{"durable-writes", "linearizable-keys", "exact-snapshots", "complete-audits", "rollback-outcomes"}
 	for _, r := range report.Results {
-		t.Log(r.Promise, r.Checked)
-	}
-	for _, f := range h.Failures {
-		t.Log(f.What, f.Call, f.Err, f.Future, f.GaveUp)
+		if r.Checked == 0 && slices.Contains(needed, r.Promise) {
+			t.Errorf("the run had no case of %s", r.Promise)
+		}
 	}
 }

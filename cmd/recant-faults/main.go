@@ -1,0 +1,32 @@
+// Command recant-faults checks Recant's promises under faults. docs/promises.md describes it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/harbor-mutual/recant/internal/cli"
+)
+
+func main() {
+	// The clusters' nodes are this same program.
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		os.Exit(cli.Main())
+	}
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "recant-faults:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := longFormCommand()
+	root.AddCommand(roundCommand(), watchCommand())
+	root.SilenceErrors, root.SilenceUsage, root.CompletionOptions.DisableDefaultCmd = true, true, true
+	return root.ExecuteContext(ctx)
+}

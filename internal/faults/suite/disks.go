@@ -1,0 +1,108 @@
+package suite
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// errNothingToDo means that a fault found nothing to act on, and so does not count.
+var errNothingToDo = errors.New("nothing to act on")
+
+// emptyFolder keeps the folder itself, which may be a mount point.
+func emptyFolder(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+// restoreOldDisk puts back a copy of the victim's data, from a moment ago or from an earlier episode.
+func (e *episode) restoreOldDisk(victim string) error {
+	data, old := e.path(victim, "data"), e.path(victim, "old")
+	if _, err := os.Stat(old); err != nil || e.IntN(2) == 0 {
+		err := errors.Join(os.RemoveAll(old), e.Signal(victim, syscall.SIGSTOP))
+		time.Sleep(20 * time.Millisecond) // its threads finish the system calls that they are in
+		if err := errors.Join(err, os.CopyFS(old, os.DirFS(data)), e.Signal(victim, syscall.SIGCONT)); err != nil {
+			return errors.Join(errNothingToDo, err, os.RemoveAll(old))
+		}
+		time.Sleep(e.upTo(1500 * time.Millisecond))
+	}
+	return e.replaceData(victim, func() error { return errors.Join(emptyFolder(data), os.CopyFS(data, os.DirFS(old))) })
+}
+
+func (e *episode) emptyDisk(victim string) error {
+	return e.replaceData(victim, func() error { return emptyFolder(e.path(victim, "data")) })
+}
+
+// replaceData changes a node's disk while it is down, perhaps across a reboot, and starts it again.
+func (e *episode) replaceData(victim string, change func() error) error {
+	err := errors.Join(e.kill(victim), change())
+	if e.IntN(2) == 0 {
+		e.logf("  and a reboot")
+		err = errors.Join(err, e.forgetMark(victim))
+	}
+	return errors.Join(err, e.start(victim))
+}
+
+// damaging spoils one of the files that match, while the node runs or while it is down. Damage can
+// lie hidden for a long time, so in one round it only ever strikes the same node.
+func damaging(patterns ...string) func(*episode, string) error {
+	return func(e *episode, _ string) error {
+		victim := e.unlucky
+		damage := func() error {
+			var files []string
+			for _, pattern := range patterns {
+				matches, _ := filepath.Glob(e.path(victim, "data", pattern)) // the patterns are valid
+				files = append(files, matches...)
+			}
+			if len(files) == 0 {
+				return errNothingToDo
+			}
+			err := e.spoil(pick(e.Rand, files...))
+			if errors.Is(err, fs.ErrNotExist) {
+				return errNothingToDo
+			}
+			return err
+		}
+		if e.IntN(3) == 0 {
+			e.logf("  while %s runs", victim)
+			return damage()
+		}
+		return e.replaceData(victim, damage)
+	}
+}
+
+func (e *episode) spoil(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	used := len(bytes.TrimRight(data, "\x00"))
+	if used == 0 {
+		return errNothingToDo
+	}
+	at := e.IntN(used)
+	how := pick(e.Rand, "a flipped bit", "a flipped bit", "a zeroed sector", "truncation", "deletion")
+	e.logf("  %s, at %d of %d bytes in %s", how, at, used, path)
+	patch := []byte{data[at] ^ 1<<e.IntN(8)}
+	switch how {
+	case "truncation":
+		return os.Truncate(path, int64(at))
+	case "deletion":
+		return os.Remove(path)
+	case "a zeroed sector":
+		patch = make([]byte, min(512, used-at))
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(patch, int64(at))
+	return errors.Join(err, file.Close())
+}

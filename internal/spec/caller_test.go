@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ type caller struct {
 	space  string
 	node   int // -1: any, chosen anew for each call
 	header http.Header
+	// bare sends each request once, with no idempotency key of its own making.
+	bare bool
 }
 
 // name returns a key or an actor that belongs to this test.
@@ -59,6 +62,7 @@ func (c caller) actingFor(short string) caller { return c.with("Recant-Actor", c
 // A reply is also a record, if its body has those fields.
 type reply struct {
 	record
+	results []record // of a batch
 	t       *testing.T
 	request string
 	status  int
@@ -66,7 +70,8 @@ type reply struct {
 	body    []byte
 }
 
-// call sends body as JSON, or as it is if it is a string.
+// call sends body as JSON, or as it is if it is a string. A starved machine can set off an election,
+// so it repeats a request as the interface tells clients to. What the request did is judged as ever.
 func (c caller) call(method, path string, body any) reply {
 	c.Helper()
 	var text []byte
@@ -79,6 +84,26 @@ func (c caller) call(method, path string, body any) reply {
 		text, err = json.Marshal(body, jsontext.PreserveRawStrings(true), json.Deterministic(true))
 		must(c.T, err)
 	}
+	if !c.bare && method != http.MethodGet && c.header.Get("Idempotency-Key") == "" {
+		c = c.with("Idempotency-Key", fmt.Sprint(rand.Uint64()))
+	}
+	for giveUp := time.Now().Add(30 * time.Second); ; time.Sleep(200 * time.Millisecond) {
+		r := c.send(method, path, text)
+		if c.bare || !strings.HasPrefix(path, "/v1/") || !r.asksForRetry() || time.Now().After(giveUp) {
+			return r
+		}
+		c.Logf("repeating %s after %.300s", r.request, r.body)
+	}
+}
+
+func (r reply) asksForRetry() bool {
+	return slices.ContainsFunc(append(r.results, r.record), func(r record) bool {
+		return r.Error.Code == "overloaded" || r.Error.Code == "unavailable" || r.Error.Code == "outcome_unknown"
+	})
+}
+
+func (c caller) send(method, path string, text []byte) reply {
+	c.Helper()
 	node := c.node
 	if node < 0 {
 		node = rand.IntN(len(c.site.nodes))
@@ -94,6 +119,9 @@ func (c caller) call(method, path string, body any) reply {
 	must(c.T, err)
 	if strings.HasPrefix(path, "/v1/") {
 		r.record = decode[record](r)
+	}
+	if path == "/v1/write" {
+		r.results = decode[page](r).Results
 	}
 	return r
 }
@@ -165,7 +193,7 @@ func (c caller) set(key string, value any) reply {
 
 func (c caller) batch(writes ...object) []record {
 	c.Helper()
-	results := decode[page](c.call("POST", "/v1/write", object{"writes": writes}).ok()).Results
+	results := c.call("POST", "/v1/write", object{"writes": writes}).ok().results
 	if len(results) != len(writes) {
 		c.Fatalf("%d writes got %d results", len(writes), len(results))
 	}

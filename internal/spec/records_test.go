@@ -29,6 +29,7 @@ func (c caller) wantValue(key, value string) reply {
 }
 
 func testLifeOfARecord(c caller) {
+	c.bare = true
 	key, ann := c.name("k"), c.as("ann", "writer")
 	same(c.T, "the version of a key that never existed", c.get(key).fails("not_found").Version, "")
 
@@ -64,6 +65,7 @@ func testLifeOfARecord(c caller) {
 }
 
 func testConditions(c caller) {
+	c.bare = true
 	key, absent, gone := c.name("k"), c.name("absent"), c.name("gone")
 	old := c.set(key, 1).Version
 	c.set(key, 1) // versions are compared, never values
@@ -171,6 +173,7 @@ func keyOf(r record) string { return r.Key }
 func codeOf(r record) string { return r.Error.Code }
 
 func testBatches(c caller) {
+	c.bare = true
 	a, b := c.name("a"), c.name("b")
 	results := c.batch(
 		object{"op": "put", "key": a, "value": object{"n": 1}},

@@ -172,6 +172,7 @@ func testRetriedRollback(c caller) {
 }
 
 func testRepeatWithoutKey(c caller) {
+	c.bare = true
 	key := c.name("k")
 	made := c.put(key, object{"value": 1}).ok()
 	c.put(key, object{"value": 1}).fails("exists")

@@ -18,12 +18,11 @@ import (
 	"github.com/harbor-mutual/recant/internal/drill/policy"
 )
 
-const (
-	maxWarmUp = 5 * time.Second
-	// ballastBytes spaces out the collector's cycles, which would otherwise come many times a second
-	// while the log is small, and add to the waits being measured. It is never touched.
-	ballastBytes = 512 << 20
-)
+const maxWarmUp = 5 * time.Second
+
+// ballast is memory that is never touched. The values read make about 8 KB of garbage a change, so
+// it puts the collector's cycles some four seconds apart: too rare to reach the staff's p99.
+func ballast(rate int) []byte { return make([]byte, min(int64(rate)<<15, 4<<30)) }
 
 // drill is one run.
 type drill struct {
@@ -50,7 +49,6 @@ func Run(ctx context.Context, o Options, story *Story) (*Report, error) {
 	if err := o.Validate(); err != nil {
 		return nil, err
 	}
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	d := &drill{Options: &o, story: story, cluster: &cluster{}, report: &Report{Options: o, Faults: []FaultReport{}}}
 	grownBytes, err := d.play(ctx)
 	story.showNow("")
@@ -67,6 +65,7 @@ func Run(ctx context.Context, o Options, story *Story) (*Report, error) {
 
 // play does all that needs the cluster, and returns how much a replica grew after the load.
 func (d *drill) play(ctx context.Context) (grownBytes float64, _ error) {
+	defer runtime.KeepAlive(ballast(d.Rate))
 	if err := d.connect(ctx); err != nil {
 		return 0, err
 	}

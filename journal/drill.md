@@ -1,0 +1,65 @@
+# The drill
+
+## Keeping the damage at Harbor's shares
+
+At Harbor a record is rewritten about every four hours, so a fifth of the bad ones are conflicts by the undo. With a million
+records at 100,000 changes a second, each is rewritten every ten seconds, and taint through declared reads grows exponentially.
+Left alone, the undo would revert nothing and flag everything.
+
+| Option | Verdict |
+| --- | --- |
+| Pause the mix during the bad job | Reasoned only. Gives no derived records, and a lighter run |
+| Keep the mix off the bad records and script the conflicts | Reasoned only. The checker would see only the cases that I thought of |
+| Let the mix choose freely until each share is used, then choose again | Chosen |
+
+The quotas gave 20.0%, 2.0% and 10.4% derived (0.7% by chains) in `standard`, and 20.0%, 2.0% and 9.9% in `quick`.
+
+Two mistakes. Records that the bad job had yet to reach could use up the derived share, though the share is meant to be of other
+records. And the quotas grew with time, without a cap, so a run held up by a kill of every node reached 13% derived; a test caught that.
+
+## Filling a quarter of the run with undo
+
+A new bad job for each undo does not work: at 30,000 changes a second the bad job took 20 s and the damage 11 s more, for an undo that
+should take a few. Undoing the undo and then the bad job again needs no new writes. It also brings in reverts of reverts and
+`already_undone`, which one undo never meets. The cost is that many cheap reverts lower the bytes a change, so the report also gives
+the bytes over the clients' changes alone.
+
+## Landing the kill
+
+The quick undo takes 0.3 s with a kill in it, so a timer would miss. Pausing the rollback around the kill would be certain, but then
+nothing is in flight. The drill instead reads 32 bad records every millisecond, kills at the first revert, and afterwards proves from the audit that
+reverts followed. It landed at the first try in each run whose story I read, on 2 cores and on 12.
+
+## The checker's log
+
+Whole values would be 50 GB for 15 million changes. A change is logged as a seed for its patch, and the checker builds each value
+again and compares hashes. Clients order their events by a shared counter, not a clock, which is exact and takes four bytes. Since
+versions already order a key's writes, linearizability needs no search: two passes over the reads do it.
+
+Judging 15 million changes, 29 million reads and 15 million rows took 11 to 12 s on 12 cores, with a peak of 5.7 GB. The largest part is
+building the values. The first benchmark took 50 s, because its made-up hashes sent 45 million objections through one lock.
+
+Reading all of history back is the slow part of a run: 70 s for 3.5 million changes on a busy machine. Sampling would be quicker, but
+only a full read shows that nothing is missing from the middle of a key's history, and it yields the reverts as well.
+
+To see the checks work from end to end, I ran the drill on three servers broken on purpose:
+
+| Break | Objections |
+| --- | --- |
+| The trace ignores a change's third and later reads | 164 missed conflicts, 6 wrong conflicts, 1 wrong count |
+| Keys ending in 777 are not reverted | 2 missed reverts |
+| Each group repeats its 50th revert | 12 double reverts |
+
+## The generator's own waits
+
+I ran the mix, without auditors, from 8 cores against a throwaway server on 4 others that answered at once. Other work shared the machine.
+
+| Offered a second | Other work on those cores | Staff saves, worst p99 | CPU a change |
+| --- | --- | --- | --- |
+| 100,000 | none | 1.5 ms | 38 µs |
+| 200,000 | about 1.5 cores | 7.6 ms | 28 µs |
+| 100,000, six runs | several cores or more | 129 ms to 4.6 s, four of them with work dropped | 21 to 38 µs |
+
+I first took the slow runs for a bottleneck in the client. They were other processes on the same cores, so figures from a
+shared machine say little. With a fixed 512 MB ballast the collector ran every 0.7 s; the ballast now grows with the rate. I did not
+get a quiet run with the fixed ballast, so the gain from that change is reasoned and not measured.

@@ -23,6 +23,8 @@ const (
 	logDir       = dataDir + "/log"
 	// damagedDir keeps a store with damaged rows until its replacement is whole.
 	damagedDir = dataDir + "/store.damaged"
+	// divergedDir keeps, until an operator deletes it, each history that differed from the other replicas'.
+	divergedDir = dataDir + "/diverged"
 	// authorityFile, beside the nodes' folders, is what clients trust.
 	authorityFile = "ca.pem"
 

@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/peer"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -40,6 +41,7 @@ type node struct {
 	host     *replica.Host
 	router   *route.Router
 	service  *service.Service
+	watch    *evidence.Watch
 	metrics  *prometheus.Registry
 }
 
@@ -101,6 +103,7 @@ func (n *node) assemble(st *store.Store) error {
 	}
 	n.router, n.metrics = route.New(n.host), newRegistry(n.host)
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host})
+	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	recs := records.New(n.router, background)
 	n.service = service.New(service.Deps{
 		Signer: auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() }),
@@ -118,6 +121,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks, inner := errgroup.WithContext(inner)
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
+	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { return n.tend(inner) })
 	tasks.Go(func() error {
 		select {

@@ -23,7 +23,7 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 		r := m.router.host.Replica(t.group)
 		if r == nil || m.mode&AnyReplica == 0 && r.Leader() != m.router.host.Self {
 			t.err = replica.ErrNotLeader
-		} else {
+		} else if t.err = r.Store().Disowned(); t.err == nil {
 			t.resp, t.err = m.handler(ctx, r, t.req)
 		}
 		t.elsewhere = errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) || errors.Is(t.err, store.ErrDamaged)

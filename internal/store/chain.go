@@ -68,44 +68,53 @@ func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
 
 // replay extends a chain over the stored changes in an applied range, and calls atBlock with its
 // value before each meta block.
-func (g *Group) replay(start Hash, span Range, step func() error, atBlock func(block hlc.Timestamp, before Hash) error) (Hash, error) {
+func (g *Group) replay(start Hash, span Range, pace func() error, atBlock func(block hlc.Timestamp, before Hash) error) (Hash, error) {
+	chain, untilStep := hashChain{sum: start}, 0
+	err := g.walk(span, func(s *step, block hlc.Timestamp) (more bool, err error) {
+		if untilStep <= 0 {
+			untilStep, err = replayStepBytes, pace()
+		}
+		if err == nil && s.version == block {
+			err = atBlock(block, chain.sum)
+		}
+		chain.extend(s.version, &s.records)
+		untilStep -= len(chain.buf)
+		return true, err
+	})
+	return chain.sum, err
+}
+
+// walk visits the stored changes in an applied range, each with its meta block, until visit
+// declines or fails. A step lasts until the next.
+func (g *Group) walk(span Range, visit func(s *step, block hlc.Timestamp) (more bool, err error)) error {
 	var cursors [columnCount]*column.Cursor
 	for i, col := range g.columns {
 		cursors[i] = col.Scan(span.After + 1)
 	}
-	chain, meta := hashChain{sum: start}, cursors[metaColumn]
-	var records [columnCount][]byte
+	var s step
+	meta := cursors[metaColumn]
 	advance := func(i int) error {
-		if cur := cursors[i]; !cur.Next() || cur.Version() != meta.Version() {
-			return cmp.Or(cur.Err(), codec.Damaged("%v has no %s record", meta.Version(), columnNames[i]))
+		if cur := cursors[i]; !cur.Next() || cur.Version() != s.version {
+			return cmp.Or(cur.Err(), codec.Damaged("%v has no %s record", s.version, columnNames[i]))
 		}
-		records[i] = cursors[i].Record()
+		s.records[i] = cursors[i].Record()
 		return nil
 	}
-	for untilStep := 0; meta.Next() && meta.Version() <= span.UpTo; untilStep -= len(chain.buf) {
-		if untilStep <= 0 {
-			if err := step(); err != nil {
-				return Hash{}, err
-			}
-			untilStep = replayStepBytes
-		}
-		if meta.Version() == meta.Block() {
-			if err := atBlock(meta.Block(), chain.sum); err != nil {
-				return Hash{}, err
-			}
-		}
-		records = [columnCount][]byte{metaColumn: meta.Record()}
+	for meta.Next() && meta.Version() <= span.UpTo {
+		s = step{kind: stepChange, version: meta.Version(), records: [columnCount][]byte{metaColumn: meta.Record()}}
 		if err := advance(dataColumn); err != nil {
-			return Hash{}, err
+			return err
 		}
-		l, err := decodeLink(meta.Version(), records[dataColumn])
+		l, err := decodeLink(s.version, s.records[dataColumn])
 		if err == nil && l.form == formCopy {
 			err = advance(copyColumn)
 		}
 		if err != nil {
-			return Hash{}, err
+			return err
 		}
-		chain.extend(meta.Version(), &records)
+		if more, err := visit(&s, meta.Block()); !more || err != nil {
+			return err
+		}
 	}
-	return chain.sum, meta.Err()
+	return meta.Err()
 }

@@ -20,6 +20,9 @@ const rowChunkBytes = 256 << 10
 type manifest [columnCount][]column.Segment
 
 func (g *Group) manifest() (m manifest) {
+	if g.disowned.Load() {
+		return m
+	}
 	for i, col := range g.columns {
 		m[i] = col.Intact()
 	}
@@ -66,7 +69,7 @@ func decodeManifest(data []byte) (m manifest, err error) {
 // segments that the receiver's manifest lists. Apply and reads go on meanwhile.
 func (g *Group) Export(w io.Writer, manifest []byte) error {
 	held, err := decodeManifest(manifest)
-	if err != nil {
+	if err := cmp.Or(err, g.Disowned()); err != nil {
 		return err
 	}
 	if err := g.store.Checkpoint(); err != nil {

@@ -39,6 +39,8 @@ type Group struct {
 	dir     string
 	columns [columnCount]*column.Column
 	damaged atomic.Bool
+	// disowned says that the history is well formed, but is not the group's.
+	disowned atomic.Bool
 
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex
@@ -92,7 +94,7 @@ func (g *Group) open(reached uint64) error {
 		return err
 	}
 	g.noticeColumns()
-	return nil
+	return g.recallDisowned()
 }
 
 // adopt makes the memory match a state that is in the DB.

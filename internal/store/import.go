@@ -38,6 +38,9 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 	if err := g.install(&state, batch); err != nil {
 		return err
 	}
+	if err := g.reclaim(); err != nil {
+		return err
+	}
 	g.damaged.Store(g.store.RowsDamaged())
 	g.noticeColumns() // a segment that was kept may have gone bad meanwhile
 	return nil

@@ -1,0 +1,81 @@
+// Package evidencetest alters a stopped node's history as a careful forger would, so that tests can
+// show that the forgery is found.
+package evidencetest
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wal"
+)
+
+// Forge rewrites the store in a node's folder with each `from` in its history replaced by `to`,
+// which has the same length. Every checksum, index and kept hash agrees with the new history. The
+// cluster must have been idle when the node stopped, so that all of its log is committed.
+func Forge(t testing.TB, nodeDir, from, to string) {
+	t.Helper()
+	if err := forge(nodeDir, []byte(from), []byte(to)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func forge(nodeDir string, from, to []byte) error {
+	id, err := node.ReadIdentity(vfs.Default, nodeDir)
+	if err != nil {
+		return err
+	}
+	groups, data := id.Layout.GroupsOn(id.Self), filepath.Join(nodeDir, "data")
+	log, logged, err := wal.Open(wal.Options{
+		FS: vfs.Default, Dir: filepath.Join(data, "log"), MarkFS: vfs.NewMem(), MarkPath: "mark", FileBytes: 64 << 20, Groups: groups,
+	})
+	if err != nil {
+		return err
+	}
+	realDir, forgedDir := filepath.Join(data, "store"), filepath.Join(data, "forged")
+	err = withStore(realDir, groups, func(honest *store.Store) error {
+		return withStore(forgedDir, groups, func(forged *store.Store) (err error) {
+			for _, g := range groups {
+				err = errors.Join(err, rewrite(honest.Group(g), forged.Group(g), logged[g], from, to))
+			}
+			return errors.Join(err, forged.Checkpoint())
+		})
+	})
+	return errors.Join(err, log.Close(), os.RemoveAll(realDir), os.Rename(forgedDir, realDir))
+}
+
+func withStore(dir string, groups []cluster.GroupID, use func(*store.Store) error) error {
+	s, err := store.Open(vfs.Default, dir, groups, store.Options{CacheBytes: 1 << 20})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(s), s.Close())
+}
+
+// rewrite leaves the tables out.
+func rewrite(honest, forged *store.Group, logged *wal.Group, from, to []byte) error {
+	for _, e := range logged.Entries {
+		if e.Index > honest.Applied().Index {
+			if err := honest.Apply(e.Index, e.Term, e.Data); err != nil {
+				return err
+			}
+		}
+	}
+	at := honest.Applied()
+	if at.Stamp == 0 {
+		return forged.Apply(at.Index, at.Term, nil)
+	}
+	history, _, err := honest.History(store.Range{UpTo: at.Stamp}, math.MaxInt, math.MaxInt, func() error { return nil })
+	if err != nil {
+		return err
+	}
+	return forged.Apply(at.Index, at.Term, bytes.ReplaceAll(history, from, to))
+}

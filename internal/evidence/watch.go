@@ -1,0 +1,172 @@
+// Package evidence shows whether history has been altered. Replicas compare their hash chains, and
+// one that differs from the majority is replaced. The cluster signs checkpoints of the chains, and
+// manifests of exports, for others to keep. docs/evidence.md says what each proves.
+package evidence
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+const (
+	// A comparison hashes one block on each replica. The first comes soon, as a disk is most easily
+	// changed while its node is down, and the pause doubles from there.
+	firstComparisonAfter = 500 * time.Millisecond
+	compareEvery         = 10 * time.Second
+	// answerWithin is how long a replica has to answer before it is left out of a comparison.
+	answerWithin = 2 * time.Second
+)
+
+// verdict is the result of a comparison for the replica that made it, and a metric's label.
+type verdict string
+
+const (
+	agreed     verdict = "agreed"     // a majority, itself included, has its chain
+	diverged   verdict = "diverged"   // a majority has one other chain
+	disputed   verdict = "disputed"   // some replica has another chain, and none has a majority
+	unanswered verdict = "unanswered" // too few answered, and none of them differs
+)
+
+// judge compares a replica's chain with those of the others that answered.
+func judge(own store.Hash, others []store.Hash, members int) verdict {
+	votes := map[store.Hash]int{own: 1}
+	for _, chain := range others {
+		votes[chain]++
+	}
+	for chain, count := range votes {
+		if count > members/2 && chain == own {
+			return agreed
+		} else if count > members/2 {
+			return diverged
+		}
+	}
+	if len(votes) > 1 {
+		return disputed
+	}
+	return unanswered
+}
+
+// Watch compares each of a node's replicas with the rest of its group. A replica judges only itself.
+type Watch struct {
+	router   *route.Router
+	host     *replica.Host
+	keepIn   string
+	chain    *route.Method[*evidencepb.Place, *evidencepb.Place]
+	verdicts *prometheus.CounterVec
+}
+
+// NewWatch returns a watch that keeps the files of diverged replicas under keepIn.
+func NewWatch(rt *route.Router, host *replica.Host, keepIn string, metrics prometheus.Registerer) *Watch {
+	w := &Watch{router: rt, host: host, keepIn: keepIn, verdicts: prometheus.NewCounterVec(prometheus.CounterOpts{
+		Namespace: "recant", Name: "chain_comparisons_total", Help: "Comparisons of a replica's hash chain with its group's, by result.",
+	}, []string{"result"})}
+	for _, v := range []verdict{agreed, diverged, disputed, unanswered} {
+		w.verdicts.WithLabelValues(string(v))
+	}
+	metrics.MustRegister(w.verdicts)
+	w.chain = route.Register(rt, "evidence.Chain", route.AnyReplica, w.serveChain)
+	return w
+}
+
+func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidencepb.Place) (*evidencepb.Place, error) {
+	if err := w.router.Reach(ctx, r, hlc.Timestamp(at.Stamp)); err != nil {
+		return nil, err
+	}
+	job := w.host.Budget.Start(budget.Upkeep, "chains")
+	defer job.Pause()
+	if err := job.Step(ctx); err != nil {
+		return nil, err
+	}
+	chain, err := r.Store().Chain(hlc.Timestamp(at.Stamp))
+	return &evidencepb.Place{Stamp: at.Stamp, Chain: chain[:]}, err
+}
+
+// Run compares until ctx ends.
+func (w *Watch) Run(ctx context.Context) {
+	for pause := firstComparisonAfter; ; pause = min(2*pause, compareEvery) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		for _, r := range w.host.Replicas() {
+			if stamp := r.Store().Applied().Stamp; stamp != 0 && !r.Store().Damaged() && ctx.Err() == nil {
+				w.compare(ctx, r, stamp)
+			}
+		}
+	}
+}
+
+func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Timestamp) {
+	members := w.router.Layout().Groups[r.ID()]
+	chains := w.ask(ctx, r.ID(), members, stamp)
+	own, ok := chains[w.host.Self]
+	if !ok {
+		w.verdicts.WithLabelValues(string(unanswered)).Inc()
+		return
+	}
+	var others []store.Hash
+	var listed []string
+	for id, chain := range chains {
+		listed = append(listed, fmt.Sprintf("%s %x", w.router.Layout().Node(id).Name, chain))
+		if id != w.host.Self {
+			others = append(others, chain)
+		}
+	}
+	slices.Sort(listed)
+	log := w.host.Log.With("shards", r.String(), "at", stamp, "chains", listed)
+	result := judge(own, others, len(members))
+	defer w.verdicts.WithLabelValues(string(result)).Inc()
+	switch result {
+	case disputed:
+		log.Error("the replicas' histories differ, and no majority agrees; run recant verify with a checkpoint")
+	case diverged:
+		dir := filepath.Join(w.keepIn, fmt.Sprintf("%d-%s", r.ID(), w.router.Clock().Now()))
+		log.Error("this replica's history differs from the majority's; it stops serving until it is replaced", "evidence", dir)
+		reason := fmt.Sprintf("The hash chains of %s at %s:\n%s\n", r, stamp, strings.Join(listed, "\n"))
+		if err := r.Store().Disown(dir, reason); err != nil {
+			log.Error("could not keep all the evidence", "error", err)
+		}
+	}
+}
+
+// ask returns the chain at a stamp of each member that answers in time.
+func (w *Watch) ask(ctx context.Context, g cluster.GroupID, members []cluster.NodeID, stamp hlc.Timestamp) map[cluster.NodeID]store.Hash {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	chains := map[cluster.NodeID]store.Hash{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, id := range members {
+		calls.Go(func() {
+			if at, err := w.chain.CallOn(ctx, id, g, &evidencepb.Place{Stamp: uint64(stamp)}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				chains[id] = placeOf(at).Chain
+			}
+		})
+	}
+	calls.Wait()
+	return chains
+}
+
+func placeOf(p *evidencepb.Place) store.Place {
+	place := store.Place{Stamp: hlc.Timestamp(p.GetStamp())}
+	copy(place.Chain[:], p.GetChain())
+	return place
+}

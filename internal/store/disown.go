@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
+)
+
+// disownedFile, beside a group's segments, makes Disown outlast a restart.
+const disownedFile = "disowned"
+
+var errDisowned = codec.Damaged("this replica's history differs from the other replicas'")
+
+// Disowned returns an error that wraps ErrDamaged from Disown until the next Import. Meanwhile reads
+// succeed, but what they return must not be served.
+func (g *Group) Disowned() error {
+	if g.disowned.Load() {
+		return errDisowned
+	}
+	return nil
+}
+
+// Disown declares that the history is not the group's, although its checksums hold. The group
+// becomes Damaged, gives no copy, and keeps none of its files at the next Import.
+//
+// First it saves the evidence in a new folder, keepIn, which must be on the store's file system:
+// hard links to the segments, the state row that describes them, and the reason. The group is
+// disowned even if that fails.
+func (g *Group) Disown(keepIn, reason string) error {
+	if g.disowned.Swap(true) {
+		return nil
+	}
+	err := errors.Join(g.keepEvidence(keepIn, reason), writeFile(g.store.fs, g.dir, disownedFile, reason))
+	_ = g.notice(errDisowned) // only now, because the repair deletes the files
+	return err
+}
+
+func (g *Group) keepEvidence(dir, reason string) error {
+	files := g.store.fs
+	if err := errors.Join(g.store.Checkpoint(), files.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	state, err := g.store.db.Get(g.space(), stateKey)
+	if err != nil {
+		return err
+	}
+	names, err := files.List(g.dir)
+	for _, name := range names {
+		err = errors.Join(err, files.Link(files.PathJoin(g.dir, name), files.PathJoin(dir, name)))
+	}
+	parent := files.PathDir(dir)
+	return errors.Join(err, writeFile(files, dir, "state", state), writeFile(files, dir, "reason.txt", reason),
+		column.SyncDir(files, parent), column.SyncDir(files, files.PathDir(parent)))
+}
+
+func (g *Group) recallDisowned() error {
+	_, err := g.store.fs.Stat(g.store.fs.PathJoin(g.dir, disownedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	g.disowned.Store(true)
+	_ = g.notice(errDisowned) // it returns its argument
+	return nil
+}
+
+// reclaim ends Disown, once a copy is installed.
+func (g *Group) reclaim() error {
+	if !g.disowned.Load() {
+		return nil
+	}
+	files := g.store.fs
+	if err := errors.Join(files.RemoveAll(files.PathJoin(g.dir, disownedFile)), column.SyncDir(files, g.dir)); err != nil {
+		return fmt.Errorf("group %d: %w", g.id, err)
+	}
+	g.disowned.Store(false)
+	return nil
+}
+
+// writeFile writes a small file durably.
+func writeFile(files vfs.FS, dir, name, text string) error {
+	file, err := files.Create(files.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(text))
+	return errors.Join(err, file.Sync(), file.Close(), column.SyncDir(files, dir))
+}

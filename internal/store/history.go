@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// History returns the first stored changes in an applied range as one fragment, byte for byte as the
+// leader encoded them, so it is the same from every sound replica. The fragment ends after
+// maxChanges, or once it has maxBytes. Its stamp, which is also returned, is its last version, or
+// span.UpTo if no change is left. History calls pace before each change, and stops at its error.
+func (g *Group) History(span Range, maxChanges, maxBytes int, pace func() error) (fragment []byte, reached hlc.Timestamp, err error) {
+	if applied := g.Applied().Stamp; span.UpTo > applied || span.After >= span.UpTo {
+		return nil, 0, fmt.Errorf("the range (%v, %v] is empty, or ends after %v", span.After, span.UpTo, applied)
+	}
+	fragment, reached = make([]byte, fragmentHeaderBytes), span.UpTo
+	changes, last := 0, span.After
+	err = g.walk(span, func(s *step, _ hlc.Timestamp) (bool, error) {
+		if changes > 0 && (changes >= maxChanges || len(fragment) >= maxBytes) {
+			reached = last
+			return false, nil
+		}
+		fragment, changes, last = s.append(fragment), changes+1, s.version
+		return true, pace()
+	})
+	if err != nil {
+		return nil, 0, g.notice(err)
+	}
+	finishFragment(fragment, reached)
+	return fragment, reached, nil
+}
+
+// Place is a point in a group's history: a stamp, and the hash chain of all changes up to it.
+type Place struct {
+	Stamp hlc.Timestamp
+	Chain Hash
+}
+
+// Follow returns the place that fragments from History lead to. Unless each is nil, it is given every
+// change's version and bytes, which last until the next.
+func (p Place) Follow(fragments []byte, each func(version hlc.Timestamp, encoded []byte)) (Place, error) {
+	steps, stamp, err := parseEntry(nil, fragments, p.Stamp)
+	if err != nil {
+		return Place{}, err
+	}
+	chain := hashChain{sum: p.Chain}
+	for i := range steps {
+		if steps[i].kind != stepChange {
+			return Place{}, errors.New("a run of history holds a row")
+		}
+		chain.extend(steps[i].version, &steps[i].records)
+		if each != nil {
+			each(steps[i].version, chain.buf[len(chain.sum):])
+		}
+	}
+	return Place{stamp, chain.sum}, nil
+}

@@ -6,3 +6,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A leader with a slow disk held up writes that both followers had synced, and left them with an unknown outcome when it handed over: Raft applies only what is synced locally. The leader now applies ahead. `sim.TestOneSlowDiskDoesNotHoldUpTheMajority/leader`.
 - A leader that could send but not receive took over 2 s to replace, as its heartbeats held off elections until Raft's quorum check. It now tells its peers to replace it. `sim.TestWritesResumeWithinTwoSeconds/deaf`.
 - A silent leader took up to 3 s to replace in 2 of 64 runs, probably through split votes. Followers now notice the silence before Raft's timers end, and campaign in turn. `sim.TestWritesResumeWithinTwoSeconds/power_lost`.
+- Retrying the batch "delete k, put k" on an absent key deleted it: the delete, rejected at first, was judged again after the put. Such rejections are now remembered. `records.TestARetriedBatchDoesNotApplyARejectedItemAfterALaterOne`.

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/change"
@@ -79,7 +80,7 @@ func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *
 		return 0, nil, err
 	}
 	if needsRetryRow(write, c) {
-		j.retries.add(c)
+		j.retries.add(c.Key, digest.ID, binary.BigEndian.AppendUint64(nil, uint64(c.Version)))
 	}
 	return c.Version, nil, nil
 }

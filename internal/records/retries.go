@@ -1,7 +1,10 @@
 package records
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -73,7 +76,10 @@ func needsRetryRow(write *recantpb.Write, c *change.Change) bool {
 // firstResult returns the version that an earlier attempt made, or zero if there was none.
 func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (version hlc.Timestamp, rejection *recantpb.Error, err error) {
 	if write.IfVersion == 0 {
-		version, err = j.retries.find(write.Key, digest.ID)
+		var row []byte
+		if row, err = j.retries.find(write.Key, digest.ID); row != nil {
+			version = hlc.Timestamp(binary.BigEndian.Uint64(row))
+		}
 	}
 	if err == nil && version == 0 && (write.IfVersion != 0 || createsOnly(write)) {
 		version, err = j.writer.Next(write.Key, hlc.Timestamp(write.IfVersion))
@@ -91,7 +97,39 @@ func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (versio
 	return version, nil, nil
 }
 
-// retryTable maps a period, a request's ID and a key to the version that the request made.
+// followedWrites returns the positions of the writes whose key comes again later.
+func followedWrites(writes []*recantpb.Write) (followed map[int]bool) {
+	if slices.IsSortedFunc(writes, func(a, b *recantpb.Write) int { return cmp.Or(strings.Compare(a.GetKey(), b.GetKey()), -1) }) {
+		return nil // strictly ascending, as a job's are
+	}
+	followed, last := map[int]bool{}, make(map[string]int, len(writes))
+	for i, w := range writes {
+		if earlier, ok := last[w.GetKey()]; ok {
+			followed[earlier] = true
+		}
+		last[w.GetKey()] = i
+	}
+	return followed
+}
+
+// writeFollowed is write for an item that a later one of the same key follows. Its rejection is
+// remembered too: a retry must not apply it now, after the item that was meant to come second.
+func (j *judge) writeFollowed(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
+	rejectionID := ^requestID
+	if row, err := j.retries.find(write.Key, rejectionID); row != nil || err != nil {
+		rejection := &recantpb.Error{}
+		return 0, rejection, cmp.Or(err, rejection.UnmarshalVT(row))
+	}
+	version, rejection, err := j.write(write, requestID)
+	if rejection != nil && err == nil {
+		var row []byte
+		row, err = rejection.MarshalVT()
+		j.retries.add(write.Key, rejectionID, row)
+	}
+	return version, rejection, err
+}
+
+// retryTable maps a period, a request's ID and a key to the request's result.
 type retryTable struct {
 	writer *store.Writer
 	period uint32
@@ -112,19 +150,13 @@ func retryRowKey(period uint32, key string, requestID uint64) string {
 	return string(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64String(key)>>32)))
 }
 
-func (t retryTable) add(c *change.Change) {
-	t.writer.SetRow(store.Retries, retryRowKey(t.period, c.Key, c.Request.ID), binary.BigEndian.AppendUint64(nil, uint64(c.Version)))
+func (t retryTable) add(key string, requestID uint64, result []byte) {
+	t.writer.SetRow(store.Retries, retryRowKey(t.period, key, requestID), result)
 }
 
-func (t retryTable) find(key string, requestID uint64) (hlc.Timestamp, error) {
-	for _, period := range [...]uint32{t.period, t.period - 1} {
-		row, err := t.writer.Row(store.Retries, retryRowKey(period, key, requestID))
-		if err != nil {
-			return 0, err
-		}
-		if row != nil {
-			return hlc.Timestamp(binary.BigEndian.Uint64(row)), nil
-		}
+func (t retryTable) find(key string, requestID uint64) ([]byte, error) {
+	if row, err := t.writer.Row(store.Retries, retryRowKey(t.period, key, requestID)); row != nil || err != nil {
+		return row, err
 	}
-	return 0, nil
+	return t.writer.Row(store.Retries, retryRowKey(t.period-1, key, requestID))
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -35,10 +36,11 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 			method = s.writeOnce
 		}
 	}
+	followed := followedWrites(writes)
 	for len(todo) > 0 {
 		reqs := make(map[cluster.GroupID]*wire.Writes, len(todo))
 		for g, items := range todo {
-			reqs[g] = nextWrites(by, writes, items)
+			reqs[g] = nextWrites(by, writes, followed, items)
 		}
 		for g, result := range method.CallEach(ctx, reqs) {
 			items := todo[g]
@@ -59,7 +61,7 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 }
 
 // nextWrites takes one transaction's worth from the start of items.
-func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
+func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, items []int) *wire.Writes {
 	n := min(len(items), maxTransactionWrites)
 	req := &wire.Writes{
 		Subject: by.Subject, After: uint64(by.After), Bulk: len(writes) > bulkWrites,
@@ -67,6 +69,9 @@ func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
 	}
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
 		i := items[len(req.Writes)]
+		if followed[i] {
+			req.Followed = append(req.Followed, uint32(len(req.Writes)))
+		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)
 	}
@@ -98,7 +103,11 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
 		defer j.release()
 		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
-			version, rejection, err := j.write(req.Writes[i], req.RequestIds[i])
+			judge := j.write
+			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
+				judge = j.writeFollowed
+			}
+			version, rejection, err := judge(req.Writes[i], req.RequestIds[i])
 			if err != nil {
 				return err
 			}

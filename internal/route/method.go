@@ -30,7 +30,8 @@ const (
 
 const (
 	// patience covers two elections. It limits retries, not a handler that is working.
-	patience = 4 * time.Second
+	patience      = 4 * time.Second
+	leastAttempts = 3
 	// attemptLimit is the longest that a handler may take.
 	attemptLimit = time.Minute
 	firstPause   = 2 * time.Millisecond
@@ -157,7 +158,8 @@ func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp],
 		case <-time.After(min(firstPause<<min(tasks[0].attempts/2, 8), longestPause)):
 		case <-ctx.Done():
 		}
-		if ctx.Err() == nil && time.Now().Before(giveUp) {
+		// One slow attempt must not use up the patience before the other replicas have been tried.
+		if ctx.Err() == nil && (time.Now().Before(giveUp) || tasks[0].attempts < leastAttempts) {
 			m.drive(ctx, tasks, giveUp)
 		}
 	})

@@ -29,8 +29,10 @@ type Writes struct {
 	After   uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
 	Writes  []*recantpb.Write      `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	// For each write, the ID of its digest, or zero if it has no idempotency key.
-	RequestIds    []uint64 `protobuf:"fixed64,4,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
-	Bulk          bool     `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	RequestIds []uint64 `protobuf:"fixed64,4,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	Bulk       bool     `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// The positions, ascending, of writes whose key comes again later in their call.
+	Followed      []uint32 `protobuf:"varint,6,rep,packed,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Writes) GetBulk() bool {
 		return x.Bulk
 	}
 	return false
+}
+
+func (x *Writes) GetFollowed() []uint32 {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
 }
 
 // Reads are keys of one group, to be read as of a time or, with none, now.
@@ -457,14 +466,15 @@ var File_internal_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x97\x01\n" +
+	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xb3\x01\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
 	"\x06writes\x18\x03 \x03(\v2\x10.recant.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
-	"\x04bulk\x18\x05 \x01(\bR\x04bulk\"M\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
+	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"M\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -65,12 +65,12 @@ func Start(t testing.TB, nodes int) *Cluster {
 	return c
 }
 
-// freeAddresses picks ports on a loopback address of this process's own, where no other test's
+// freeAddresses picks ports on a loopback address of the cluster's own, where no other test's
 // connection can take one while its node is down.
 func freeAddresses(t testing.TB, n int) (addresses []string) {
-	pid := os.Getpid()
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(256), 1+rand.IntN(250))
 	for range n {
-		l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+pid>>16, pid>>8&0xff, pid&0xff))
+		l, err := net.Listen("tcp", host+":0")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1448,12 +1448,17 @@ type Change struct {
 	// Includes prev, unless the write said overwrite.
 	Reads []*Ref `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The whole value after the change. Empty if the change left the key absent.
-	Value         []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
-	Run           string `protobuf:"bytes,8,opt,name=run,proto3" json:"run,omitempty"`
-	Reason        string `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
-	Via           string `protobuf:"bytes,10,opt,name=via,proto3" json:"via,omitempty"`
-	Rollback      string `protobuf:"bytes,11,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	Restores      uint64 `protobuf:"fixed64,12,opt,name=restores,proto3" json:"restores,omitempty"`
+	Value    []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
+	Run      string `protobuf:"bytes,8,opt,name=run,proto3" json:"run,omitempty"`
+	Reason   string `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Via      string `protobuf:"bytes,10,opt,name=via,proto3" json:"via,omitempty"`
+	Rollback string `protobuf:"bytes,11,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Restores uint64 `protobuf:"fixed64,12,opt,name=restores,proto3" json:"restores,omitempty"`
+	// If asked for: the whole value that the change replaced. Empty if the key was absent.
+	Before []byte `protobuf:"bytes,20,opt,name=before,proto3" json:"before,omitempty"`
+	// If asked for: where the two values differ, and how many more places were left out for their size.
+	Fields        []*FieldChange `protobuf:"bytes,21,rep,name=fields,proto3" json:"fields,omitempty"`
+	FieldsOmitted uint32         `protobuf:"varint,22,opt,name=fields_omitted,json=fieldsOmitted,proto3" json:"fields_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,25 +1577,111 @@ func (x *Change) GetRestores() uint64 {
 	return 0
 }
 
+func (x *Change) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Change) GetFields() []*FieldChange {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Change) GetFieldsOmitted() uint32 {
+	if x != nil {
+		return x.FieldsOmitted
+	}
+	return 0
+}
+
+// FieldChange is one place where two values differ. An empty side is absent.
+type FieldChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An RFC 6901 JSON Pointer, which is empty for the whole value. Arrays are compared whole.
+	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Before        []byte `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FieldChange) Reset() {
+	*x = FieldChange{}
+	mi := &file_recantpb_recant_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FieldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FieldChange) ProtoMessage() {}
+
+func (x *FieldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FieldChange.ProtoReflect.Descriptor instead.
+func (*FieldChange) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FieldChange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FieldChange) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *FieldChange) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type AuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actors        []string               `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
-	Via           string                 `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
-	Keys          []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Prefix        string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Run           string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
-	Rollback      string                 `protobuf:"bytes,6,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	From          uint64                 `protobuf:"fixed64,7,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,8,opt,name=to,proto3" json:"to,omitempty"`
-	Limit         uint32                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cursor        string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Actors   []string               `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	Via      string                 `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
+	Keys     []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Prefix   string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Run      string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	Rollback string                 `protobuf:"bytes,6,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	From     uint64                 `protobuf:"fixed64,7,opt,name=from,proto3" json:"from,omitempty"`
+	To       uint64                 `protobuf:"fixed64,8,opt,name=to,proto3" json:"to,omitempty"`
+	Limit    uint32                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor   string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Whether each change comes with `before`, and with `fields`.
+	Before        bool `protobuf:"varint,20,opt,name=before,proto3" json:"before,omitempty"`
+	Fields        bool `protobuf:"varint,21,opt,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[16]
+	mi := &file_recantpb_recant_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1693,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[16]
+	mi := &file_recantpb_recant_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1706,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{16}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditRequest) GetActors() []string {
@@ -1688,6 +1779,20 @@ func (x *AuditRequest) GetCursor() string {
 	return ""
 }
 
+func (x *AuditRequest) GetBefore() bool {
+	if x != nil {
+		return x.Before
+	}
+	return false
+}
+
+func (x *AuditRequest) GetFields() bool {
+	if x != nil {
+		return x.Fields
+	}
+	return false
+}
+
 type AuditResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1699,7 +1804,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[17]
+	mi := &file_recantpb_recant_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1816,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[17]
+	mi := &file_recantpb_recant_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1829,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{17}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditResponse) GetAsOf() uint64 {
@@ -1748,6 +1853,324 @@ func (x *AuditResponse) GetCursor() string {
 	return ""
 }
 
+type FeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without `to`. Its cursor, if it has one, takes the place of `from` and `from_now`.
+	Audit *AuditRequest `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Starts after every write that was acknowledged before the call.
+	FromNow bool `protobuf:"varint,2,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// How long to wait for a change when there is none.
+	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FeedRequest) GetAudit() *AuditRequest {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+func (x *FeedRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type SummarizeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The filter. Its limit is the most counts in each breakdown. It takes no cursor, before or fields.
+	Audit *AuditRequest `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Any of "actor", "run", "hour" and "field". None means all.
+	By            []string `protobuf:"bytes,2,rep,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeRequest) Reset() {
+	*x = SummarizeRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeRequest) ProtoMessage() {}
+
+func (x *SummarizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeRequest.ProtoReflect.Descriptor instead.
+func (*SummarizeRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SummarizeRequest) GetAudit() *AuditRequest {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *SummarizeRequest) GetBy() []string {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+// Count is the number of changes that share one actor, run, hour or field.
+type Count struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Changes uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The oldest and the newest version counted.
+	First uint64 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
+	// At most this many more went uncounted, because there were too many names to keep them all.
+	MaybeMore     uint64 `protobuf:"varint,5,opt,name=maybe_more,json=maybeMore,proto3" json:"maybe_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Count) Reset() {
+	*x = Count{}
+	mi := &file_recantpb_recant_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Count) ProtoMessage() {}
+
+func (x *Count) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Count.ProtoReflect.Descriptor instead.
+func (*Count) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Count) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Count) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *Count) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Count) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Count) GetMaybeMore() uint64 {
+	if x != nil {
+		return x.MaybeMore
+	}
+	return 0
+}
+
+type Breakdown struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	// The largest counts. Hours are then put in time order.
+	Counts []*Count `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	// No name that is left out has more changes than this. Zero if none is left out.
+	OthersAtMost  uint64 `protobuf:"varint,3,opt,name=others_at_most,json=othersAtMost,proto3" json:"others_at_most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Breakdown) Reset() {
+	*x = Breakdown{}
+	mi := &file_recantpb_recant_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Breakdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Breakdown) ProtoMessage() {}
+
+func (x *Breakdown) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Breakdown.ProtoReflect.Descriptor instead.
+func (*Breakdown) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Breakdown) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Breakdown) GetCounts() []*Count {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Breakdown) GetOthersAtMost() uint64 {
+	if x != nil {
+		return x.OthersAtMost
+	}
+	return 0
+}
+
+type Summary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Total         uint64                 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	Breakdowns    []*Breakdown           `protobuf:"bytes,3,rep,name=breakdowns,proto3" json:"breakdowns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_recantpb_recant_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Summary) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Summary) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Summary) GetBreakdowns() []*Breakdown {
+	if x != nil {
+		return x.Breakdowns
+	}
+	return nil
+}
+
 // Selector names a rollback's targets: by the filter fields, by `changes`, or by `rollback`.
 type Selector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1767,7 +2190,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_recantpb_recant_proto_msgTypes[18]
+	mi := &file_recantpb_recant_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +2202,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[18]
+	mi := &file_recantpb_recant_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2215,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{18}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Selector) GetActors() []string {
@@ -1877,7 +2300,7 @@ type CreateRollbackRequest struct {
 
 func (x *CreateRollbackRequest) Reset() {
 	*x = CreateRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[19]
+	mi := &file_recantpb_recant_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2312,7 @@ func (x *CreateRollbackRequest) String() string {
 func (*CreateRollbackRequest) ProtoMessage() {}
 
 func (x *CreateRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[19]
+	mi := &file_recantpb_recant_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2325,7 @@ func (x *CreateRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRollbackRequest.ProtoReflect.Descriptor instead.
 func (*CreateRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{19}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateRollbackRequest) GetSelect() *Selector {
@@ -1950,7 +2373,7 @@ type RollbackCounts struct {
 
 func (x *RollbackCounts) Reset() {
 	*x = RollbackCounts{}
-	mi := &file_recantpb_recant_proto_msgTypes[20]
+	mi := &file_recantpb_recant_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2385,7 @@ func (x *RollbackCounts) String() string {
 func (*RollbackCounts) ProtoMessage() {}
 
 func (x *RollbackCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[20]
+	mi := &file_recantpb_recant_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2398,7 @@ func (x *RollbackCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackCounts.ProtoReflect.Descriptor instead.
 func (*RollbackCounts) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{20}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RollbackCounts) GetTargets() uint64 {
@@ -2061,7 +2484,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_recantpb_recant_proto_msgTypes[21]
+	mi := &file_recantpb_recant_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2496,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[21]
+	mi := &file_recantpb_recant_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2509,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{21}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rollback) GetId() string {
@@ -2169,7 +2592,7 @@ type ControlRollbackRequest struct {
 
 func (x *ControlRollbackRequest) Reset() {
 	*x = ControlRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[22]
+	mi := &file_recantpb_recant_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2604,7 @@ func (x *ControlRollbackRequest) String() string {
 func (*ControlRollbackRequest) ProtoMessage() {}
 
 func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[22]
+	mi := &file_recantpb_recant_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2617,7 @@ func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRollbackRequest.ProtoReflect.Descriptor instead.
 func (*ControlRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{22}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlRollbackRequest) GetId() string {
@@ -2220,7 +2643,7 @@ type GetRollbackRequest struct {
 
 func (x *GetRollbackRequest) Reset() {
 	*x = GetRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[23]
+	mi := &file_recantpb_recant_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2655,7 @@ func (x *GetRollbackRequest) String() string {
 func (*GetRollbackRequest) ProtoMessage() {}
 
 func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[23]
+	mi := &file_recantpb_recant_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2668,7 @@ func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollbackRequest.ProtoReflect.Descriptor instead.
 func (*GetRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{23}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRollbackRequest) GetId() string {
@@ -2265,7 +2688,7 @@ type ListRollbacksRequest struct {
 
 func (x *ListRollbacksRequest) Reset() {
 	*x = ListRollbacksRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[24]
+	mi := &file_recantpb_recant_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2700,7 @@ func (x *ListRollbacksRequest) String() string {
 func (*ListRollbacksRequest) ProtoMessage() {}
 
 func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[24]
+	mi := &file_recantpb_recant_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2713,7 @@ func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbacksRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{24}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRollbacksRequest) GetLimit() uint32 {
@@ -2317,7 +2740,7 @@ type ListRollbacksResponse struct {
 
 func (x *ListRollbacksResponse) Reset() {
 	*x = ListRollbacksResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[25]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2752,7 @@ func (x *ListRollbacksResponse) String() string {
 func (*ListRollbacksResponse) ProtoMessage() {}
 
 func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[25]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2765,7 @@ func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbacksResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{25}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRollbacksResponse) GetRollbacks() []*Rollback {
@@ -2369,7 +2792,7 @@ type KeyOutcome struct {
 
 func (x *KeyOutcome) Reset() {
 	*x = KeyOutcome{}
-	mi := &file_recantpb_recant_proto_msgTypes[26]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2804,7 @@ func (x *KeyOutcome) String() string {
 func (*KeyOutcome) ProtoMessage() {}
 
 func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[26]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2817,7 @@ func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
 func (*KeyOutcome) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{26}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyOutcome) GetKey() string {
@@ -2423,7 +2846,7 @@ type ListRollbackKeysRequest struct {
 
 func (x *ListRollbackKeysRequest) Reset() {
 	*x = ListRollbackKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[27]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2858,7 @@ func (x *ListRollbackKeysRequest) String() string {
 func (*ListRollbackKeysRequest) ProtoMessage() {}
 
 func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[27]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2871,7 @@ func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{27}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRollbackKeysRequest) GetId() string {
@@ -2489,7 +2912,7 @@ type ListRollbackKeysResponse struct {
 
 func (x *ListRollbackKeysResponse) Reset() {
 	*x = ListRollbackKeysResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2924,7 @@ func (x *ListRollbackKeysResponse) String() string {
 func (*ListRollbackKeysResponse) ProtoMessage() {}
 
 func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2937,7 @@ func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRollbackKeysResponse) GetKeys() []*KeyOutcome {
@@ -2544,7 +2967,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2979,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2992,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Conflict) GetKey() string {
@@ -2614,7 +3037,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +3049,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +3062,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListConflictsRequest) GetId() string {
@@ -2696,7 +3119,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +3131,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +3144,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListConflictsResponse) GetAsOf() uint64 {
@@ -2757,7 +3180,7 @@ type GetConflictRequest struct {
 
 func (x *GetConflictRequest) Reset() {
 	*x = GetConflictRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +3192,7 @@ func (x *GetConflictRequest) String() string {
 func (*GetConflictRequest) ProtoMessage() {}
 
 func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +3205,7 @@ func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConflictRequest.ProtoReflect.Descriptor instead.
 func (*GetConflictRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetConflictRequest) GetId() string {
@@ -2829,7 +3252,7 @@ type ConflictDetail struct {
 
 func (x *ConflictDetail) Reset() {
 	*x = ConflictDetail{}
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3264,7 @@ func (x *ConflictDetail) String() string {
 func (*ConflictDetail) ProtoMessage() {}
 
 func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3277,7 @@ func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictDetail.ProtoReflect.Descriptor instead.
 func (*ConflictDetail) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConflictDetail) GetAsOf() uint64 {
@@ -2910,7 +3333,7 @@ type SetSuspensionRequest struct {
 
 func (x *SetSuspensionRequest) Reset() {
 	*x = SetSuspensionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3345,7 @@ func (x *SetSuspensionRequest) String() string {
 func (*SetSuspensionRequest) ProtoMessage() {}
 
 func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3358,7 @@ func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SetSuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetSuspensionRequest) GetActor() string {
@@ -2972,7 +3395,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3407,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3420,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Suspension) GetActor() string {
@@ -3043,7 +3466,7 @@ type ListSuspensionsRequest struct {
 
 func (x *ListSuspensionsRequest) Reset() {
 	*x = ListSuspensionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3478,7 @@ func (x *ListSuspensionsRequest) String() string {
 func (*ListSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3491,7 @@ func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
 }
 
 type ListSuspensionsResponse struct {
@@ -3080,7 +3503,7 @@ type ListSuspensionsResponse struct {
 
 func (x *ListSuspensionsResponse) Reset() {
 	*x = ListSuspensionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3515,7 @@ func (x *ListSuspensionsResponse) String() string {
 func (*ListSuspensionsResponse) ProtoMessage() {}
 
 func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3528,7 @@ func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListSuspensionsResponse) GetSuspensions() []*Suspension {
@@ -3127,7 +3550,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3562,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3575,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IssueTokenRequest) GetSubject() string {
@@ -3194,7 +3617,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3629,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3642,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -3251,7 +3674,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3686,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3699,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
 }
 
 type NodeAddress struct {
@@ -3292,7 +3715,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3727,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3740,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -3353,7 +3776,7 @@ type GroupRoute struct {
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3788,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3801,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -3407,7 +3830,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3842,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3855,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -3471,7 +3894,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3906,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3919,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
 }
 
 type NodeStatus struct {
@@ -3519,7 +3942,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3954,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3967,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3632,7 +4055,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +4067,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +4080,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3709,7 +4132,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +4144,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +4157,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -3779,7 +4202,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +4214,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +4227,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3852,7 +4275,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +4287,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4300,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -3906,7 +4329,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4341,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4354,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -4021,7 +4444,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\fScanResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xad\x02\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x9c\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -4035,7 +4458,14 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x03via\x18\n" +
 	" \x01(\tR\x03via\x12\x1a\n" +
 	"\brollback\x18\v \x01(\tR\brollback\x12\x1a\n" +
-	"\brestores\x18\f \x01(\x06R\brestores\"\xe4\x01\n" +
+	"\brestores\x18\f \x01(\x06R\brestores\x12\x16\n" +
+	"\x06before\x18\x14 \x01(\fR\x06before\x12.\n" +
+	"\x06fields\x18\x15 \x03(\v2\x16.recant.v1.FieldChangeR\x06fields\x12%\n" +
+	"\x0efields_omitted\x18\x16 \x01(\rR\rfieldsOmitted\"O\n" +
+	"\vFieldChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"\x94\x02\n" +
 	"\fAuditRequest\x12\x16\n" +
 	"\x06actors\x18\x01 \x03(\tR\x06actors\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -4047,11 +4477,37 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x02to\x18\b \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\n" +
-	" \x01(\tR\x06cursor\"i\n" +
+	" \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06before\x18\x14 \x01(\bR\x06before\x12\x16\n" +
+	"\x06fields\x18\x15 \x01(\bR\x06fields\"i\n" +
 	"\rAuditResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xf7\x01\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"p\n" +
+	"\vFeedRequest\x12-\n" +
+	"\x05audit\x18\x01 \x01(\v2\x17.recant.v1.AuditRequestR\x05audit\x12\x19\n" +
+	"\bfrom_now\x18\x02 \x01(\bR\afromNow\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"Q\n" +
+	"\x10SummarizeRequest\x12-\n" +
+	"\x05audit\x18\x01 \x01(\v2\x17.recant.v1.AuditRequestR\x05audit\x12\x0e\n" +
+	"\x02by\x18\x02 \x03(\tR\x02by\"~\n" +
+	"\x05Count\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x1d\n" +
+	"\n" +
+	"maybe_more\x18\x05 \x01(\x04R\tmaybeMore\"k\n" +
+	"\tBreakdown\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
+	"\x06counts\x18\x02 \x03(\v2\x10.recant.v1.CountR\x06counts\x12$\n" +
+	"\x0eothers_at_most\x18\x03 \x01(\x04R\fothersAtMost\"j\n" +
+	"\aSummary\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\x124\n" +
+	"\n" +
+	"breakdowns\x18\x03 \x03(\v2\x14.recant.v1.BreakdownR\n" +
+	"breakdowns\"\xf7\x01\n" +
 	"\bSelector\x12\x16\n" +
 	"\x06actors\x18\x01 \x03(\tR\x06actors\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x10\n" +
@@ -4272,15 +4728,16 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\rConflictState\x12\x1e\n" +
 	"\x1aCONFLICT_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CONFLICT_STATE_OPEN\x10\x01\x12\x1b\n" +
-	"\x17CONFLICT_STATE_RESOLVED\x10\x022\xb8\n" +
-	"\n" +
+	"\x17CONFLICT_STATE_RESOLVED\x10\x022\xb0\v\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
 	"\x06Stream\x12\x18.recant.v1.StreamRequest\x1a\x19.recant.v1.StreamResponse(\x010\x01\x127\n" +
 	"\x04Read\x12\x16.recant.v1.ReadRequest\x1a\x17.recant.v1.ReadResponse\x127\n" +
 	"\x04Scan\x12\x16.recant.v1.ScanRequest\x1a\x17.recant.v1.ScanResponse\x12:\n" +
-	"\x05Audit\x12\x17.recant.v1.AuditRequest\x1a\x18.recant.v1.AuditResponse\x12G\n" +
+	"\x05Audit\x12\x17.recant.v1.AuditRequest\x1a\x18.recant.v1.AuditResponse\x128\n" +
+	"\x04Feed\x12\x16.recant.v1.FeedRequest\x1a\x18.recant.v1.AuditResponse\x12<\n" +
+	"\tSummarize\x12\x1b.recant.v1.SummarizeRequest\x1a\x12.recant.v1.Summary\x12G\n" +
 	"\x0eCreateRollback\x12 .recant.v1.CreateRollbackRequest\x1a\x13.recant.v1.Rollback\x12I\n" +
 	"\x0fControlRollback\x12!.recant.v1.ControlRollbackRequest\x1a\x13.recant.v1.Rollback\x12A\n" +
 	"\vGetRollback\x12\x1d.recant.v1.GetRollbackRequest\x1a\x13.recant.v1.Rollback\x12R\n" +
@@ -4309,7 +4766,7 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 }
 
 var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -4334,41 +4791,47 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(*ScanRequest)(nil),              // 20: recant.v1.ScanRequest
 	(*ScanResponse)(nil),             // 21: recant.v1.ScanResponse
 	(*Change)(nil),                   // 22: recant.v1.Change
-	(*AuditRequest)(nil),             // 23: recant.v1.AuditRequest
-	(*AuditResponse)(nil),            // 24: recant.v1.AuditResponse
-	(*Selector)(nil),                 // 25: recant.v1.Selector
-	(*CreateRollbackRequest)(nil),    // 26: recant.v1.CreateRollbackRequest
-	(*RollbackCounts)(nil),           // 27: recant.v1.RollbackCounts
-	(*Rollback)(nil),                 // 28: recant.v1.Rollback
-	(*ControlRollbackRequest)(nil),   // 29: recant.v1.ControlRollbackRequest
-	(*GetRollbackRequest)(nil),       // 30: recant.v1.GetRollbackRequest
-	(*ListRollbacksRequest)(nil),     // 31: recant.v1.ListRollbacksRequest
-	(*ListRollbacksResponse)(nil),    // 32: recant.v1.ListRollbacksResponse
-	(*KeyOutcome)(nil),               // 33: recant.v1.KeyOutcome
-	(*ListRollbackKeysRequest)(nil),  // 34: recant.v1.ListRollbackKeysRequest
-	(*ListRollbackKeysResponse)(nil), // 35: recant.v1.ListRollbackKeysResponse
-	(*Conflict)(nil),                 // 36: recant.v1.Conflict
-	(*ListConflictsRequest)(nil),     // 37: recant.v1.ListConflictsRequest
-	(*ListConflictsResponse)(nil),    // 38: recant.v1.ListConflictsResponse
-	(*GetConflictRequest)(nil),       // 39: recant.v1.GetConflictRequest
-	(*ConflictDetail)(nil),           // 40: recant.v1.ConflictDetail
-	(*SetSuspensionRequest)(nil),     // 41: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 42: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 43: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 44: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 45: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 46: recant.v1.IssueTokenResponse
-	(*RoutesRequest)(nil),            // 47: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 48: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 49: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 50: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 51: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 52: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 53: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 54: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 55: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 56: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 57: recant.v1.VouchResponse
+	(*FieldChange)(nil),              // 23: recant.v1.FieldChange
+	(*AuditRequest)(nil),             // 24: recant.v1.AuditRequest
+	(*AuditResponse)(nil),            // 25: recant.v1.AuditResponse
+	(*FeedRequest)(nil),              // 26: recant.v1.FeedRequest
+	(*SummarizeRequest)(nil),         // 27: recant.v1.SummarizeRequest
+	(*Count)(nil),                    // 28: recant.v1.Count
+	(*Breakdown)(nil),                // 29: recant.v1.Breakdown
+	(*Summary)(nil),                  // 30: recant.v1.Summary
+	(*Selector)(nil),                 // 31: recant.v1.Selector
+	(*CreateRollbackRequest)(nil),    // 32: recant.v1.CreateRollbackRequest
+	(*RollbackCounts)(nil),           // 33: recant.v1.RollbackCounts
+	(*Rollback)(nil),                 // 34: recant.v1.Rollback
+	(*ControlRollbackRequest)(nil),   // 35: recant.v1.ControlRollbackRequest
+	(*GetRollbackRequest)(nil),       // 36: recant.v1.GetRollbackRequest
+	(*ListRollbacksRequest)(nil),     // 37: recant.v1.ListRollbacksRequest
+	(*ListRollbacksResponse)(nil),    // 38: recant.v1.ListRollbacksResponse
+	(*KeyOutcome)(nil),               // 39: recant.v1.KeyOutcome
+	(*ListRollbackKeysRequest)(nil),  // 40: recant.v1.ListRollbackKeysRequest
+	(*ListRollbackKeysResponse)(nil), // 41: recant.v1.ListRollbackKeysResponse
+	(*Conflict)(nil),                 // 42: recant.v1.Conflict
+	(*ListConflictsRequest)(nil),     // 43: recant.v1.ListConflictsRequest
+	(*ListConflictsResponse)(nil),    // 44: recant.v1.ListConflictsResponse
+	(*GetConflictRequest)(nil),       // 45: recant.v1.GetConflictRequest
+	(*ConflictDetail)(nil),           // 46: recant.v1.ConflictDetail
+	(*SetSuspensionRequest)(nil),     // 47: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 48: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 49: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 50: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 51: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 52: recant.v1.IssueTokenResponse
+	(*RoutesRequest)(nil),            // 53: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 54: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 55: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 56: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 57: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 58: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 59: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 60: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 61: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 62: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 63: recant.v1.VouchResponse
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,  // 0: recant.v1.Error.code:type_name -> recant.v1.Code
@@ -4388,76 +4851,85 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	9,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
 	1,  // 15: recant.v1.Change.op:type_name -> recant.v1.Op
 	8,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
-	22, // 17: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
-	8,  // 18: recant.v1.Selector.changes:type_name -> recant.v1.Ref
-	25, // 19: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
-	2,  // 20: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
-	25, // 21: recant.v1.Rollback.select:type_name -> recant.v1.Selector
-	27, // 22: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
-	3,  // 23: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
-	28, // 24: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
-	4,  // 25: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
-	4,  // 26: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
-	33, // 27: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
-	5,  // 28: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
-	6,  // 29: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
-	8,  // 30: recant.v1.Conflict.because:type_name -> recant.v1.Ref
-	5,  // 31: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
-	6,  // 32: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
-	36, // 33: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	36, // 34: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
-	22, // 35: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
-	9,  // 36: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
-	9,  // 37: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
-	42, // 38: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	48, // 39: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	49, // 40: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	53, // 41: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	52, // 42: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	54, // 43: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	10, // 44: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	13, // 45: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	16, // 46: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	18, // 47: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	20, // 48: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	23, // 49: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	26, // 50: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	29, // 51: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	30, // 52: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	31, // 53: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	34, // 54: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	37, // 55: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	39, // 56: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	41, // 57: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	43, // 58: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	45, // 59: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	47, // 60: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	51, // 61: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	56, // 62: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	11, // 63: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	15, // 64: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	17, // 65: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	19, // 66: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	21, // 67: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	24, // 68: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	28, // 69: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	28, // 70: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	28, // 71: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	32, // 72: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	35, // 73: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	38, // 74: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	40, // 75: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	42, // 76: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	44, // 77: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	46, // 78: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	50, // 79: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	55, // 80: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	57, // 81: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	63, // [63:82] is the sub-list for method output_type
-	44, // [44:63] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	23, // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
+	22, // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
+	24, // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
+	24, // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
+	28, // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
+	29, // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
+	8,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
+	31, // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
+	2,  // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
+	31, // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
+	33, // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
+	3,  // 28: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
+	34, // 29: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
+	4,  // 30: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
+	4,  // 31: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
+	39, // 32: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
+	5,  // 33: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
+	6,  // 34: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
+	8,  // 35: recant.v1.Conflict.because:type_name -> recant.v1.Ref
+	5,  // 36: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
+	6,  // 37: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
+	42, // 38: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
+	42, // 39: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
+	22, // 40: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
+	9,  // 41: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
+	9,  // 42: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
+	48, // 43: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	54, // 44: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	55, // 45: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	59, // 46: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	58, // 47: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	60, // 48: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	10, // 49: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	13, // 50: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	16, // 51: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	18, // 52: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	20, // 53: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	24, // 54: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	26, // 55: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	27, // 56: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	32, // 57: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	35, // 58: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	36, // 59: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	37, // 60: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	40, // 61: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	43, // 62: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	45, // 63: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	47, // 64: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	49, // 65: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	51, // 66: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	53, // 67: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	57, // 68: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	62, // 69: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	11, // 70: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	15, // 71: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	17, // 72: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	19, // 73: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	21, // 74: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	25, // 75: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	25, // 76: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	30, // 77: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	34, // 78: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	34, // 79: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	34, // 80: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	38, // 81: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	41, // 82: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	44, // 83: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	46, // 84: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	48, // 85: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	50, // 86: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	52, // 87: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	56, // 88: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	61, // 89: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	63, // 90: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	70, // [70:91] is the sub-list for method output_type
+	49, // [49:70] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -4480,7 +4952,7 @@ func file_recantpb_recant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   51,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

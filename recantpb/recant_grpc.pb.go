@@ -25,6 +25,8 @@ const (
 	Recant_Read_FullMethodName             = "/recant.v1.Recant/Read"
 	Recant_Scan_FullMethodName             = "/recant.v1.Recant/Scan"
 	Recant_Audit_FullMethodName            = "/recant.v1.Recant/Audit"
+	Recant_Feed_FullMethodName             = "/recant.v1.Recant/Feed"
+	Recant_Summarize_FullMethodName        = "/recant.v1.Recant/Summarize"
 	Recant_CreateRollback_FullMethodName   = "/recant.v1.Recant/CreateRollback"
 	Recant_ControlRollback_FullMethodName  = "/recant.v1.Recant/ControlRollback"
 	Recant_GetRollback_FullMethodName      = "/recant.v1.Recant/GetRollback"
@@ -63,6 +65,10 @@ type RecantClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditResponse, error)
+	// Feed returns the changes after a cursor, in history's order, and always the cursor to go on from.
+	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*AuditResponse, error)
+	// Summarize counts an audit's changes by actor, run, hour and field.
+	Summarize(ctx context.Context, in *SummarizeRequest, opts ...grpc.CallOption) (*Summary, error)
 	CreateRollback(ctx context.Context, in *CreateRollbackRequest, opts ...grpc.CallOption) (*Rollback, error)
 	ControlRollback(ctx context.Context, in *ControlRollbackRequest, opts ...grpc.CallOption) (*Rollback, error)
 	GetRollback(ctx context.Context, in *GetRollbackRequest, opts ...grpc.CallOption) (*Rollback, error)
@@ -144,6 +150,26 @@ func (c *recantClient) Audit(ctx context.Context, in *AuditRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AuditResponse)
 	err := c.cc.Invoke(ctx, Recant_Audit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*AuditResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AuditResponse)
+	err := c.cc.Invoke(ctx, Recant_Feed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Summarize(ctx context.Context, in *SummarizeRequest, opts ...grpc.CallOption) (*Summary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Summary)
+	err := c.cc.Invoke(ctx, Recant_Summarize_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -303,6 +329,10 @@ type RecantServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
+	// Feed returns the changes after a cursor, in history's order, and always the cursor to go on from.
+	Feed(context.Context, *FeedRequest) (*AuditResponse, error)
+	// Summarize counts an audit's changes by actor, run, hour and field.
+	Summarize(context.Context, *SummarizeRequest) (*Summary, error)
 	CreateRollback(context.Context, *CreateRollbackRequest) (*Rollback, error)
 	ControlRollback(context.Context, *ControlRollbackRequest) (*Rollback, error)
 	GetRollback(context.Context, *GetRollbackRequest) (*Rollback, error)
@@ -344,6 +374,12 @@ func (UnimplementedRecantServer) Scan(context.Context, *ScanRequest) (*ScanRespo
 }
 func (UnimplementedRecantServer) Audit(context.Context, *AuditRequest) (*AuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedRecantServer) Feed(context.Context, *FeedRequest) (*AuditResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Feed not implemented")
+}
+func (UnimplementedRecantServer) Summarize(context.Context, *SummarizeRequest) (*Summary, error) {
+	return nil, status.Error(codes.Unimplemented, "method Summarize not implemented")
 }
 func (UnimplementedRecantServer) CreateRollback(context.Context, *CreateRollbackRequest) (*Rollback, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateRollback not implemented")
@@ -498,6 +534,42 @@ func _Recant_Audit_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RecantServer).Audit(ctx, req.(*AuditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Feed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Feed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Feed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Feed(ctx, req.(*FeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Summarize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SummarizeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Summarize(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Summarize_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Summarize(ctx, req.(*SummarizeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -762,6 +834,14 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Audit",
 			Handler:    _Recant_Audit_Handler,
+		},
+		{
+			MethodName: "Feed",
+			Handler:    _Recant_Feed_Handler,
+		},
+		{
+			MethodName: "Summarize",
+			Handler:    _Recant_Summarize_Handler,
 		},
 		{
 			MethodName: "CreateRollback",

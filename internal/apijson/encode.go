@@ -19,9 +19,10 @@ func Marshal(v any) ([]byte, error) { return json.Marshal(v, encodeOptions) }
 var encodeOptions = json.JoinOptions(
 	// Values were checked when they were written, and must come back as they are.
 	jsontext.PreserveRawStrings(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true),
+	json.Deterministic(true),
 	json.WithMarshalers(json.JoinMarshalers(
 		as(errorForm), as(refForm), as(recordForm), as(changeForm),
-		as(getForm), as(readForm), as(scanForm), as(auditForm),
+		as(getForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(conflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(vouchForm),

@@ -81,9 +81,14 @@ func changeForm(c *recantpb.Change) any {
 		Rollback string         `json:"rollback,omitzero"`
 		Restores version        `json:"restores,omitzero"`
 		Value    jsontext.Value `json:"value,omitzero"`
+
+		Before        jsontext.Value          `json:"before,omitzero"`
+		Fields        []*recantpb.FieldChange `json:"fields,omitempty"`
+		FieldsOmitted uint32                  `json:"fields_omitted,omitzero"`
 	}{
 		c.Key, version(c.Version), instant(c.Version), c.Actor, c.Via, Name(c.Op), version(c.Prev),
 		mapped(c.Reads, refForm), c.Run, c.Reason, c.Rollback, version(c.Restores), document(c.Value),
+		document(c.Before), c.Fields, c.FieldsOmitted,
 	}
 }
 

@@ -32,21 +32,6 @@ func DecodeRead(body []byte) (*recantpb.ReadRequest, error) {
 	return &recantpb.ReadRequest{Keys: form.Keys, AsOf: uint64(form.AsOf)}, err
 }
 
-// DecodeAudit decodes a request for a page of history.
-func DecodeAudit(body []byte) (*recantpb.AuditRequest, error) {
-	var form struct {
-		Filter filter `json:",embed"`
-		Limit  uint32 `json:"limit"`
-		Cursor string `json:"cursor"`
-	}
-	err := Decode(body, &form)
-	f := form.Filter
-	return &recantpb.AuditRequest{
-		Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
-		Prefix: f.Prefix, From: uint64(f.From), To: uint64(f.To), Limit: form.Limit, Cursor: form.Cursor,
-	}, err
-}
-
 // DecodeCreateRollback decodes a request for a new rollback.
 func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) {
 	var form struct {

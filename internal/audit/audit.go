@@ -30,12 +30,14 @@ type Audits struct {
 	router *route.Router
 	budget *budget.Budget
 	batch  *route.Method[*wire.AuditPart, *wire.AuditRows]
+	count  *route.Method[*wire.SummaryPart, *recantpb.Summary]
 }
 
-// New registers the audit method with a router.
+// New registers the audit methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Audits {
 	a := &Audits{router: rt, budget: b}
 	a.batch = route.Register(rt, "audit.Batch", route.AnyReplica, a.searchGroup)
+	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup)
 	return a
 }
 
@@ -43,7 +45,7 @@ func filterOf(req *recantpb.AuditRequest) Filter {
 	return Filter{Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix}
 }
 
-// queryOf returns a request without its paging.
+// queryOf returns a request's filter alone.
 func queryOf(req *recantpb.AuditRequest) *recantpb.AuditRequest {
 	return &recantpb.AuditRequest{
 		Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, From: req.From, To: req.To,
@@ -56,30 +58,48 @@ func inHistoryOrder(a, b *recantpb.Change) int {
 
 // Page returns the next page of an audit.
 func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
-	query := queryOf(req)
-	queryBytes, err := query.MarshalVT()
+	queryBytes, err := queryOf(req).MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	layout := a.router.Layout()
-	groups := filterOf(req).Compile().Groups(layout)
+	groups := filterOf(req).Compile().Groups(a.router.Layout())
 	position, err := a.start(ctx, by.After, req, groups, queryBytes)
 	if err != nil {
 		return nil, err
 	}
+	changes, more, err := a.search(ctx, by.Subject, req, groups, position)
+	if err != nil {
+		return nil, err
+	}
+	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes}
+	if more {
+		resp.Cursor = cursor.Encode(positionAfter(changes, position.AsOf), queryBytes)
+	}
+	return resp, nil
+}
+
+func positionAfter(changes []*recantpb.Change, asOf hlc.Timestamp) cursor.Cursor {
+	end := changes[len(changes)-1]
+	return cursor.Cursor{AsOf: asOf, Version: hlc.Timestamp(end.Version), Key: end.Key}
+}
+
+// search returns a page of the matches after a position and up to its cut, and whether more follow.
+func (a *Audits) search(
+	ctx context.Context, caller string, req *recantpb.AuditRequest, groups []cluster.GroupID, position cursor.Cursor,
+) (changes []*recantpb.Change, more bool, err error) {
 	// Another group may have a change at the cursor's own version, so that version is searched again.
 	last := &recantpb.Change{Version: uint64(position.Version), Key: position.Key}
 	start := max(req.From, last.Version, 1) - 1
 
-	queries, covered := queriesByGroup(layout, query), map[cluster.GroupID]uint64{}
-	changes, more, err := route.Merge[*recantpb.Change]{
+	queries, covered := queriesByGroup(a.router.Layout(), req, groups), map[cluster.GroupID]uint64{}
+	return route.Merge[*recantpb.Change]{
 		Compare: inHistoryOrder,
 		Size:    (*recantpb.Change).SizeVT,
 		Fetch: func(ctx context.Context, sources []*route.Source[*recantpb.Change]) error {
 			reqs := map[cluster.GroupID]*wire.AuditPart{}
 			for _, s := range sources {
 				reqs[s.Group] = &wire.AuditPart{
-					Caller: by.Subject, Class: uint32(budget.ClassOfPage(req.Limit)), Query: cmp.Or(queries[s.Group], query),
+					Caller: caller, Class: uint32(budget.ClassOfPage(req.Limit)), Query: queries[s.Group],
 					After: max(start, covered[s.Group]), UpTo: uint64(position.AsOf), Limit: uint32(s.WantRows), MaxBytes: uint32(s.WantBytes),
 				}
 			}
@@ -92,15 +112,6 @@ func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.Audi
 			return err
 		},
 	}.Page(ctx, groups, int(req.Limit))
-	if err != nil {
-		return nil, err
-	}
-	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes}
-	if more {
-		end := changes[len(changes)-1]
-		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: position.AsOf, Version: hlc.Timestamp(end.Version), Key: end.Key}, queryBytes)
-	}
-	return resp, nil
 }
 
 // start returns the cursor's position or, for a first page, fixes the cut.
@@ -121,16 +132,17 @@ func (a *Audits) start(ctx context.Context, after hlc.Timestamp, req *recantpb.A
 	return cursor.Cursor{AsOf: min(now, end)}, err
 }
 
-// queriesByGroup gives each group a query with only its own keys. It is empty if the query names none.
-func queriesByGroup(layout *cluster.Layout, query *recantpb.AuditRequest) map[cluster.GroupID]*recantpb.AuditRequest {
-	queries := map[cluster.GroupID]*recantpb.AuditRequest{}
-	for _, key := range query.Keys {
-		g := layout.GroupOf(key)
-		if queries[g] == nil {
-			queries[g] = queryOf(query)
-			queries[g].Keys = nil
-		}
-		queries[g].Keys = append(queries[g].Keys, key)
+// queriesByGroup gives each group a request's query with only its own keys.
+func queriesByGroup(layout *cluster.Layout, req *recantpb.AuditRequest, groups []cluster.GroupID) map[cluster.GroupID]*recantpb.AuditRequest {
+	queries := make(map[cluster.GroupID]*recantpb.AuditRequest, len(groups))
+	for _, g := range groups {
+		query := queryOf(req)
+		query.Keys, query.Before, query.Fields = nil, req.Before, req.Fields
+		queries[g] = query
+	}
+	for _, key := range req.Keys {
+		query := queries[layout.GroupOf(key)]
+		query.Keys = append(query.Keys, key)
 	}
 	return queries
 }
@@ -149,11 +161,11 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 			return nil, err
 		}
 		if matcher.Matches(c) {
-			value, err := r.Store().Value(c.Version)
+			row, err := rowOf(r.Store(), c, req.Query)
 			if err != nil {
 				return nil, err
 			}
-			rows.Changes, size = append(rows.Changes, c.Proto(value)), size+len(value)
+			rows.Changes, size = append(rows.Changes, row), size+row.SizeVT()
 		}
 		if seen++; len(rows.Changes) == int(req.Limit) || size > int(req.MaxBytes) || seen%1024 == 0 && time.Since(began) > batchTime {
 			rows.Covered = uint64(c.Version)

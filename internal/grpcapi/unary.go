@@ -24,6 +24,8 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "Read", s.Read),
 			unary(a, "Scan", s.Scan),
 			unary(a, "Audit", s.Audit),
+			unary(a, "Feed", s.Feed),
+			unary(a, "Summarize", s.Summarize),
 			unary(a, "CreateRollback", s.CreateRollback),
 			unary(a, "ControlRollback", s.ControlRollback),
 			unary(a, "GetRollback", s.GetRollback),

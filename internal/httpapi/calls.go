@@ -27,6 +27,8 @@ func (h *handler) calls() []route {
 		bind(h, post, "/v1/read", fromBody(maxBodyBytes, apijson.DecodeRead), s.Read),
 		bind(h, get, "/v1/records", fromURL(scanRequest), s.Scan),
 		bind(h, post, "/v1/audit", fromBody(maxBodyBytes, apijson.DecodeAudit), s.Audit),
+		bind(h, post, "/v1/audit/feed", fromBody(maxBodyBytes, apijson.DecodeFeed), s.Feed),
+		bind(h, post, "/v1/audit/summary", fromBody(maxBodyBytes, apijson.DecodeSummarize), s.Summarize),
 
 		bind(h, post, "/v1/rollbacks", fromBody(maxBodyBytes, apijson.DecodeCreateRollback), s.CreateRollback),
 		bind(h, get, "/v1/rollbacks", fromURL(rollbacksRequest), s.ListRollbacks),

@@ -18,25 +18,42 @@ type FieldChange struct {
 // absent. It goes inside only where both sides are objects, and compares everything else as text.
 // The members of before come first, in their order, then the new ones in theirs.
 func Fields(before, after []byte) []FieldChange {
-	return appendFields(nil, nil, nilIfEmpty(before), nilIfEmpty(after))
-}
-
-func appendFields(changes []FieldChange, path []string, before, after []byte) []FieldChange {
-	if bytes.Equal(before, after) {
-		return changes
-	}
-	if !isObject(before) || !isObject(after) {
-		return append(changes, FieldChange{slices.Clone(path), before, after})
-	}
-	unmatched := maps.Collect(membersOf(after))
-	for name, value := range membersOf(before) {
-		changes = appendFields(changes, append(path, name), value, unmatched[name])
-		delete(unmatched, name)
-	}
-	for name := range membersOf(after) {
-		changes = appendFields(changes, append(path, name), nil, unmatched[name])
+	var changes []FieldChange
+	for c := range EachField(before, after) {
+		changes = append(changes, FieldChange{slices.Clone(c.Path), c.Before, c.After})
 	}
 	return changes
+}
+
+// EachField yields what Fields lists. A Path is valid only until the next step.
+func EachField(before, after []byte) iter.Seq[FieldChange] {
+	return func(yield func(FieldChange) bool) { walkFields(nil, nilIfEmpty(before), nilIfEmpty(after), yield) }
+}
+
+func walkFields(path []string, before, after []byte, yield func(FieldChange) bool) bool {
+	if bytes.Equal(before, after) {
+		return true
+	}
+	if !isObject(before) || !isObject(after) {
+		return yield(FieldChange{path, before, after})
+	}
+	path = slices.Grow(path, 1)
+	unmatched := maps.Collect(membersOf(after))
+	for name, value := range membersOf(before) {
+		if !walkFields(append(path, name), value, unmatched[name], yield) {
+			return false
+		}
+		delete(unmatched, name)
+	}
+	if len(unmatched) == 0 {
+		return true
+	}
+	for name := range membersOf(after) {
+		if !walkFields(append(path, name), nil, unmatched[name], yield) {
+			return false
+		}
+	}
+	return true
 }
 
 func membersOf(object []byte) iter.Seq2[string, []byte] {

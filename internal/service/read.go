@@ -21,6 +21,8 @@ type Records interface {
 // Audits pages through history.
 type Audits interface {
 	Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error)
+	Feed(ctx context.Context, by records.Author, req *recantpb.FeedRequest) (*recantpb.AuditResponse, error)
+	Summarize(ctx context.Context, by records.Author, req *recantpb.SummarizeRequest) (*recantpb.Summary, error)
 }
 
 var (
@@ -114,16 +116,8 @@ func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest)
 // Audit returns a page of history.
 func (s *Service) Audit(ctx context.Context, c Caller, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
 	return serve(ctx, s, c, rule{name: "audit", anyOf: auditors}, func() (*recantpb.AuditResponse, error) {
-		if err := cmp.Or(c.checkFilter(req), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+		if err := s.openAudit(c, req); err != nil {
 			return nil, err
-		}
-		if len(req.Keys) == 0 {
-			if err := c.checkReach(req.Prefix); err != nil {
-				return nil, err
-			}
-		}
-		if req.To != 0 && req.From > req.To {
-			return nil, recantpb.Invalidf("from is later than to")
 		}
 		resp, err := s.deps.Audits.Page(ctx, c.author(), req)
 		if err != nil {

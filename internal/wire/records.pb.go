@@ -462,6 +462,83 @@ func (x *AuditRows) GetCovered() uint64 {
 	return 0
 }
 
+// SummaryPart asks a group to count its changes in (after, up_to] that match a query.
+type SummaryPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Query         *recantpb.AuditRequest `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	By            []string               `protobuf:"bytes,3,rep,name=by,proto3" json:"by,omitempty"`
+	After         uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo          uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryPart) Reset() {
+	*x = SummaryPart{}
+	mi := &file_internal_wire_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryPart) ProtoMessage() {}
+
+func (x *SummaryPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryPart.ProtoReflect.Descriptor instead.
+func (*SummaryPart) Descriptor() ([]byte, []int) {
+	return file_internal_wire_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SummaryPart) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *SummaryPart) GetQuery() *recantpb.AuditRequest {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *SummaryPart) GetBy() []string {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *SummaryPart) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SummaryPart) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
 var File_internal_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_wire_records_proto_rawDesc = "" +
@@ -500,7 +577,13 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\"R\n" +
 	"\tAuditRows\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\x06R\acoveredB/Z-github.com/harbor-mutual/recant/internal/wireb\x06proto3"
+	"\acovered\x18\x02 \x01(\x06R\acovered\"\x8f\x01\n" +
+	"\vSummaryPart\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\tR\x06caller\x12-\n" +
+	"\x05query\x18\x02 \x01(\v2\x17.recant.v1.AuditRequestR\x05query\x12\x0e\n" +
+	"\x02by\x18\x03 \x03(\tR\x02by\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x05 \x01(\x06R\x04upToB/Z-github.com/harbor-mutual/recant/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_records_proto_rawDescOnce sync.Once
@@ -514,7 +597,7 @@ func file_internal_wire_records_proto_rawDescGZIP() []byte {
 	return file_internal_wire_records_proto_rawDescData
 }
 
-var file_internal_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_records_proto_goTypes = []any{
 	(*Writes)(nil),                // 0: recant.wire.Writes
 	(*Reads)(nil),                 // 1: recant.wire.Reads
@@ -522,21 +605,23 @@ var file_internal_wire_records_proto_goTypes = []any{
 	(*ScanRows)(nil),              // 3: recant.wire.ScanRows
 	(*AuditPart)(nil),             // 4: recant.wire.AuditPart
 	(*AuditRows)(nil),             // 5: recant.wire.AuditRows
-	(*recantpb.Write)(nil),        // 6: recant.v1.Write
-	(*recantpb.Record)(nil),       // 7: recant.v1.Record
-	(*recantpb.AuditRequest)(nil), // 8: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),       // 9: recant.v1.Change
+	(*SummaryPart)(nil),           // 6: recant.wire.SummaryPart
+	(*recantpb.Write)(nil),        // 7: recant.v1.Write
+	(*recantpb.Record)(nil),       // 8: recant.v1.Record
+	(*recantpb.AuditRequest)(nil), // 9: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),       // 10: recant.v1.Change
 }
 var file_internal_wire_records_proto_depIdxs = []int32{
-	6, // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
-	7, // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	8, // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	9, // 3: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
+	8,  // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	9,  // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	10, // 3: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	9,  // 4: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_records_proto_init() }
@@ -550,7 +635,7 @@ func file_internal_wire_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_records_proto_rawDesc), len(file_internal_wire_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -149,6 +149,14 @@ func (p parts) Page(ctx context.Context, by records.Author, req *pb.AuditRequest
 	return call(ctx, p, by, req, new(pb.AuditResponse))
 }
 
+func (p parts) Feed(ctx context.Context, by records.Author, req *pb.FeedRequest) (*pb.AuditResponse, error) {
+	return call(ctx, p, by, req, new(pb.AuditResponse))
+}
+
+func (p parts) Summarize(ctx context.Context, by records.Author, req *pb.SummarizeRequest) (*pb.Summary, error) {
+	return call(ctx, p, by, req, new(pb.Summary))
+}
+
 func (p parts) CreateRollback(ctx context.Context, by records.Author, req *pb.CreateRollbackRequest) (*pb.Rollback, error) {
 	return call(ctx, p, by, req, new(pb.Rollback))
 }

@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Each path repeats its parents' names, so a row's paths could be far larger than its values.
+const (
+	maxRowFields    = 1000
+	maxRowPathBytes = 64 << 10
+)
+
+// rowOf returns a change with its value, and with what the query asks of the value before.
+func rowOf(g *store.Group, c *change.Change, query *recantpb.AuditRequest) (*recantpb.Change, error) {
+	if !query.Before && !query.Fields {
+		value, err := g.Value(c.Version)
+		return c.Proto(value), err
+	}
+	before, after, err := valuesAround(g, c)
+	if err != nil {
+		return nil, err
+	}
+	row := c.Proto(after)
+	if query.Before {
+		row.Before = before
+	}
+	if query.Fields {
+		row.Fields, row.FieldsOmitted = changedFields(before, after)
+	}
+	return row, nil
+}
+
+func valuesAround(g *store.Group, c *change.Change) (before, after []byte, err error) {
+	before, errBefore := g.Value(c.Prev)
+	after, err = g.Value(c.Version)
+	return before, after, cmp.Or(errBefore, err)
+}
+
+func changedFields(before, after []byte) (fields []*recantpb.FieldChange, omitted uint32) {
+	room := maxRowPathBytes
+	for field := range jsondoc.EachField(before, after) {
+		if omitted == 0 && len(fields) < maxRowFields {
+			if path, whole := pointer(field.Path, room); whole {
+				fields, room = append(fields, &recantpb.FieldChange{Path: path, Before: field.Before, After: field.After}), room-len(path)
+				continue
+			}
+		}
+		omitted++
+	}
+	return fields, omitted
+}
+
+var pointerEscapes = strings.NewReplacer("~", "~0", "/", "~1")
+
+// pointer returns a path as an RFC 6901 JSON Pointer, or as much of it as fits in maxBytes.
+func pointer(path []string, maxBytes int) (text string, whole bool) {
+	for _, name := range path {
+		if text += "/" + pointerEscapes.Replace(name[:min(len(name), maxBytes)]); len(text) > maxBytes {
+			return strings.ToValidUTF8(text[:maxBytes], ""), false
+		}
+	}
+	return text, true
+}

@@ -23,6 +23,7 @@ var encodeOptions = json.JoinOptions(
 	json.WithMarshalers(json.JoinMarshalers(
 		as(errorForm), as(refForm), as(recordForm), as(changeForm),
 		as(getForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
+		as(signingKeyForm), as(checkpointForm), as(verificationForm), as(exportPageForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(conflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(vouchForm),

@@ -3,6 +3,7 @@ package evidence
 import (
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -17,11 +18,11 @@ func TestOnlyAMajorityCondemnsAReplica(t *testing.T) {
 		{"b", 3, disputed}, {"bc", 3, disputed}, {"abb", 5, disputed}, {"bbcc", 5, disputed},
 		{"", 3, unanswered}, {"a", 5, unanswered},
 	} {
-		var others []store.Hash
-		for _, chain := range []byte(c.others) {
-			others = append(others, store.Hash{chain})
+		chains := map[cluster.NodeID]store.Hash{}
+		for i, chain := range []byte("a" + c.others) {
+			chains[cluster.NodeID(i+1)] = store.Hash{chain}
 		}
-		if got := judge(store.Hash{'a'}, others, c.members); got != c.want {
+		if got := judge(1, chains, c.members); got != c.want {
 			t.Errorf("a against %q of %d members: got %s, want %s", c.others, c.members, got, c.want)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -42,21 +43,33 @@ const (
 	unanswered verdict = "unanswered" // too few answered, and none of them differs
 )
 
-// judge compares a replica's chain with those of the others that answered.
-func judge(own store.Hash, others []store.Hash, members int) verdict {
-	votes := map[store.Hash]int{own: 1}
-	for _, chain := range others {
-		votes[chain]++
-	}
-	for chain, count := range votes {
-		if count > members/2 && chain == own {
-			return agreed
-		} else if count > members/2 {
-			return diverged
+// majority returns the chain that more than half of a group's members have.
+func majority(chains map[cluster.NodeID]store.Hash, members int) (store.Hash, bool) {
+	votes := map[store.Hash]int{}
+	for _, chain := range chains {
+		if votes[chain]++; votes[chain] > members/2 {
+			return chain, true
 		}
 	}
-	if len(votes) > 1 {
-		return disputed
+	return store.Hash{}, false
+}
+
+// judge compares a replica's chain with those of all that answered.
+func judge(self cluster.NodeID, chains map[cluster.NodeID]store.Hash, members int) verdict {
+	own, answered := chains[self]
+	common, found := majority(chains, members)
+	switch {
+	case !answered:
+		return unanswered
+	case found && own == common:
+		return agreed
+	case found:
+		return diverged
+	}
+	for _, chain := range chains {
+		if chain != own {
+			return disputed
+		}
 	}
 	return unanswered
 }
@@ -98,12 +111,7 @@ func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidence
 
 // Run compares until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
-	for pause := firstComparisonAfter; ; pause = min(2*pause, compareEvery) {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
+	for pause := firstComparisonAfter; sleep(ctx, pause); pause = min(2*pause, compareEvery) {
 		for _, r := range w.host.Replicas() {
 			if stamp := r.Store().Applied().Stamp; stamp != 0 && !r.Store().Damaged() && ctx.Err() == nil {
 				w.compare(ctx, r, stamp)
@@ -115,22 +123,13 @@ func (w *Watch) Run(ctx context.Context) {
 func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Timestamp) {
 	members := w.router.Layout().Groups[r.ID()]
 	chains := w.ask(ctx, r.ID(), members, stamp)
-	own, ok := chains[w.host.Self]
-	if !ok {
-		w.verdicts.WithLabelValues(string(unanswered)).Inc()
-		return
-	}
-	var others []store.Hash
 	var listed []string
 	for id, chain := range chains {
 		listed = append(listed, fmt.Sprintf("%s %x", w.router.Layout().Node(id).Name, chain))
-		if id != w.host.Self {
-			others = append(others, chain)
-		}
 	}
 	slices.Sort(listed)
 	log := w.host.Log.With("shards", r.String(), "at", stamp, "chains", listed)
-	result := judge(own, others, len(members))
+	result := judge(w.host.Self, chains, len(members))
 	defer w.verdicts.WithLabelValues(string(result)).Inc()
 	switch result {
 	case disputed:
@@ -169,4 +168,28 @@ func placeOf(p *evidencepb.Place) store.Place {
 	place := store.Place{Stamp: hlc.Timestamp(p.GetStamp())}
 	copy(place.Chain[:], p.GetChain())
 	return place
+}
+
+// majorityChain returns the chain that most of a group's replicas keep at a stamp.
+func (w *Watch) majorityChain(ctx context.Context, g cluster.GroupID, stamp hlc.Timestamp) (store.Hash, error) {
+	layout := w.router.Layout()
+	for range replicaAttempts {
+		if chain, ok := majority(w.ask(ctx, g, layout.Groups[g], stamp), len(layout.Groups[g])); ok {
+			return chain, nil
+		}
+		if !sleep(ctx, replicaPause) {
+			break
+		}
+	}
+	return store.Hash{}, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no majority of the replicas of %s answers with one hash chain", layout.Describe(g))
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

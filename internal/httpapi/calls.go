@@ -41,6 +41,11 @@ func (h *handler) calls() []route {
 		bind(h, get, rollback+"/conflicts", fromURL(conflictsRequest), s.ListConflicts),
 		bind(h, get, rollback+"/conflicts/{name...}", fromURL(conflictRequest), s.GetConflict),
 
+		bind(h, get, "/v1/signing-key", noInput[recantpb.GetSigningKeyRequest], s.GetSigningKey),
+		bind(h, post, "/v1/checkpoints", fromBody(service.MaxCheckpointBytes, apijson.DecodeCreateCheckpoint), s.CreateCheckpoint),
+		bind(h, post, "/v1/verify", fromBody(service.MaxCheckpointBytes, apijson.DecodeVerify), s.Verify),
+		bind(h, post, "/v1/export", fromBody(maxBodyBytes, apijson.DecodeExport), s.Export),
+
 		bind(h, get, "/v1/suspensions", noInput[recantpb.ListSuspensionsRequest], s.ListSuspensions),
 		bind(h, put, "/v1/suspensions/{name...}", suspensionRequest(true), s.SetSuspension),
 		bind(h, del, "/v1/suspensions/{name...}", suspensionRequest(false), s.SetSuspension),

@@ -104,10 +104,16 @@ func (n *node) assemble(st *store.Store) error {
 	n.router, n.metrics = route.New(n.host), newRegistry(n.host)
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host})
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
+	signer, err := evidence.NewSigner(n.identity)
+	if err != nil {
+		return err
+	}
+	notary := evidence.NewNotary(signer, n.watch)
 	recs := records.New(n.router, background)
 	n.service = service.New(service.Deps{
 		Signer: auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() }),
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
+		Evidence:  notary,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
 		Cluster:   overseer{n.host}, Registry: n.metrics,
 	})

@@ -115,7 +115,8 @@ func TestEveryCallAgainstEveryKindOfToken(t *testing.T) {
 	l := startLive(t)
 	id := l.badDay()
 	table := accessTable(id, must[hlc.Timestamp](t)(hlc.Parse(l.mustHTTP(l.Token, "GET /v1/records/p/1").Version)))
-	for _, method := range pb.Recant_ServiceDesc.Methods {
+	table = append(table, l.evidenceAccess()...)
+	for _, method := range allMethods() {
 		if !slices.ContainsFunc(table, func(c access) bool { return c.grpc != nil && methodOf(c.grpc) == method.MethodName }) {
 			t.Errorf("the table lacks %s", method.MethodName)
 		}

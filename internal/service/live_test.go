@@ -98,7 +98,7 @@ func (l live) grpc(token string, req proto.Message) map[string]error {
 		resp, err := client.Write(ctx, req)
 		unary, item.Call = firstError(resp.GetResults(), err), &pb.StreamRequest_Write{Write: req}
 	default:
-		return map[string]error{"gRPC": l.conn.Invoke(ctx, "/recant.v1.Recant/"+methodOf(req), req, new(emptypb.Empty))}
+		return map[string]error{"gRPC": l.conn.Invoke(ctx, fullMethod(methodOf(req)), req, new(emptypb.Empty))}
 	}
 	stream := must[pb.Recant_StreamClient](l.t)(client.Stream(ctx))
 	_, _ = stream.Send(&item), stream.CloseSend() // Recv reports a failure

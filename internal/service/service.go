@@ -27,6 +27,7 @@ type Deps struct {
 	Audits    Audits
 	Rollbacks Rollbacks
 	Cluster   Cluster
+	Evidence  Evidence
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
 }

@@ -1,0 +1,136 @@
+package evidence
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxCursorBytes is well above an audit's sealed cursor and a hash's state, signed and encoded.
+const maxCursorBytes = 32 << 10
+
+// Manifest states that a file is the whole answer to a query at a cut.
+type Manifest struct {
+	Cluster string         `json:"cluster"`
+	Query   jsontext.Value `json:"query"`
+	Cut     Stamp          `json:"cut"`
+	Time    time.Time      `json:"time"`
+	By      string         `json:"by"`
+	// Prefixes are those of the caller's token. Declared reads of keys outside them are left out.
+	Prefixes []string `json:"prefixes,omitempty"`
+	Rows     uint64   `json:"rows"`
+	SHA256   Hash     `json:"sha256"`
+}
+
+// progress is an export's cursor. It carries the digest so far under the cluster's signature, so any
+// node can go on, and none has to remember the export or read it twice.
+type progress struct {
+	// Asker is a hash of the query and the caller, which no page may change.
+	Asker  Hash   `json:"asker"`
+	Audit  string `json:"audit"`
+	Rows   uint64 `json:"rows"`
+	Digest []byte `json:"digest"`
+}
+
+// resumableHash is what sha256.New is documented to return.
+type resumableHash interface {
+	io.Writer
+	Sum([]byte) []byte
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+// Export returns the next page of an export. It gets the rows from audit, which judges the caller's rights.
+func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []string,
+	audit func(*recantpb.AuditRequest) (*recantpb.AuditResponse, error),
+) (*recantpb.ExportPage, error) {
+	query, err := apijson.Marshal(&recantpb.Selector{
+		Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p, digest, err := n.resume(req.Cursor, sha256.Sum256(fmt.Appendf(nil, "%q %q %s", subject, prefixes, query)))
+	if err != nil {
+		return nil, err
+	}
+	rows, err := audit(&recantpb.AuditRequest{
+		Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
+		Limit: req.Limit, Cursor: p.Audit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var lines bytes.Buffer
+	for _, change := range rows.Changes {
+		if err := apijson.Encode(&lines, change); err != nil {
+			return nil, err
+		}
+	}
+	page := &recantpb.ExportPage{Lines: lines.Bytes()}
+	_, _ = digest.Write(page.Lines) // a hash never fails
+	p.Audit, p.Rows = rows.Cursor, p.Rows+uint64(len(rows.Changes))
+	if p.Audit == "" {
+		page.Manifest, err = n.signer.sign(manifestKind, Manifest{
+			Cluster: n.signer.cluster, Query: query, Cut: Stamp(rows.AsOf), Time: hlc.Timestamp(rows.AsOf).Time(),
+			By: subject, Prefixes: prefixes, Rows: p.Rows, SHA256: Hash(digest.Sum(nil)),
+		})
+		return page, err
+	}
+	if p.Digest, err = digest.MarshalBinary(); err != nil {
+		return nil, err
+	}
+	signed, err := n.signer.sign(progressKind, p)
+	page.Cursor = base64.RawURLEncoding.EncodeToString(signed)
+	return page, err
+}
+
+func (n *Notary) resume(cursor string, asker Hash) (*progress, resumableHash, error) {
+	digest, _ := sha256.New().(resumableHash)
+	if cursor == "" {
+		return &progress{Asker: asker}, digest, nil
+	}
+	signed, errDecode := base64.RawURLEncoding.DecodeString(cursor[:min(len(cursor), maxCursorBytes)])
+	p, errOpen := open[progress](signed, progressKind, n.signer.PublicKey())
+	if cmp.Or(errDecode, errOpen) != nil || p.Asker != asker {
+		return nil, nil, recantpb.Invalidf("the cursor is damaged, or belongs to another export; send it back unchanged, with the same filter and token")
+	}
+	return p, digest, digest.UnmarshalBinary(p.Digest)
+}
+
+// CheckExport returns a manifest if key signed it and it describes the export exactly. It needs no cluster.
+func CheckExport(export io.Reader, manifest []byte, key string) (*Manifest, error) {
+	m, err := open[Manifest](manifest, manifestKind, key)
+	if err != nil {
+		return nil, err
+	}
+	digest, rows := sha256.New(), lineCount(0)
+	if _, err := io.Copy(io.MultiWriter(digest, &rows), export); err != nil {
+		return nil, err
+	}
+	switch found := Hash(digest.Sum(nil)); {
+	case uint64(rows) != m.Rows:
+		return nil, fmt.Errorf("the export has been changed: it has %d rows, and %d were signed", rows, m.Rows)
+	case found != m.SHA256:
+		return nil, fmt.Errorf("the export has been changed: its SHA-256 is %s, and %s was signed", found, m.SHA256)
+	}
+	return m, nil
+}
+
+type lineCount uint64
+
+func (n *lineCount) Write(p []byte) (int, error) {
+	*n += lineCount(bytes.Count(p, []byte{'\n'}))
+	return len(p), nil
+}

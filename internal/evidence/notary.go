@@ -1,0 +1,86 @@
+package evidence
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// digestTime is when a replica reports how far it has come, so that a failover loses little.
+	digestTime = time.Second
+	// digestStepBytes is hashed in well under a slice of the budget.
+	digestStepBytes = 128 << 10
+	// parallelGroups is how many groups one call reads at once.
+	parallelGroups = 4
+)
+
+// Notary signs checkpoints and manifests, and checks history against checkpoints.
+type Notary struct {
+	signer *Signer
+	watch  *Watch
+	router *route.Router
+	digest *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
+	change *route.Method[*evidencepb.Place, *recantpb.Change]
+}
+
+// NewNotary registers its methods with the watch's router.
+func NewNotary(signer *Signer, watch *Watch) *Notary {
+	n := &Notary{signer: signer, watch: watch, router: watch.router}
+	n.digest = route.Register(n.router, "evidence.Digest", route.AnyReplica, n.serveDigest)
+	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)
+	return n
+}
+
+// SigningKey returns the key that checks the cluster's documents.
+func (n *Notary) SigningKey() *recantpb.SigningKey {
+	return &recantpb.SigningKey{Cluster: n.signer.cluster, Key: n.signer.PublicKey()}
+}
+
+// serveDigest reads the history files, and none of the hashes that the replica keeps.
+func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evidencepb.DigestRequest) (*evidencepb.Digest, error) {
+	at, upTo := placeOf(req.Start), hlc.Timestamp(req.UpTo)
+	if err := n.router.Reach(ctx, r, upTo); err != nil {
+		return nil, err
+	}
+	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
+	defer job.Pause()
+	var seen tally
+	limit := cmp.Or(req.MaxChanges, math.MaxInt32)
+	for began := time.Now(); at.Stamp < upTo && seen.Changes < limit && time.Since(began) < digestTime; {
+		fragment, _, err := r.Store().History(store.Range{After: at.Stamp, UpTo: upTo},
+			int(limit-seen.Changes), digestStepBytes, func() error { return job.Step(ctx) })
+		if err != nil {
+			return nil, err
+		}
+		if at, err = at.Follow(fragment, seen.count); err != nil {
+			return nil, err
+		}
+	}
+	return &evidencepb.Digest{End: placeProto(at), Changes: seen.Changes, Sum: uint64(seen.Sum), Moment: uint64(seen.Moment)}, nil
+}
+
+func serveChange(_ context.Context, r *replica.Replica, at *evidencepb.Place) (*recantpb.Change, error) {
+	c, err := r.Store().Change(hlc.Timestamp(at.Stamp))
+	if err != nil {
+		return nil, err
+	}
+	return c.Proto(nil), nil
+}
+
+func placeProto(p store.Place) *evidencepb.Place {
+	return &evidencepb.Place{Stamp: uint64(p.Stamp), Chain: p.Chain[:]}
+}
+
+func tallyOf(d *evidencepb.Digest) tally {
+	return tally{d.Changes, residue(d.Sum), residue(d.Moment)}
+}

@@ -423,6 +423,231 @@ func (ConflictState) EnumDescriptor() ([]byte, []int) {
 	return file_recantpb_recant_proto_rawDescGZIP(), []int{6}
 }
 
+// Match says how a filter's list of names must relate to a conflict's.
+type Match int32
+
+const (
+	// The same as any.
+	Match_MATCH_UNSPECIFIED Match = 0
+	// The conflict has one of the names.
+	Match_MATCH_ANY Match = 1
+	// It has no other name.
+	Match_MATCH_ONLY Match = 2
+	// It has all of them and no other.
+	Match_MATCH_EXACT Match = 3
+)
+
+// Enum value maps for Match.
+var (
+	Match_name = map[int32]string{
+		0: "MATCH_UNSPECIFIED",
+		1: "MATCH_ANY",
+		2: "MATCH_ONLY",
+		3: "MATCH_EXACT",
+	}
+	Match_value = map[string]int32{
+		"MATCH_UNSPECIFIED": 0,
+		"MATCH_ANY":         1,
+		"MATCH_ONLY":        2,
+		"MATCH_EXACT":       3,
+	}
+)
+
+func (x Match) Enum() *Match {
+	p := new(Match)
+	*p = x
+	return p
+}
+
+func (x Match) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Match) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[7].Descriptor()
+}
+
+func (Match) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[7]
+}
+
+func (x Match) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Match.Descriptor instead.
+func (Match) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{7}
+}
+
+type Facet int32
+
+const (
+	Facet_FACET_UNSPECIFIED   Facet = 0
+	Facet_FACET_KIND          Facet = 1
+	Facet_FACET_STATE         Facet = 2
+	Facet_FACET_PREFIX        Facet = 3
+	Facet_FACET_ACTORS        Facet = 4
+	Facet_FACET_FIELDS        Facet = 5
+	Facet_FACET_TARGET_FIELDS Facet = 6
+	Facet_FACET_MERGEABLE     Facet = 7
+)
+
+// Enum value maps for Facet.
+var (
+	Facet_name = map[int32]string{
+		0: "FACET_UNSPECIFIED",
+		1: "FACET_KIND",
+		2: "FACET_STATE",
+		3: "FACET_PREFIX",
+		4: "FACET_ACTORS",
+		5: "FACET_FIELDS",
+		6: "FACET_TARGET_FIELDS",
+		7: "FACET_MERGEABLE",
+	}
+	Facet_value = map[string]int32{
+		"FACET_UNSPECIFIED":   0,
+		"FACET_KIND":          1,
+		"FACET_STATE":         2,
+		"FACET_PREFIX":        3,
+		"FACET_ACTORS":        4,
+		"FACET_FIELDS":        5,
+		"FACET_TARGET_FIELDS": 6,
+		"FACET_MERGEABLE":     7,
+	}
+)
+
+func (x Facet) Enum() *Facet {
+	p := new(Facet)
+	*p = x
+	return p
+}
+
+func (x Facet) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Facet) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[8].Descriptor()
+}
+
+func (Facet) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[8]
+}
+
+func (x Facet) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Facet.Descriptor instead.
+func (Facet) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{8}
+}
+
+type ResolveAction int32
+
+const (
+	ResolveAction_RESOLVE_ACTION_UNSPECIFIED ResolveAction = 0
+	ResolveAction_RESOLVE_ACTION_KEEP        ResolveAction = 1
+	ResolveAction_RESOLVE_ACTION_RESTORE     ResolveAction = 2
+	ResolveAction_RESOLVE_ACTION_MERGE       ResolveAction = 3
+	ResolveAction_RESOLVE_ACTION_SET         ResolveAction = 4
+)
+
+// Enum value maps for ResolveAction.
+var (
+	ResolveAction_name = map[int32]string{
+		0: "RESOLVE_ACTION_UNSPECIFIED",
+		1: "RESOLVE_ACTION_KEEP",
+		2: "RESOLVE_ACTION_RESTORE",
+		3: "RESOLVE_ACTION_MERGE",
+		4: "RESOLVE_ACTION_SET",
+	}
+	ResolveAction_value = map[string]int32{
+		"RESOLVE_ACTION_UNSPECIFIED": 0,
+		"RESOLVE_ACTION_KEEP":        1,
+		"RESOLVE_ACTION_RESTORE":     2,
+		"RESOLVE_ACTION_MERGE":       3,
+		"RESOLVE_ACTION_SET":         4,
+	}
+)
+
+func (x ResolveAction) Enum() *ResolveAction {
+	p := new(ResolveAction)
+	*p = x
+	return p
+}
+
+func (x ResolveAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ResolveAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[9].Descriptor()
+}
+
+func (ResolveAction) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[9]
+}
+
+func (x ResolveAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ResolveAction.Descriptor instead.
+func (ResolveAction) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{9}
+}
+
+type SkipReason int32
+
+const (
+	SkipReason_SKIP_REASON_UNSPECIFIED   SkipReason = 0
+	SkipReason_SKIP_REASON_CHANGED       SkipReason = 1
+	SkipReason_SKIP_REASON_NOT_MERGEABLE SkipReason = 2
+)
+
+// Enum value maps for SkipReason.
+var (
+	SkipReason_name = map[int32]string{
+		0: "SKIP_REASON_UNSPECIFIED",
+		1: "SKIP_REASON_CHANGED",
+		2: "SKIP_REASON_NOT_MERGEABLE",
+	}
+	SkipReason_value = map[string]int32{
+		"SKIP_REASON_UNSPECIFIED":   0,
+		"SKIP_REASON_CHANGED":       1,
+		"SKIP_REASON_NOT_MERGEABLE": 2,
+	}
+)
+
+func (x SkipReason) Enum() *SkipReason {
+	p := new(SkipReason)
+	*p = x
+	return p
+}
+
+func (x SkipReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SkipReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[10].Descriptor()
+}
+
+func (SkipReason) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[10]
+}
+
+func (x SkipReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SkipReason.Descriptor instead.
+func (SkipReason) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=recant.v1.Code" json:"code,omitempty"`
@@ -546,7 +771,9 @@ type Record struct {
 	// Compact JSON.
 	Value []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// Only in a GetResponse, for a key that could not be read.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Only from a Get without as_of: the rollbacks in which the key has an open conflict.
+	OpenConflicts []string `protobuf:"bytes,6,rep,name=open_conflicts,json=openConflicts,proto3" json:"open_conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +839,13 @@ func (x *Record) GetValue() []byte {
 func (x *Record) GetError() *Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *Record) GetOpenConflicts() []string {
+	if x != nil {
+		return x.OpenConflicts
 	}
 	return nil
 }
@@ -2477,7 +2711,9 @@ type Rollback struct {
 	ShardsDone uint32 `protobuf:"varint,8,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
 	Shards     uint32 `protobuf:"varint,9,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How far the search for changes built on bad values has come.
-	TracedTo      uint64 `protobuf:"fixed64,10,opt,name=traced_to,json=tracedTo,proto3" json:"traced_to,omitempty"`
+	TracedTo uint64 `protobuf:"fixed64,10,opt,name=traced_to,json=tracedTo,proto3" json:"traced_to,omitempty"`
+	// Who created it, if it began as a dry run.
+	PlannedBy     string `protobuf:"bytes,11,opt,name=planned_by,json=plannedBy,proto3" json:"planned_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2580,6 +2816,13 @@ func (x *Rollback) GetTracedTo() uint64 {
 		return x.TracedTo
 	}
 	return 0
+}
+
+func (x *Rollback) GetPlannedBy() string {
+	if x != nil {
+		return x.PlannedBy
+	}
+	return ""
 }
 
 type ControlRollbackRequest struct {
@@ -3024,13 +3267,19 @@ func (x *Conflict) GetBecause() *Ref {
 }
 
 type ListConflictsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          ConflictKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=recant.v1.ConflictKind" json:"kind,omitempty"`
-	State         ConflictState          `protobuf:"varint,3,opt,name=state,proto3,enum=recant.v1.ConflictState" json:"state,omitempty"`
-	Prefix        string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cursor        string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind   ConflictKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=recant.v1.ConflictKind" json:"kind,omitempty"`
+	State  ConflictState          `protobuf:"varint,3,opt,name=state,proto3,enum=recant.v1.ConflictState" json:"state,omitempty"`
+	Prefix string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Limit  uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// These four are as in ConflictFilter.
+	Actors        []string `protobuf:"bytes,7,rep,name=actors,proto3" json:"actors,omitempty"`
+	Fields        []string `protobuf:"bytes,8,rep,name=fields,proto3" json:"fields,omitempty"`
+	Match         Match    `protobuf:"varint,9,opt,name=match,proto3,enum=recant.v1.Match" json:"match,omitempty"`
+	Mergeable     *bool    `protobuf:"varint,10,opt,name=mergeable,proto3,oneof" json:"mergeable,omitempty"`
+	AsOf          uint64   `protobuf:"fixed64,11,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3105,6 +3354,41 @@ func (x *ListConflictsRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListConflictsRequest) GetActors() []string {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *ListConflictsRequest) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ListConflictsRequest) GetMatch() Match {
+	if x != nil {
+		return x.Match
+	}
+	return Match_MATCH_UNSPECIFIED
+}
+
+func (x *ListConflictsRequest) GetMergeable() bool {
+	if x != nil && x.Mergeable != nil {
+		return *x.Mergeable
+	}
+	return false
+}
+
+func (x *ListConflictsRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 type ListConflictsResponse struct {
@@ -3244,8 +3528,17 @@ type ConflictDetail struct {
 	Changes []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	Cursor  string    `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The record before the first target or flagged change since the last resolve.
-	Before        *Record `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
-	Current       *Record `protobuf:"bytes,6,opt,name=current,proto3" json:"current,omitempty"`
+	Before  *Record `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
+	Current *Record `protobuf:"bytes,6,opt,name=current,proto3" json:"current,omitempty"`
+	// What a merge would write. Empty where none is offered, and no_merge then says why.
+	Merged  []byte `protobuf:"bytes,7,opt,name=merged,proto3" json:"merged,omitempty"`
+	NoMerge string `protobuf:"bytes,8,opt,name=no_merge,json=noMerge,proto3" json:"no_merge,omitempty"`
+	// The later changes' actors and fields, and the fields that the targets changed.
+	Actors       []string `protobuf:"bytes,9,rep,name=actors,proto3" json:"actors,omitempty"`
+	Fields       []string `protobuf:"bytes,10,rep,name=fields,proto3" json:"fields,omitempty"`
+	TargetFields []string `protobuf:"bytes,11,rep,name=target_fields,json=targetFields,proto3" json:"target_fields,omitempty"`
+	// The record as the newest target on its line left it. Absent if there is none.
+	Bad           *Record `protobuf:"bytes,12,opt,name=bad,proto3" json:"bad,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3322,6 +3615,1835 @@ func (x *ConflictDetail) GetCurrent() *Record {
 	return nil
 }
 
+func (x *ConflictDetail) GetMerged() []byte {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
+func (x *ConflictDetail) GetNoMerge() string {
+	if x != nil {
+		return x.NoMerge
+	}
+	return ""
+}
+
+func (x *ConflictDetail) GetActors() []string {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *ConflictDetail) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ConflictDetail) GetTargetFields() []string {
+	if x != nil {
+		return x.TargetFields
+	}
+	return nil
+}
+
+func (x *ConflictDetail) GetBad() *Record {
+	if x != nil {
+		return x.Bad
+	}
+	return nil
+}
+
+// ConflictFilter picks the conflicts that pass all the fields given.
+type ConflictFilter struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   ConflictKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=recant.v1.ConflictKind" json:"kind,omitempty"`
+	State  ConflictState          `protobuf:"varint,2,opt,name=state,proto3,enum=recant.v1.ConflictState" json:"state,omitempty"`
+	Prefix string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The actors of the later changes.
+	Actors []string `protobuf:"bytes,4,rep,name=actors,proto3" json:"actors,omitempty"`
+	// The fields that the later changes touched, as paths with dots.
+	Fields        []string `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
+	Match         Match    `protobuf:"varint,6,opt,name=match,proto3,enum=recant.v1.Match" json:"match,omitempty"`
+	Mergeable     *bool    `protobuf:"varint,7,opt,name=mergeable,proto3,oneof" json:"mergeable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConflictFilter) Reset() {
+	*x = ConflictFilter{}
+	mi := &file_recantpb_recant_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConflictFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConflictFilter) ProtoMessage() {}
+
+func (x *ConflictFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConflictFilter.ProtoReflect.Descriptor instead.
+func (*ConflictFilter) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ConflictFilter) GetKind() ConflictKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ConflictKind_CONFLICT_KIND_UNSPECIFIED
+}
+
+func (x *ConflictFilter) GetState() ConflictState {
+	if x != nil {
+		return x.State
+	}
+	return ConflictState_CONFLICT_STATE_UNSPECIFIED
+}
+
+func (x *ConflictFilter) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ConflictFilter) GetActors() []string {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *ConflictFilter) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ConflictFilter) GetMatch() Match {
+	if x != nil {
+		return x.Match
+	}
+	return Match_MATCH_UNSPECIFIED
+}
+
+func (x *ConflictFilter) GetMergeable() bool {
+	if x != nil && x.Mergeable != nil {
+		return *x.Mergeable
+	}
+	return false
+}
+
+type GroupConflictsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Filter        *ConflictFilter        `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	By            []Facet                `protobuf:"varint,3,rep,packed,name=by,proto3,enum=recant.v1.Facet" json:"by,omitempty"`
+	AsOf          uint64                 `protobuf:"fixed64,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupConflictsRequest) Reset() {
+	*x = GroupConflictsRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupConflictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupConflictsRequest) ProtoMessage() {}
+
+func (x *GroupConflictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupConflictsRequest.ProtoReflect.Descriptor instead.
+func (*GroupConflictsRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GroupConflictsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GroupConflictsRequest) GetFilter() *ConflictFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *GroupConflictsRequest) GetBy() []Facet {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *GroupConflictsRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *GroupConflictsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// ConflictGroup is the conflicts that agree in every facet asked for. The other facets are left out.
+type ConflictGroup struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Kind         ConflictKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=recant.v1.ConflictKind" json:"kind,omitempty"`
+	State        ConflictState          `protobuf:"varint,2,opt,name=state,proto3,enum=recant.v1.ConflictState" json:"state,omitempty"`
+	Prefix       string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Actors       []string               `protobuf:"bytes,4,rep,name=actors,proto3" json:"actors,omitempty"`
+	Fields       []string               `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
+	TargetFields []string               `protobuf:"bytes,6,rep,name=target_fields,json=targetFields,proto3" json:"target_fields,omitempty"`
+	Mergeable    *bool                  `protobuf:"varint,7,opt,name=mergeable,proto3,oneof" json:"mergeable,omitempty"`
+	Count        uint64                 `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
+	// The group's first key.
+	Example       string `protobuf:"bytes,9,opt,name=example,proto3" json:"example,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConflictGroup) Reset() {
+	*x = ConflictGroup{}
+	mi := &file_recantpb_recant_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConflictGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConflictGroup) ProtoMessage() {}
+
+func (x *ConflictGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConflictGroup.ProtoReflect.Descriptor instead.
+func (*ConflictGroup) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ConflictGroup) GetKind() ConflictKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ConflictKind_CONFLICT_KIND_UNSPECIFIED
+}
+
+func (x *ConflictGroup) GetState() ConflictState {
+	if x != nil {
+		return x.State
+	}
+	return ConflictState_CONFLICT_STATE_UNSPECIFIED
+}
+
+func (x *ConflictGroup) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ConflictGroup) GetActors() []string {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *ConflictGroup) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ConflictGroup) GetTargetFields() []string {
+	if x != nil {
+		return x.TargetFields
+	}
+	return nil
+}
+
+func (x *ConflictGroup) GetMergeable() bool {
+	if x != nil && x.Mergeable != nil {
+		return *x.Mergeable
+	}
+	return false
+}
+
+func (x *ConflictGroup) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ConflictGroup) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
+}
+
+type GroupConflictsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AsOf  uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The largest first.
+	Groups []*ConflictGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The conflicts that pass the filter, and those of them in groups past the limit.
+	Total         uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Other         uint64 `protobuf:"varint,4,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupConflictsResponse) Reset() {
+	*x = GroupConflictsResponse{}
+	mi := &file_recantpb_recant_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupConflictsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupConflictsResponse) ProtoMessage() {}
+
+func (x *GroupConflictsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupConflictsResponse.ProtoReflect.Descriptor instead.
+func (*GroupConflictsResponse) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GroupConflictsResponse) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *GroupConflictsResponse) GetGroups() []*ConflictGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *GroupConflictsResponse) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *GroupConflictsResponse) GetOther() uint64 {
+	if x != nil {
+		return x.Other
+	}
+	return 0
+}
+
+type GetConflictPathRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConflictPathRequest) Reset() {
+	*x = GetConflictPathRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConflictPathRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConflictPathRequest) ProtoMessage() {}
+
+func (x *GetConflictPathRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConflictPathRequest.ProtoReflect.Descriptor instead.
+func (*GetConflictPathRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *GetConflictPathRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetConflictPathRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GetConflictPathRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetConflictPathRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type PathStep struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	Actor   string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Op      Op                     `protobuf:"varint,4,opt,name=op,proto3,enum=recant.v1.Op" json:"op,omitempty"`
+	Run     string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	// Set on the last step, the bad change.
+	Target bool `protobuf:"varint,6,opt,name=target,proto3" json:"target,omitempty"`
+	// Versions of this key, each built on the one before, that are left out between this step and the next.
+	Omitted       uint64 `protobuf:"varint,7,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathStep) Reset() {
+	*x = PathStep{}
+	mi := &file_recantpb_recant_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathStep) ProtoMessage() {}
+
+func (x *PathStep) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathStep.ProtoReflect.Descriptor instead.
+func (*PathStep) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *PathStep) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PathStep) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PathStep) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *PathStep) GetOp() Op {
+	if x != nil {
+		return x.Op
+	}
+	return Op_OP_UNSPECIFIED
+}
+
+func (x *PathStep) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *PathStep) GetTarget() bool {
+	if x != nil {
+		return x.Target
+	}
+	return false
+}
+
+func (x *PathStep) GetOmitted() uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
+// ConflictPath leads from a key's first tainted flagged change back to a target.
+type ConflictPath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Steps         []*PathStep            `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConflictPath) Reset() {
+	*x = ConflictPath{}
+	mi := &file_recantpb_recant_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConflictPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConflictPath) ProtoMessage() {}
+
+func (x *ConflictPath) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConflictPath.ProtoReflect.Descriptor instead.
+func (*ConflictPath) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ConflictPath) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *ConflictPath) GetSteps() []*PathStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *ConflictPath) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type PreviewRollbackRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviewRollbackRequest) Reset() {
+	*x = PreviewRollbackRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewRollbackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewRollbackRequest) ProtoMessage() {}
+
+func (x *PreviewRollbackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewRollbackRequest.ProtoReflect.Descriptor instead.
+func (*PreviewRollbackRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *PreviewRollbackRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type Difference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// Compact JSON, or empty for absent.
+	Before        []byte `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Difference) Reset() {
+	*x = Difference{}
+	mi := &file_recantpb_recant_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Difference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Difference) ProtoMessage() {}
+
+func (x *Difference) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Difference.ProtoReflect.Descriptor instead.
+func (*Difference) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Difference) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Difference) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Difference) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// Sample is a key's newest target, and what that changed.
+type Sample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Outcome       Outcome                `protobuf:"varint,4,opt,name=outcome,proto3,enum=recant.v1.Outcome" json:"outcome,omitempty"`
+	Differences   []*Difference          `protobuf:"bytes,5,rep,name=differences,proto3" json:"differences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_recantpb_recant_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Sample) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Sample) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Sample) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Sample) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Sample) GetDifferences() []*Difference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+type NameCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameCount) Reset() {
+	*x = NameCount{}
+	mi := &file_recantpb_recant_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameCount) ProtoMessage() {}
+
+func (x *NameCount) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameCount.ProtoReflect.Descriptor instead.
+func (*NameCount) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *NameCount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NameCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type Preview struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollback *Rollback              `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	AsOf     uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Samples  []*Sample              `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
+	// How many keys, evenly spread, target_fields was counted over.
+	Sampled      uint64       `protobuf:"varint,4,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	TargetFields []*NameCount `protobuf:"bytes,5,rep,name=target_fields,json=targetFields,proto3" json:"target_fields,omitempty"`
+	// Counted over all conflicts.
+	LaterActors   []*NameCount `protobuf:"bytes,6,rep,name=later_actors,json=laterActors,proto3" json:"later_actors,omitempty"`
+	LaterFields   []*NameCount `protobuf:"bytes,7,rep,name=later_fields,json=laterFields,proto3" json:"later_fields,omitempty"`
+	Mergeable     uint64       `protobuf:"varint,8,opt,name=mergeable,proto3" json:"mergeable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preview) Reset() {
+	*x = Preview{}
+	mi := &file_recantpb_recant_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preview) ProtoMessage() {}
+
+func (x *Preview) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preview.ProtoReflect.Descriptor instead.
+func (*Preview) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Preview) GetRollback() *Rollback {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+func (x *Preview) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Preview) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *Preview) GetSampled() uint64 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
+func (x *Preview) GetTargetFields() []*NameCount {
+	if x != nil {
+		return x.TargetFields
+	}
+	return nil
+}
+
+func (x *Preview) GetLaterActors() []*NameCount {
+	if x != nil {
+		return x.LaterActors
+	}
+	return nil
+}
+
+func (x *Preview) GetLaterFields() []*NameCount {
+	if x != nil {
+		return x.LaterFields
+	}
+	return nil
+}
+
+func (x *Preview) GetMergeable() uint64 {
+	if x != nil {
+		return x.Mergeable
+	}
+	return 0
+}
+
+type ResolveRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key       string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Action    ResolveAction          `protobuf:"varint,3,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
+	IfVersion uint64                 `protobuf:"fixed64,4,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	// Only for set.
+	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ResolveRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetAction() ResolveAction {
+	if x != nil {
+		return x.Action
+	}
+	return ResolveAction_RESOLVE_ACTION_UNSPECIFIED
+}
+
+func (x *ResolveRequest) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
+}
+
+func (x *ResolveRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type CreateResolutionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rollback.
+	Id     string          `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Filter *ConflictFilter `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Keep, restore or merge.
+	Action        ResolveAction `protobuf:"varint,3,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
+	AsOf          uint64        `protobuf:"fixed64,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	DryRun        bool          `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Reason        string        `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateResolutionRequest) Reset() {
+	*x = CreateResolutionRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateResolutionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateResolutionRequest) ProtoMessage() {}
+
+func (x *CreateResolutionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateResolutionRequest.ProtoReflect.Descriptor instead.
+func (*CreateResolutionRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CreateResolutionRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CreateResolutionRequest) GetFilter() *ConflictFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *CreateResolutionRequest) GetAction() ResolveAction {
+	if x != nil {
+		return x.Action
+	}
+	return ResolveAction_RESOLVE_ACTION_UNSPECIFIED
+}
+
+func (x *CreateResolutionRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *CreateResolutionRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *CreateResolutionRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// matched = resolved + skipped, and skipped = changed + not_mergeable.
+type ResolutionCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Matched       uint64                 `protobuf:"varint,1,opt,name=matched,proto3" json:"matched,omitempty"`
+	Resolved      uint64                 `protobuf:"varint,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Skipped       uint64                 `protobuf:"varint,3,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	NotMergeable  uint64                 `protobuf:"varint,5,opt,name=not_mergeable,json=notMergeable,proto3" json:"not_mergeable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolutionCounts) Reset() {
+	*x = ResolutionCounts{}
+	mi := &file_recantpb_recant_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolutionCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolutionCounts) ProtoMessage() {}
+
+func (x *ResolutionCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolutionCounts.ProtoReflect.Descriptor instead.
+func (*ResolutionCounts) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ResolutionCounts) GetMatched() uint64 {
+	if x != nil {
+		return x.Matched
+	}
+	return 0
+}
+
+func (x *ResolutionCounts) GetResolved() uint64 {
+	if x != nil {
+		return x.Resolved
+	}
+	return 0
+}
+
+func (x *ResolutionCounts) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *ResolutionCounts) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *ResolutionCounts) GetNotMergeable() uint64 {
+	if x != nil {
+		return x.NotMergeable
+	}
+	return 0
+}
+
+// Resolution is a job that resolves all the open conflicts that passed a filter at one moment.
+type Resolution struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Rollback string                 `protobuf:"bytes,2,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// Never paused.
+	State         RollbackState     `protobuf:"varint,3,opt,name=state,proto3,enum=recant.v1.RollbackState" json:"state,omitempty"`
+	Filter        *ConflictFilter   `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	Action        ResolveAction     `protobuf:"varint,5,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
+	AsOf          uint64            `protobuf:"fixed64,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	DryRun        bool              `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	StartedBy     string            `protobuf:"bytes,8,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	Reason        string            `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Counts        *ResolutionCounts `protobuf:"bytes,10,opt,name=counts,proto3" json:"counts,omitempty"`
+	ShardsDone    uint32            `protobuf:"varint,11,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
+	Shards        uint32            `protobuf:"varint,12,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolution) Reset() {
+	*x = Resolution{}
+	mi := &file_recantpb_recant_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolution) ProtoMessage() {}
+
+func (x *Resolution) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
+func (*Resolution) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Resolution) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Resolution) GetRollback() string {
+	if x != nil {
+		return x.Rollback
+	}
+	return ""
+}
+
+func (x *Resolution) GetState() RollbackState {
+	if x != nil {
+		return x.State
+	}
+	return RollbackState_ROLLBACK_STATE_UNSPECIFIED
+}
+
+func (x *Resolution) GetFilter() *ConflictFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *Resolution) GetAction() ResolveAction {
+	if x != nil {
+		return x.Action
+	}
+	return ResolveAction_RESOLVE_ACTION_UNSPECIFIED
+}
+
+func (x *Resolution) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Resolution) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *Resolution) GetStartedBy() string {
+	if x != nil {
+		return x.StartedBy
+	}
+	return ""
+}
+
+func (x *Resolution) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Resolution) GetCounts() *ResolutionCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Resolution) GetShardsDone() uint32 {
+	if x != nil {
+		return x.ShardsDone
+	}
+	return 0
+}
+
+func (x *Resolution) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+type ResolutionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rollback.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Job           string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolutionRequest) Reset() {
+	*x = ResolutionRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolutionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolutionRequest) ProtoMessage() {}
+
+func (x *ResolutionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolutionRequest.ProtoReflect.Descriptor instead.
+func (*ResolutionRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ResolutionRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ResolutionRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type ListResolutionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResolutionsRequest) Reset() {
+	*x = ListResolutionsRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResolutionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResolutionsRequest) ProtoMessage() {}
+
+func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
+func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ListResolutionsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListResolutionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListResolutionsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListResolutionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resolutions   []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResolutionsResponse) Reset() {
+	*x = ListResolutionsResponse{}
+	mi := &file_recantpb_recant_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResolutionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResolutionsResponse) ProtoMessage() {}
+
+func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
+func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ListResolutionsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type Skip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reason        SkipReason             `protobuf:"varint,2,opt,name=reason,proto3,enum=recant.v1.SkipReason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+	mi := &file_recantpb_recant_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skip.ProtoReflect.Descriptor instead.
+func (*Skip) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *Skip) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Skip) GetReason() SkipReason {
+	if x != nil {
+		return x.Reason
+	}
+	return SkipReason_SKIP_REASON_UNSPECIFIED
+}
+
+type ListSkipsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSkipsRequest) Reset() {
+	*x = ListSkipsRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSkipsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSkipsRequest) ProtoMessage() {}
+
+func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSkipsRequest.ProtoReflect.Descriptor instead.
+func (*ListSkipsRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ListSkipsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListSkipsRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *ListSkipsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListSkipsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListSkipsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Skipped       []*Skip `protobuf:"bytes,1,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Cursor        string  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSkipsResponse) Reset() {
+	*x = ListSkipsResponse{}
+	mi := &file_recantpb_recant_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSkipsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSkipsResponse) ProtoMessage() {}
+
+func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSkipsResponse.ProtoReflect.Descriptor instead.
+func (*ListSkipsResponse) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ListSkipsResponse) GetSkipped() []*Skip {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *ListSkipsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type GetSecondOperatorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSecondOperatorRequest) Reset() {
+	*x = GetSecondOperatorRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSecondOperatorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSecondOperatorRequest) ProtoMessage() {}
+
+func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSecondOperatorRequest.ProtoReflect.Descriptor instead.
+func (*GetSecondOperatorRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
+}
+
+type SetSecondOperatorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Required      bool                   `protobuf:"varint,1,opt,name=required,proto3" json:"required,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSecondOperatorRequest) Reset() {
+	*x = SetSecondOperatorRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSecondOperatorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSecondOperatorRequest) ProtoMessage() {}
+
+func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSecondOperatorRequest.ProtoReflect.Descriptor instead.
+func (*SetSecondOperatorRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *SetSecondOperatorRequest) GetRequired() bool {
+	if x != nil {
+		return x.Required
+	}
+	return false
+}
+
+func (x *SetSecondOperatorRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// SecondOperator says whether a rollback must be planned by one operator and started by another.
+type SecondOperator struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Required      bool                   `protobuf:"varint,1,opt,name=required,proto3" json:"required,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecondOperator) Reset() {
+	*x = SecondOperator{}
+	mi := &file_recantpb_recant_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecondOperator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecondOperator) ProtoMessage() {}
+
+func (x *SecondOperator) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecondOperator.ProtoReflect.Descriptor instead.
+func (*SecondOperator) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *SecondOperator) GetRequired() bool {
+	if x != nil {
+		return x.Required
+	}
+	return false
+}
+
+func (x *SecondOperator) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *SecondOperator) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *SecondOperator) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type SetSuspensionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -3333,7 +5455,7 @@ type SetSuspensionRequest struct {
 
 func (x *SetSuspensionRequest) Reset() {
 	*x = SetSuspensionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +5467,7 @@ func (x *SetSuspensionRequest) String() string {
 func (*SetSuspensionRequest) ProtoMessage() {}
 
 func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +5480,7 @@ func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SetSuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetSuspensionRequest) GetActor() string {
@@ -3395,7 +5517,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +5529,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +5542,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Suspension) GetActor() string {
@@ -3466,7 +5588,7 @@ type ListSuspensionsRequest struct {
 
 func (x *ListSuspensionsRequest) Reset() {
 	*x = ListSuspensionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +5600,7 @@ func (x *ListSuspensionsRequest) String() string {
 func (*ListSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +5613,7 @@ func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
 }
 
 type ListSuspensionsResponse struct {
@@ -3503,7 +5625,7 @@ type ListSuspensionsResponse struct {
 
 func (x *ListSuspensionsResponse) Reset() {
 	*x = ListSuspensionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +5637,7 @@ func (x *ListSuspensionsResponse) String() string {
 func (*ListSuspensionsResponse) ProtoMessage() {}
 
 func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +5650,7 @@ func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListSuspensionsResponse) GetSuspensions() []*Suspension {
@@ -3550,7 +5672,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +5684,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +5697,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *IssueTokenRequest) GetSubject() string {
@@ -3617,7 +5739,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +5751,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +5764,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -3674,7 +5796,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +5808,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +5821,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
 }
 
 type NodeAddress struct {
@@ -3715,7 +5837,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +5849,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +5862,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -3776,7 +5898,7 @@ type GroupRoute struct {
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +5910,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +5923,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -3830,7 +5952,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +5964,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +5977,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -3894,7 +6016,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +6028,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +6041,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
 }
 
 type NodeStatus struct {
@@ -3942,7 +6064,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +6076,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +6089,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4055,7 +6177,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +6189,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +6202,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4132,7 +6254,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +6266,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +6279,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -4202,7 +6324,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +6336,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +6349,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4275,7 +6397,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +6409,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +6422,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -4329,7 +6451,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +6463,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +6476,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -4382,13 +6504,14 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"1\n" +
 	"\x03Ref\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\x88\x01\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\xaf\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.recant.v1.ErrorR\x05error\"5\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12%\n" +
+	"\x0eopen_conflicts\x18\x06 \x03(\tR\ropenConflicts\"5\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
@@ -4534,7 +6657,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0ealready_undone\x18\x06 \x01(\x04R\ralreadyUndone\x12\x18\n" +
 	"\aderived\x18\a \x01(\x04R\aderived\x12\x12\n" +
 	"\x04open\x18\b \x01(\x04R\x04open\x12\x1a\n" +
-	"\bresolved\x18\t \x01(\x04R\bresolved\"\xc9\x02\n" +
+	"\bresolved\x18\t \x01(\x04R\bresolved\"\xe8\x02\n" +
 	"\bRollback\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.RollbackStateR\x05state\x12+\n" +
@@ -4548,7 +6671,9 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"shardsDone\x12\x16\n" +
 	"\x06shards\x18\t \x01(\rR\x06shards\x12\x1b\n" +
 	"\ttraced_to\x18\n" +
-	" \x01(\x06R\btracedTo\"[\n" +
+	" \x01(\x06R\btracedTo\x12\x1d\n" +
+	"\n" +
+	"planned_by\x18\v \x01(\tR\tplannedBy\"[\n" +
 	"\x16ControlRollbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x19.recant.v1.RollbackActionR\x06action\"$\n" +
@@ -4576,14 +6701,22 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.recant.v1.ConflictKindR\x04kind\x12.\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.recant.v1.ConflictStateR\x05state\x12(\n" +
-	"\abecause\x18\x04 \x01(\v2\x0e.recant.v1.RefR\abecause\"\xc9\x01\n" +
+	"\abecause\x18\x04 \x01(\v2\x0e.recant.v1.RefR\abecause\"\xe7\x02\n" +
 	"\x14ListConflictsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.recant.v1.ConflictKindR\x04kind\x12.\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.recant.v1.ConflictStateR\x05state\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"w\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06actors\x18\a \x03(\tR\x06actors\x12\x16\n" +
+	"\x06fields\x18\b \x03(\tR\x06fields\x12&\n" +
+	"\x05match\x18\t \x01(\x0e2\x10.recant.v1.MatchR\x05match\x12!\n" +
+	"\tmergeable\x18\n" +
+	" \x01(\bH\x00R\tmergeable\x88\x01\x01\x12\x13\n" +
+	"\x05as_of\x18\v \x01(\x06R\x04asOfB\f\n" +
+	"\n" +
+	"_mergeable\"w\n" +
 	"\x15ListConflictsResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x121\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x12\x16\n" +
@@ -4592,14 +6725,164 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xf3\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa0\x03\n" +
 	"\x0eConflictDetail\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12/\n" +
 	"\bconflict\x18\x02 \x01(\v2\x13.recant.v1.ConflictR\bconflict\x12+\n" +
 	"\achanges\x18\x03 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12)\n" +
 	"\x06before\x18\x05 \x01(\v2\x11.recant.v1.RecordR\x06before\x12+\n" +
-	"\acurrent\x18\x06 \x01(\v2\x11.recant.v1.RecordR\acurrent\"b\n" +
+	"\acurrent\x18\x06 \x01(\v2\x11.recant.v1.RecordR\acurrent\x12\x16\n" +
+	"\x06merged\x18\a \x01(\fR\x06merged\x12\x19\n" +
+	"\bno_merge\x18\b \x01(\tR\anoMerge\x12\x16\n" +
+	"\x06actors\x18\t \x03(\tR\x06actors\x12\x16\n" +
+	"\x06fields\x18\n" +
+	" \x03(\tR\x06fields\x12#\n" +
+	"\rtarget_fields\x18\v \x03(\tR\ftargetFields\x12#\n" +
+	"\x03bad\x18\f \x01(\v2\x11.recant.v1.RecordR\x03bad\"\x8e\x02\n" +
+	"\x0eConflictFilter\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.recant.v1.ConflictKindR\x04kind\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.ConflictStateR\x05state\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06actors\x18\x04 \x03(\tR\x06actors\x12\x16\n" +
+	"\x06fields\x18\x05 \x03(\tR\x06fields\x12&\n" +
+	"\x05match\x18\x06 \x01(\x0e2\x10.recant.v1.MatchR\x05match\x12!\n" +
+	"\tmergeable\x18\a \x01(\bH\x00R\tmergeable\x88\x01\x01B\f\n" +
+	"\n" +
+	"_mergeable\"\xa7\x01\n" +
+	"\x15GroupConflictsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
+	"\x06filter\x18\x02 \x01(\v2\x19.recant.v1.ConflictFilterR\x06filter\x12 \n" +
+	"\x02by\x18\x03 \x03(\x0e2\x10.recant.v1.FacetR\x02by\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xba\x02\n" +
+	"\rConflictGroup\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.recant.v1.ConflictKindR\x04kind\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.ConflictStateR\x05state\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06actors\x18\x04 \x03(\tR\x06actors\x12\x16\n" +
+	"\x06fields\x18\x05 \x03(\tR\x06fields\x12#\n" +
+	"\rtarget_fields\x18\x06 \x03(\tR\ftargetFields\x12!\n" +
+	"\tmergeable\x18\a \x01(\bH\x00R\tmergeable\x88\x01\x01\x12\x14\n" +
+	"\x05count\x18\b \x01(\x04R\x05count\x12\x18\n" +
+	"\aexample\x18\t \x01(\tR\aexampleB\f\n" +
+	"\n" +
+	"_mergeable\"\x8b\x01\n" +
+	"\x16GroupConflictsResponse\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x120\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.recant.v1.ConflictGroupR\x06groups\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
+	"\x05other\x18\x04 \x01(\x04R\x05other\"h\n" +
+	"\x16GetConflictPathRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xaf\x01\n" +
+	"\bPathStep\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1d\n" +
+	"\x02op\x18\x04 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\x12\x16\n" +
+	"\x06target\x18\x06 \x01(\bR\x06target\x12\x18\n" +
+	"\aomitted\x18\a \x01(\x04R\aomitted\"f\n" +
+	"\fConflictPath\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
+	"\x05steps\x18\x02 \x03(\v2\x13.recant.v1.PathStepR\x05steps\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"(\n" +
+	"\x16PreviewRollbackRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"P\n" +
+	"\n" +
+	"Difference\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"\xb1\x01\n" +
+	"\x06Sample\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12,\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x12.recant.v1.OutcomeR\aoutcome\x127\n" +
+	"\vdifferences\x18\x05 \x03(\v2\x15.recant.v1.DifferenceR\vdifferences\"5\n" +
+	"\tNameCount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe1\x02\n" +
+	"\aPreview\x12/\n" +
+	"\brollback\x18\x01 \x01(\v2\x13.recant.v1.RollbackR\brollback\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12+\n" +
+	"\asamples\x18\x03 \x03(\v2\x11.recant.v1.SampleR\asamples\x12\x18\n" +
+	"\asampled\x18\x04 \x01(\x04R\asampled\x129\n" +
+	"\rtarget_fields\x18\x05 \x03(\v2\x14.recant.v1.NameCountR\ftargetFields\x127\n" +
+	"\flater_actors\x18\x06 \x03(\v2\x14.recant.v1.NameCountR\vlaterActors\x127\n" +
+	"\flater_fields\x18\a \x03(\v2\x14.recant.v1.NameCountR\vlaterFields\x12\x1c\n" +
+	"\tmergeable\x18\b \x01(\x04R\tmergeable\"\xb1\x01\n" +
+	"\x0eResolveRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x120\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x18.recant.v1.ResolveActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\x04 \x01(\x06R\tifVersion\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd4\x01\n" +
+	"\x17CreateResolutionRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
+	"\x06filter\x18\x02 \x01(\v2\x19.recant.v1.ConflictFilterR\x06filter\x120\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x18.recant.v1.ResolveActionR\x06action\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x06R\x04asOf\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xa1\x01\n" +
+	"\x10ResolutionCounts\x12\x18\n" +
+	"\amatched\x18\x01 \x01(\x04R\amatched\x12\x1a\n" +
+	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x18\n" +
+	"\askipped\x18\x03 \x01(\x04R\askipped\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x04R\achanged\x12#\n" +
+	"\rnot_mergeable\x18\x05 \x01(\x04R\fnotMergeable\"\xa0\x03\n" +
+	"\n" +
+	"Resolution\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\brollback\x18\x02 \x01(\tR\brollback\x12.\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x18.recant.v1.RollbackStateR\x05state\x121\n" +
+	"\x06filter\x18\x04 \x01(\v2\x19.recant.v1.ConflictFilterR\x06filter\x120\n" +
+	"\x06action\x18\x05 \x01(\x0e2\x18.recant.v1.ResolveActionR\x06action\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\x06R\x04asOf\x12\x17\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"started_by\x18\b \x01(\tR\tstartedBy\x12\x16\n" +
+	"\x06reason\x18\t \x01(\tR\x06reason\x123\n" +
+	"\x06counts\x18\n" +
+	" \x01(\v2\x1b.recant.v1.ResolutionCountsR\x06counts\x12\x1f\n" +
+	"\vshards_done\x18\v \x01(\rR\n" +
+	"shardsDone\x12\x16\n" +
+	"\x06shards\x18\f \x01(\rR\x06shards\"5\n" +
+	"\x11ResolutionRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"V\n" +
+	"\x16ListResolutionsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"j\n" +
+	"\x17ListResolutionsResponse\x127\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x15.recant.v1.ResolutionR\vresolutions\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"G\n" +
+	"\x04Skip\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x15.recant.v1.SkipReasonR\x06reason\"b\n" +
+	"\x10ListSkipsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"V\n" +
+	"\x11ListSkipsResponse\x12)\n" +
+	"\askipped\x18\x01 \x03(\v2\x0f.recant.v1.SkipR\askipped\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x1a\n" +
+	"\x18GetSecondOperatorRequest\"N\n" +
+	"\x18SetSecondOperatorRequest\x12\x1a\n" +
+	"\brequired\x18\x01 \x01(\bR\brequired\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"n\n" +
+	"\x0eSecondOperator\x12\x1a\n" +
+	"\brequired\x18\x01 \x01(\bR\brequired\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x06R\aversion\"b\n" +
 	"\x14SetSuspensionRequest\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x16\n" +
@@ -4728,7 +7011,34 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\rConflictState\x12\x1e\n" +
 	"\x1aCONFLICT_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CONFLICT_STATE_OPEN\x10\x01\x12\x1b\n" +
-	"\x17CONFLICT_STATE_RESOLVED\x10\x022\xb0\v\n" +
+	"\x17CONFLICT_STATE_RESOLVED\x10\x02*N\n" +
+	"\x05Match\x12\x15\n" +
+	"\x11MATCH_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tMATCH_ANY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"MATCH_ONLY\x10\x02\x12\x0f\n" +
+	"\vMATCH_EXACT\x10\x03*\xa3\x01\n" +
+	"\x05Facet\x12\x15\n" +
+	"\x11FACET_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"FACET_KIND\x10\x01\x12\x0f\n" +
+	"\vFACET_STATE\x10\x02\x12\x10\n" +
+	"\fFACET_PREFIX\x10\x03\x12\x10\n" +
+	"\fFACET_ACTORS\x10\x04\x12\x10\n" +
+	"\fFACET_FIELDS\x10\x05\x12\x17\n" +
+	"\x13FACET_TARGET_FIELDS\x10\x06\x12\x13\n" +
+	"\x0fFACET_MERGEABLE\x10\a*\x96\x01\n" +
+	"\rResolveAction\x12\x1e\n" +
+	"\x1aRESOLVE_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13RESOLVE_ACTION_KEEP\x10\x01\x12\x1a\n" +
+	"\x16RESOLVE_ACTION_RESTORE\x10\x02\x12\x18\n" +
+	"\x14RESOLVE_ACTION_MERGE\x10\x03\x12\x16\n" +
+	"\x12RESOLVE_ACTION_SET\x10\x04*a\n" +
+	"\n" +
+	"SkipReason\x12\x1b\n" +
+	"\x17SKIP_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13SKIP_REASON_CHANGED\x10\x01\x12\x1d\n" +
+	"\x19SKIP_REASON_NOT_MERGEABLE\x10\x022\x80\x12\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
@@ -4744,7 +7054,18 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\rListRollbacks\x12\x1f.recant.v1.ListRollbacksRequest\x1a .recant.v1.ListRollbacksResponse\x12[\n" +
 	"\x10ListRollbackKeys\x12\".recant.v1.ListRollbackKeysRequest\x1a#.recant.v1.ListRollbackKeysResponse\x12R\n" +
 	"\rListConflicts\x12\x1f.recant.v1.ListConflictsRequest\x1a .recant.v1.ListConflictsResponse\x12G\n" +
-	"\vGetConflict\x12\x1d.recant.v1.GetConflictRequest\x1a\x19.recant.v1.ConflictDetail\x12G\n" +
+	"\vGetConflict\x12\x1d.recant.v1.GetConflictRequest\x1a\x19.recant.v1.ConflictDetail\x12U\n" +
+	"\x0eGroupConflicts\x12 .recant.v1.GroupConflictsRequest\x1a!.recant.v1.GroupConflictsResponse\x12M\n" +
+	"\x0fGetConflictPath\x12!.recant.v1.GetConflictPathRequest\x1a\x17.recant.v1.ConflictPath\x12H\n" +
+	"\x0fPreviewRollback\x12!.recant.v1.PreviewRollbackRequest\x1a\x12.recant.v1.Preview\x124\n" +
+	"\aResolve\x12\x19.recant.v1.ResolveRequest\x1a\x0e.recant.v1.Ref\x12M\n" +
+	"\x10CreateResolution\x12\".recant.v1.CreateResolutionRequest\x1a\x15.recant.v1.Resolution\x12D\n" +
+	"\rGetResolution\x12\x1c.recant.v1.ResolutionRequest\x1a\x15.recant.v1.Resolution\x12G\n" +
+	"\x10CancelResolution\x12\x1c.recant.v1.ResolutionRequest\x1a\x15.recant.v1.Resolution\x12X\n" +
+	"\x0fListResolutions\x12!.recant.v1.ListResolutionsRequest\x1a\".recant.v1.ListResolutionsResponse\x12F\n" +
+	"\tListSkips\x12\x1b.recant.v1.ListSkipsRequest\x1a\x1c.recant.v1.ListSkipsResponse\x12S\n" +
+	"\x11GetSecondOperator\x12#.recant.v1.GetSecondOperatorRequest\x1a\x19.recant.v1.SecondOperator\x12S\n" +
+	"\x11SetSecondOperator\x12#.recant.v1.SetSecondOperatorRequest\x1a\x19.recant.v1.SecondOperator\x12G\n" +
 	"\rSetSuspension\x12\x1f.recant.v1.SetSuspensionRequest\x1a\x15.recant.v1.Suspension\x12X\n" +
 	"\x0fListSuspensions\x12!.recant.v1.ListSuspensionsRequest\x1a\".recant.v1.ListSuspensionsResponse\x12I\n" +
 	"\n" +
@@ -4765,8 +7086,8 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 	return file_recantpb_recant_proto_rawDescData
 }
 
-var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -4775,161 +7096,241 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(Outcome)(0),                     // 4: recant.v1.Outcome
 	(ConflictKind)(0),                // 5: recant.v1.ConflictKind
 	(ConflictState)(0),               // 6: recant.v1.ConflictState
-	(*Error)(nil),                    // 7: recant.v1.Error
-	(*Ref)(nil),                      // 8: recant.v1.Ref
-	(*Record)(nil),                   // 9: recant.v1.Record
-	(*GetRequest)(nil),               // 10: recant.v1.GetRequest
-	(*GetResponse)(nil),              // 11: recant.v1.GetResponse
-	(*Write)(nil),                    // 12: recant.v1.Write
-	(*WriteRequest)(nil),             // 13: recant.v1.WriteRequest
-	(*WriteResult)(nil),              // 14: recant.v1.WriteResult
-	(*WriteResponse)(nil),            // 15: recant.v1.WriteResponse
-	(*StreamRequest)(nil),            // 16: recant.v1.StreamRequest
-	(*StreamResponse)(nil),           // 17: recant.v1.StreamResponse
-	(*ReadRequest)(nil),              // 18: recant.v1.ReadRequest
-	(*ReadResponse)(nil),             // 19: recant.v1.ReadResponse
-	(*ScanRequest)(nil),              // 20: recant.v1.ScanRequest
-	(*ScanResponse)(nil),             // 21: recant.v1.ScanResponse
-	(*Change)(nil),                   // 22: recant.v1.Change
-	(*FieldChange)(nil),              // 23: recant.v1.FieldChange
-	(*AuditRequest)(nil),             // 24: recant.v1.AuditRequest
-	(*AuditResponse)(nil),            // 25: recant.v1.AuditResponse
-	(*FeedRequest)(nil),              // 26: recant.v1.FeedRequest
-	(*SummarizeRequest)(nil),         // 27: recant.v1.SummarizeRequest
-	(*Count)(nil),                    // 28: recant.v1.Count
-	(*Breakdown)(nil),                // 29: recant.v1.Breakdown
-	(*Summary)(nil),                  // 30: recant.v1.Summary
-	(*Selector)(nil),                 // 31: recant.v1.Selector
-	(*CreateRollbackRequest)(nil),    // 32: recant.v1.CreateRollbackRequest
-	(*RollbackCounts)(nil),           // 33: recant.v1.RollbackCounts
-	(*Rollback)(nil),                 // 34: recant.v1.Rollback
-	(*ControlRollbackRequest)(nil),   // 35: recant.v1.ControlRollbackRequest
-	(*GetRollbackRequest)(nil),       // 36: recant.v1.GetRollbackRequest
-	(*ListRollbacksRequest)(nil),     // 37: recant.v1.ListRollbacksRequest
-	(*ListRollbacksResponse)(nil),    // 38: recant.v1.ListRollbacksResponse
-	(*KeyOutcome)(nil),               // 39: recant.v1.KeyOutcome
-	(*ListRollbackKeysRequest)(nil),  // 40: recant.v1.ListRollbackKeysRequest
-	(*ListRollbackKeysResponse)(nil), // 41: recant.v1.ListRollbackKeysResponse
-	(*Conflict)(nil),                 // 42: recant.v1.Conflict
-	(*ListConflictsRequest)(nil),     // 43: recant.v1.ListConflictsRequest
-	(*ListConflictsResponse)(nil),    // 44: recant.v1.ListConflictsResponse
-	(*GetConflictRequest)(nil),       // 45: recant.v1.GetConflictRequest
-	(*ConflictDetail)(nil),           // 46: recant.v1.ConflictDetail
-	(*SetSuspensionRequest)(nil),     // 47: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 48: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 49: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 50: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 51: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 52: recant.v1.IssueTokenResponse
-	(*RoutesRequest)(nil),            // 53: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 54: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 55: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 56: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 57: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 58: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 59: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 60: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 61: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 62: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 63: recant.v1.VouchResponse
+	(Match)(0),                       // 7: recant.v1.Match
+	(Facet)(0),                       // 8: recant.v1.Facet
+	(ResolveAction)(0),               // 9: recant.v1.ResolveAction
+	(SkipReason)(0),                  // 10: recant.v1.SkipReason
+	(*Error)(nil),                    // 11: recant.v1.Error
+	(*Ref)(nil),                      // 12: recant.v1.Ref
+	(*Record)(nil),                   // 13: recant.v1.Record
+	(*GetRequest)(nil),               // 14: recant.v1.GetRequest
+	(*GetResponse)(nil),              // 15: recant.v1.GetResponse
+	(*Write)(nil),                    // 16: recant.v1.Write
+	(*WriteRequest)(nil),             // 17: recant.v1.WriteRequest
+	(*WriteResult)(nil),              // 18: recant.v1.WriteResult
+	(*WriteResponse)(nil),            // 19: recant.v1.WriteResponse
+	(*StreamRequest)(nil),            // 20: recant.v1.StreamRequest
+	(*StreamResponse)(nil),           // 21: recant.v1.StreamResponse
+	(*ReadRequest)(nil),              // 22: recant.v1.ReadRequest
+	(*ReadResponse)(nil),             // 23: recant.v1.ReadResponse
+	(*ScanRequest)(nil),              // 24: recant.v1.ScanRequest
+	(*ScanResponse)(nil),             // 25: recant.v1.ScanResponse
+	(*Change)(nil),                   // 26: recant.v1.Change
+	(*FieldChange)(nil),              // 27: recant.v1.FieldChange
+	(*AuditRequest)(nil),             // 28: recant.v1.AuditRequest
+	(*AuditResponse)(nil),            // 29: recant.v1.AuditResponse
+	(*FeedRequest)(nil),              // 30: recant.v1.FeedRequest
+	(*SummarizeRequest)(nil),         // 31: recant.v1.SummarizeRequest
+	(*Count)(nil),                    // 32: recant.v1.Count
+	(*Breakdown)(nil),                // 33: recant.v1.Breakdown
+	(*Summary)(nil),                  // 34: recant.v1.Summary
+	(*Selector)(nil),                 // 35: recant.v1.Selector
+	(*CreateRollbackRequest)(nil),    // 36: recant.v1.CreateRollbackRequest
+	(*RollbackCounts)(nil),           // 37: recant.v1.RollbackCounts
+	(*Rollback)(nil),                 // 38: recant.v1.Rollback
+	(*ControlRollbackRequest)(nil),   // 39: recant.v1.ControlRollbackRequest
+	(*GetRollbackRequest)(nil),       // 40: recant.v1.GetRollbackRequest
+	(*ListRollbacksRequest)(nil),     // 41: recant.v1.ListRollbacksRequest
+	(*ListRollbacksResponse)(nil),    // 42: recant.v1.ListRollbacksResponse
+	(*KeyOutcome)(nil),               // 43: recant.v1.KeyOutcome
+	(*ListRollbackKeysRequest)(nil),  // 44: recant.v1.ListRollbackKeysRequest
+	(*ListRollbackKeysResponse)(nil), // 45: recant.v1.ListRollbackKeysResponse
+	(*Conflict)(nil),                 // 46: recant.v1.Conflict
+	(*ListConflictsRequest)(nil),     // 47: recant.v1.ListConflictsRequest
+	(*ListConflictsResponse)(nil),    // 48: recant.v1.ListConflictsResponse
+	(*GetConflictRequest)(nil),       // 49: recant.v1.GetConflictRequest
+	(*ConflictDetail)(nil),           // 50: recant.v1.ConflictDetail
+	(*ConflictFilter)(nil),           // 51: recant.v1.ConflictFilter
+	(*GroupConflictsRequest)(nil),    // 52: recant.v1.GroupConflictsRequest
+	(*ConflictGroup)(nil),            // 53: recant.v1.ConflictGroup
+	(*GroupConflictsResponse)(nil),   // 54: recant.v1.GroupConflictsResponse
+	(*GetConflictPathRequest)(nil),   // 55: recant.v1.GetConflictPathRequest
+	(*PathStep)(nil),                 // 56: recant.v1.PathStep
+	(*ConflictPath)(nil),             // 57: recant.v1.ConflictPath
+	(*PreviewRollbackRequest)(nil),   // 58: recant.v1.PreviewRollbackRequest
+	(*Difference)(nil),               // 59: recant.v1.Difference
+	(*Sample)(nil),                   // 60: recant.v1.Sample
+	(*NameCount)(nil),                // 61: recant.v1.NameCount
+	(*Preview)(nil),                  // 62: recant.v1.Preview
+	(*ResolveRequest)(nil),           // 63: recant.v1.ResolveRequest
+	(*CreateResolutionRequest)(nil),  // 64: recant.v1.CreateResolutionRequest
+	(*ResolutionCounts)(nil),         // 65: recant.v1.ResolutionCounts
+	(*Resolution)(nil),               // 66: recant.v1.Resolution
+	(*ResolutionRequest)(nil),        // 67: recant.v1.ResolutionRequest
+	(*ListResolutionsRequest)(nil),   // 68: recant.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),  // 69: recant.v1.ListResolutionsResponse
+	(*Skip)(nil),                     // 70: recant.v1.Skip
+	(*ListSkipsRequest)(nil),         // 71: recant.v1.ListSkipsRequest
+	(*ListSkipsResponse)(nil),        // 72: recant.v1.ListSkipsResponse
+	(*GetSecondOperatorRequest)(nil), // 73: recant.v1.GetSecondOperatorRequest
+	(*SetSecondOperatorRequest)(nil), // 74: recant.v1.SetSecondOperatorRequest
+	(*SecondOperator)(nil),           // 75: recant.v1.SecondOperator
+	(*SetSuspensionRequest)(nil),     // 76: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 77: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 78: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 79: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 80: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 81: recant.v1.IssueTokenResponse
+	(*RoutesRequest)(nil),            // 82: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 83: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 84: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 85: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 86: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 87: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 88: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 89: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 90: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 91: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 92: recant.v1.VouchResponse
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
-	0,  // 0: recant.v1.Error.code:type_name -> recant.v1.Code
-	7,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
-	9,  // 2: recant.v1.GetResponse.records:type_name -> recant.v1.Record
-	1,  // 3: recant.v1.Write.op:type_name -> recant.v1.Op
-	8,  // 4: recant.v1.Write.reads:type_name -> recant.v1.Ref
-	12, // 5: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
-	7,  // 6: recant.v1.WriteResult.error:type_name -> recant.v1.Error
-	14, // 7: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
-	10, // 8: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
-	13, // 9: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
-	11, // 10: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
-	15, // 11: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
-	7,  // 12: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
-	9,  // 13: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
-	9,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
-	1,  // 15: recant.v1.Change.op:type_name -> recant.v1.Op
-	8,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
-	23, // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
-	22, // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
-	24, // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
-	24, // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
-	28, // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
-	29, // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
-	8,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
-	31, // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
-	2,  // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
-	31, // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
-	33, // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
-	3,  // 28: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
-	34, // 29: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
-	4,  // 30: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
-	4,  // 31: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
-	39, // 32: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
-	5,  // 33: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
-	6,  // 34: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
-	8,  // 35: recant.v1.Conflict.because:type_name -> recant.v1.Ref
-	5,  // 36: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
-	6,  // 37: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
-	42, // 38: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	42, // 39: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
-	22, // 40: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
-	9,  // 41: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
-	9,  // 42: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
-	48, // 43: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	54, // 44: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	55, // 45: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	59, // 46: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	58, // 47: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	60, // 48: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	10, // 49: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	13, // 50: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	16, // 51: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	18, // 52: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	20, // 53: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	24, // 54: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	26, // 55: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
-	27, // 56: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
-	32, // 57: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	35, // 58: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	36, // 59: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	37, // 60: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	40, // 61: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	43, // 62: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	45, // 63: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	47, // 64: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	49, // 65: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	51, // 66: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	53, // 67: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	57, // 68: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	62, // 69: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	11, // 70: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	15, // 71: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	17, // 72: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	19, // 73: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	21, // 74: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	25, // 75: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	25, // 76: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
-	30, // 77: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
-	34, // 78: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	34, // 79: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	34, // 80: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	38, // 81: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	41, // 82: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	44, // 83: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	46, // 84: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	48, // 85: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	50, // 86: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	52, // 87: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	56, // 88: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	61, // 89: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	63, // 90: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	70, // [70:91] is the sub-list for method output_type
-	49, // [49:70] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
+	11,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
+	13,  // 2: recant.v1.GetResponse.records:type_name -> recant.v1.Record
+	1,   // 3: recant.v1.Write.op:type_name -> recant.v1.Op
+	12,  // 4: recant.v1.Write.reads:type_name -> recant.v1.Ref
+	16,  // 5: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
+	11,  // 6: recant.v1.WriteResult.error:type_name -> recant.v1.Error
+	18,  // 7: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
+	14,  // 8: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
+	17,  // 9: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
+	15,  // 10: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
+	19,  // 11: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
+	11,  // 12: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
+	13,  // 13: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
+	13,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
+	1,   // 15: recant.v1.Change.op:type_name -> recant.v1.Op
+	12,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
+	27,  // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
+	26,  // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
+	28,  // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
+	28,  // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
+	32,  // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
+	33,  // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
+	12,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
+	35,  // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
+	2,   // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
+	35,  // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
+	37,  // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
+	3,   // 28: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
+	38,  // 29: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
+	4,   // 30: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
+	4,   // 31: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
+	43,  // 32: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
+	5,   // 33: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
+	6,   // 34: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
+	12,  // 35: recant.v1.Conflict.because:type_name -> recant.v1.Ref
+	5,   // 36: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
+	6,   // 37: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
+	7,   // 38: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
+	46,  // 39: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
+	46,  // 40: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
+	26,  // 41: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
+	13,  // 42: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
+	13,  // 43: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
+	13,  // 44: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
+	5,   // 45: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
+	6,   // 46: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
+	7,   // 47: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
+	51,  // 48: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
+	8,   // 49: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
+	5,   // 50: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
+	6,   // 51: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
+	53,  // 52: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
+	1,   // 53: recant.v1.PathStep.op:type_name -> recant.v1.Op
+	56,  // 54: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
+	4,   // 55: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
+	59,  // 56: recant.v1.Sample.differences:type_name -> recant.v1.Difference
+	38,  // 57: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
+	60,  // 58: recant.v1.Preview.samples:type_name -> recant.v1.Sample
+	61,  // 59: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
+	61,  // 60: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
+	61,  // 61: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
+	9,   // 62: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
+	51,  // 63: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
+	9,   // 64: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
+	2,   // 65: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
+	51,  // 66: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
+	9,   // 67: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
+	65,  // 68: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
+	66,  // 69: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
+	10,  // 70: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
+	70,  // 71: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
+	77,  // 72: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	83,  // 73: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	84,  // 74: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	88,  // 75: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	87,  // 76: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	89,  // 77: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	14,  // 78: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	17,  // 79: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	20,  // 80: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	22,  // 81: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	24,  // 82: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	28,  // 83: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	30,  // 84: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	31,  // 85: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	36,  // 86: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	39,  // 87: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	40,  // 88: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	41,  // 89: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	44,  // 90: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	47,  // 91: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	49,  // 92: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	52,  // 93: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
+	55,  // 94: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
+	58,  // 95: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
+	63,  // 96: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
+	64,  // 97: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
+	67,  // 98: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
+	67,  // 99: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
+	68,  // 100: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	71,  // 101: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	73,  // 102: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	74,  // 103: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	76,  // 104: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	78,  // 105: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	80,  // 106: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	82,  // 107: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	86,  // 108: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	91,  // 109: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	15,  // 110: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	19,  // 111: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	21,  // 112: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	23,  // 113: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	25,  // 114: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	29,  // 115: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	29,  // 116: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	34,  // 117: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	38,  // 118: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	38,  // 119: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	38,  // 120: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	42,  // 121: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	45,  // 122: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	48,  // 123: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	50,  // 124: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	54,  // 125: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
+	57,  // 126: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
+	62,  // 127: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
+	12,  // 128: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
+	66,  // 129: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
+	66,  // 130: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
+	66,  // 131: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
+	69,  // 132: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	72,  // 133: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	75,  // 134: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	75,  // 135: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	77,  // 136: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	79,  // 137: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	81,  // 138: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	85,  // 139: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	90,  // 140: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	92,  // 141: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	110, // [110:142] is the sub-list for method output_type
+	78,  // [78:110] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -4946,13 +7347,16 @@ func file_recantpb_recant_proto_init() {
 		(*StreamResponse_Write)(nil),
 		(*StreamResponse_Error)(nil),
 	}
+	file_recantpb_recant_proto_msgTypes[36].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[40].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   57,
+			NumEnums:      11,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,27 +19,38 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Recant_Get_FullMethodName              = "/recant.v1.Recant/Get"
-	Recant_Write_FullMethodName            = "/recant.v1.Recant/Write"
-	Recant_Stream_FullMethodName           = "/recant.v1.Recant/Stream"
-	Recant_Read_FullMethodName             = "/recant.v1.Recant/Read"
-	Recant_Scan_FullMethodName             = "/recant.v1.Recant/Scan"
-	Recant_Audit_FullMethodName            = "/recant.v1.Recant/Audit"
-	Recant_Feed_FullMethodName             = "/recant.v1.Recant/Feed"
-	Recant_Summarize_FullMethodName        = "/recant.v1.Recant/Summarize"
-	Recant_CreateRollback_FullMethodName   = "/recant.v1.Recant/CreateRollback"
-	Recant_ControlRollback_FullMethodName  = "/recant.v1.Recant/ControlRollback"
-	Recant_GetRollback_FullMethodName      = "/recant.v1.Recant/GetRollback"
-	Recant_ListRollbacks_FullMethodName    = "/recant.v1.Recant/ListRollbacks"
-	Recant_ListRollbackKeys_FullMethodName = "/recant.v1.Recant/ListRollbackKeys"
-	Recant_ListConflicts_FullMethodName    = "/recant.v1.Recant/ListConflicts"
-	Recant_GetConflict_FullMethodName      = "/recant.v1.Recant/GetConflict"
-	Recant_SetSuspension_FullMethodName    = "/recant.v1.Recant/SetSuspension"
-	Recant_ListSuspensions_FullMethodName  = "/recant.v1.Recant/ListSuspensions"
-	Recant_IssueToken_FullMethodName       = "/recant.v1.Recant/IssueToken"
-	Recant_Routes_FullMethodName           = "/recant.v1.Recant/Routes"
-	Recant_Status_FullMethodName           = "/recant.v1.Recant/Status"
-	Recant_Vouch_FullMethodName            = "/recant.v1.Recant/Vouch"
+	Recant_Get_FullMethodName               = "/recant.v1.Recant/Get"
+	Recant_Write_FullMethodName             = "/recant.v1.Recant/Write"
+	Recant_Stream_FullMethodName            = "/recant.v1.Recant/Stream"
+	Recant_Read_FullMethodName              = "/recant.v1.Recant/Read"
+	Recant_Scan_FullMethodName              = "/recant.v1.Recant/Scan"
+	Recant_Audit_FullMethodName             = "/recant.v1.Recant/Audit"
+	Recant_Feed_FullMethodName              = "/recant.v1.Recant/Feed"
+	Recant_Summarize_FullMethodName         = "/recant.v1.Recant/Summarize"
+	Recant_CreateRollback_FullMethodName    = "/recant.v1.Recant/CreateRollback"
+	Recant_ControlRollback_FullMethodName   = "/recant.v1.Recant/ControlRollback"
+	Recant_GetRollback_FullMethodName       = "/recant.v1.Recant/GetRollback"
+	Recant_ListRollbacks_FullMethodName     = "/recant.v1.Recant/ListRollbacks"
+	Recant_ListRollbackKeys_FullMethodName  = "/recant.v1.Recant/ListRollbackKeys"
+	Recant_ListConflicts_FullMethodName     = "/recant.v1.Recant/ListConflicts"
+	Recant_GetConflict_FullMethodName       = "/recant.v1.Recant/GetConflict"
+	Recant_GroupConflicts_FullMethodName    = "/recant.v1.Recant/GroupConflicts"
+	Recant_GetConflictPath_FullMethodName   = "/recant.v1.Recant/GetConflictPath"
+	Recant_PreviewRollback_FullMethodName   = "/recant.v1.Recant/PreviewRollback"
+	Recant_Resolve_FullMethodName           = "/recant.v1.Recant/Resolve"
+	Recant_CreateResolution_FullMethodName  = "/recant.v1.Recant/CreateResolution"
+	Recant_GetResolution_FullMethodName     = "/recant.v1.Recant/GetResolution"
+	Recant_CancelResolution_FullMethodName  = "/recant.v1.Recant/CancelResolution"
+	Recant_ListResolutions_FullMethodName   = "/recant.v1.Recant/ListResolutions"
+	Recant_ListSkips_FullMethodName         = "/recant.v1.Recant/ListSkips"
+	Recant_GetSecondOperator_FullMethodName = "/recant.v1.Recant/GetSecondOperator"
+	Recant_SetSecondOperator_FullMethodName = "/recant.v1.Recant/SetSecondOperator"
+	Recant_SetSuspension_FullMethodName     = "/recant.v1.Recant/SetSuspension"
+	Recant_ListSuspensions_FullMethodName   = "/recant.v1.Recant/ListSuspensions"
+	Recant_IssueToken_FullMethodName        = "/recant.v1.Recant/IssueToken"
+	Recant_Routes_FullMethodName            = "/recant.v1.Recant/Routes"
+	Recant_Status_FullMethodName            = "/recant.v1.Recant/Status"
+	Recant_Vouch_FullMethodName             = "/recant.v1.Recant/Vouch"
 )
 
 // RecantClient is the client API for Recant service.
@@ -76,6 +87,17 @@ type RecantClient interface {
 	ListRollbackKeys(ctx context.Context, in *ListRollbackKeysRequest, opts ...grpc.CallOption) (*ListRollbackKeysResponse, error)
 	ListConflicts(ctx context.Context, in *ListConflictsRequest, opts ...grpc.CallOption) (*ListConflictsResponse, error)
 	GetConflict(ctx context.Context, in *GetConflictRequest, opts ...grpc.CallOption) (*ConflictDetail, error)
+	GroupConflicts(ctx context.Context, in *GroupConflictsRequest, opts ...grpc.CallOption) (*GroupConflictsResponse, error)
+	GetConflictPath(ctx context.Context, in *GetConflictPathRequest, opts ...grpc.CallOption) (*ConflictPath, error)
+	PreviewRollback(ctx context.Context, in *PreviewRollbackRequest, opts ...grpc.CallOption) (*Preview, error)
+	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Ref, error)
+	CreateResolution(ctx context.Context, in *CreateResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
+	GetResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
+	CancelResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
+	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
+	ListSkips(ctx context.Context, in *ListSkipsRequest, opts ...grpc.CallOption) (*ListSkipsResponse, error)
+	GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
+	SetSecondOperator(ctx context.Context, in *SetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
 	SetSuspension(ctx context.Context, in *SetSuspensionRequest, opts ...grpc.CallOption) (*Suspension, error)
 	ListSuspensions(ctx context.Context, in *ListSuspensionsRequest, opts ...grpc.CallOption) (*ListSuspensionsResponse, error)
 	IssueToken(ctx context.Context, in *IssueTokenRequest, opts ...grpc.CallOption) (*IssueTokenResponse, error)
@@ -246,6 +268,116 @@ func (c *recantClient) GetConflict(ctx context.Context, in *GetConflictRequest, 
 	return out, nil
 }
 
+func (c *recantClient) GroupConflicts(ctx context.Context, in *GroupConflictsRequest, opts ...grpc.CallOption) (*GroupConflictsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupConflictsResponse)
+	err := c.cc.Invoke(ctx, Recant_GroupConflicts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) GetConflictPath(ctx context.Context, in *GetConflictPathRequest, opts ...grpc.CallOption) (*ConflictPath, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConflictPath)
+	err := c.cc.Invoke(ctx, Recant_GetConflictPath_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) PreviewRollback(ctx context.Context, in *PreviewRollbackRequest, opts ...grpc.CallOption) (*Preview, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Preview)
+	err := c.cc.Invoke(ctx, Recant_PreviewRollback_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Ref, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Ref)
+	err := c.cc.Invoke(ctx, Recant_Resolve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) CreateResolution(ctx context.Context, in *CreateResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Resolution)
+	err := c.cc.Invoke(ctx, Recant_CreateResolution_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) GetResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Resolution)
+	err := c.cc.Invoke(ctx, Recant_GetResolution_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) CancelResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Resolution)
+	err := c.cc.Invoke(ctx, Recant_CancelResolution_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListResolutionsResponse)
+	err := c.cc.Invoke(ctx, Recant_ListResolutions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ListSkips(ctx context.Context, in *ListSkipsRequest, opts ...grpc.CallOption) (*ListSkipsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSkipsResponse)
+	err := c.cc.Invoke(ctx, Recant_ListSkips_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SecondOperator)
+	err := c.cc.Invoke(ctx, Recant_GetSecondOperator_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) SetSecondOperator(ctx context.Context, in *SetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SecondOperator)
+	err := c.cc.Invoke(ctx, Recant_SetSecondOperator_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) SetSuspension(ctx context.Context, in *SetSuspensionRequest, opts ...grpc.CallOption) (*Suspension, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Suspension)
@@ -340,6 +472,17 @@ type RecantServer interface {
 	ListRollbackKeys(context.Context, *ListRollbackKeysRequest) (*ListRollbackKeysResponse, error)
 	ListConflicts(context.Context, *ListConflictsRequest) (*ListConflictsResponse, error)
 	GetConflict(context.Context, *GetConflictRequest) (*ConflictDetail, error)
+	GroupConflicts(context.Context, *GroupConflictsRequest) (*GroupConflictsResponse, error)
+	GetConflictPath(context.Context, *GetConflictPathRequest) (*ConflictPath, error)
+	PreviewRollback(context.Context, *PreviewRollbackRequest) (*Preview, error)
+	Resolve(context.Context, *ResolveRequest) (*Ref, error)
+	CreateResolution(context.Context, *CreateResolutionRequest) (*Resolution, error)
+	GetResolution(context.Context, *ResolutionRequest) (*Resolution, error)
+	CancelResolution(context.Context, *ResolutionRequest) (*Resolution, error)
+	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
+	ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error)
+	GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error)
+	SetSecondOperator(context.Context, *SetSecondOperatorRequest) (*SecondOperator, error)
 	SetSuspension(context.Context, *SetSuspensionRequest) (*Suspension, error)
 	ListSuspensions(context.Context, *ListSuspensionsRequest) (*ListSuspensionsResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
@@ -401,6 +544,39 @@ func (UnimplementedRecantServer) ListConflicts(context.Context, *ListConflictsRe
 }
 func (UnimplementedRecantServer) GetConflict(context.Context, *GetConflictRequest) (*ConflictDetail, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConflict not implemented")
+}
+func (UnimplementedRecantServer) GroupConflicts(context.Context, *GroupConflictsRequest) (*GroupConflictsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GroupConflicts not implemented")
+}
+func (UnimplementedRecantServer) GetConflictPath(context.Context, *GetConflictPathRequest) (*ConflictPath, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConflictPath not implemented")
+}
+func (UnimplementedRecantServer) PreviewRollback(context.Context, *PreviewRollbackRequest) (*Preview, error) {
+	return nil, status.Error(codes.Unimplemented, "method PreviewRollback not implemented")
+}
+func (UnimplementedRecantServer) Resolve(context.Context, *ResolveRequest) (*Ref, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
+}
+func (UnimplementedRecantServer) CreateResolution(context.Context, *CreateResolutionRequest) (*Resolution, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateResolution not implemented")
+}
+func (UnimplementedRecantServer) GetResolution(context.Context, *ResolutionRequest) (*Resolution, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetResolution not implemented")
+}
+func (UnimplementedRecantServer) CancelResolution(context.Context, *ResolutionRequest) (*Resolution, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelResolution not implemented")
+}
+func (UnimplementedRecantServer) ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListResolutions not implemented")
+}
+func (UnimplementedRecantServer) ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSkips not implemented")
+}
+func (UnimplementedRecantServer) GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSecondOperator not implemented")
+}
+func (UnimplementedRecantServer) SetSecondOperator(context.Context, *SetSecondOperatorRequest) (*SecondOperator, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSecondOperator not implemented")
 }
 func (UnimplementedRecantServer) SetSuspension(context.Context, *SetSuspensionRequest) (*Suspension, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSuspension not implemented")
@@ -700,6 +876,204 @@ func _Recant_GetConflict_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_GroupConflicts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupConflictsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GroupConflicts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GroupConflicts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GroupConflicts(ctx, req.(*GroupConflictsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_GetConflictPath_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConflictPathRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GetConflictPath(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GetConflictPath_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GetConflictPath(ctx, req.(*GetConflictPathRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_PreviewRollback_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PreviewRollbackRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).PreviewRollback(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_PreviewRollback_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).PreviewRollback(ctx, req.(*PreviewRollbackRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Resolve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Resolve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Resolve(ctx, req.(*ResolveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_CreateResolution_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateResolutionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).CreateResolution(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_CreateResolution_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).CreateResolution(ctx, req.(*CreateResolutionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_GetResolution_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolutionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GetResolution(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GetResolution_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GetResolution(ctx, req.(*ResolutionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_CancelResolution_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolutionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).CancelResolution(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_CancelResolution_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).CancelResolution(ctx, req.(*ResolutionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ListResolutions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListResolutionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ListResolutions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ListResolutions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ListResolutions(ctx, req.(*ListResolutionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ListSkips_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSkipsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ListSkips(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ListSkips_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ListSkips(ctx, req.(*ListSkipsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_GetSecondOperator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSecondOperatorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GetSecondOperator(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GetSecondOperator_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GetSecondOperator(ctx, req.(*GetSecondOperatorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_SetSecondOperator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSecondOperatorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).SetSecondOperator(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_SetSecondOperator_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).SetSecondOperator(ctx, req.(*SetSecondOperatorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_SetSuspension_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetSuspensionRequest)
 	if err := dec(in); err != nil {
@@ -870,6 +1244,50 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetConflict",
 			Handler:    _Recant_GetConflict_Handler,
+		},
+		{
+			MethodName: "GroupConflicts",
+			Handler:    _Recant_GroupConflicts_Handler,
+		},
+		{
+			MethodName: "GetConflictPath",
+			Handler:    _Recant_GetConflictPath_Handler,
+		},
+		{
+			MethodName: "PreviewRollback",
+			Handler:    _Recant_PreviewRollback_Handler,
+		},
+		{
+			MethodName: "Resolve",
+			Handler:    _Recant_Resolve_Handler,
+		},
+		{
+			MethodName: "CreateResolution",
+			Handler:    _Recant_CreateResolution_Handler,
+		},
+		{
+			MethodName: "GetResolution",
+			Handler:    _Recant_GetResolution_Handler,
+		},
+		{
+			MethodName: "CancelResolution",
+			Handler:    _Recant_CancelResolution_Handler,
+		},
+		{
+			MethodName: "ListResolutions",
+			Handler:    _Recant_ListResolutions_Handler,
+		},
+		{
+			MethodName: "ListSkips",
+			Handler:    _Recant_ListSkips_Handler,
+		},
+		{
+			MethodName: "GetSecondOperator",
+			Handler:    _Recant_GetSecondOperator_Handler,
+		},
+		{
+			MethodName: "SetSecondOperator",
+			Handler:    _Recant_SetSecondOperator_Handler,
 		},
 		{
 			MethodName: "SetSuspension",

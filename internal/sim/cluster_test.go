@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -16,9 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/grpc"
 
-	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/sim/simdisk"
@@ -113,18 +109,6 @@ func (w *world) end() {
 	}
 	w.callers.Kill()
 	time.Sleep(time.Minute) // any goroutine that outlasts this has leaked, and synctest says so
-}
-
-func (w *world) dialOption() grpc.DialOption {
-	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return w.callers.Dial(ctx, address) })
-}
-
-func (w *world) clientConfig() client.Config {
-	config := client.Config{Token: w.token, DialOptions: []grpc.DialOption{w.dialOption()}}
-	for _, m := range w.machines {
-		config.Addrs = append(config.Addrs, m.address())
-	}
-	return config
 }
 
 // cut stops all traffic between two sets of machines. Callers still reach both.

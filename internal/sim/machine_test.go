@@ -120,12 +120,16 @@ func (m *machine) stop() {
 	m.wait()
 }
 
-// restore restarts the node on an old image of its disk, with no reboot to give that away.
-func (m *machine) restore(image simdisk.Image) {
+// swapDisk kills the node and puts an old image of its disk back, with no reboot to give that away.
+func (m *machine) swapDisk(image simdisk.Image) {
 	m.kill()
 	m.wait()
 	m.world.logf("%s: old disk", m)
 	m.disk.Restore(image)
+}
+
+func (m *machine) restore(image simdisk.Image) {
+	m.swapDisk(image)
 	m.start()
 }
 

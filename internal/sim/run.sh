@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Runs simulation seeds, each in a process of its own, on a Go runtime that schedules repeatably.
+#
+#   internal/sim/run.sh 42          replays one seed, and prints its faults and the nodes' logs
+#   internal/sim/run.sh 1 10000     runs a range on all cores (JOBS=n for fewer), and prints a line a seed
+set -euo pipefail
+first=${1:?usage: run.sh SEED [LAST_SEED]}
+cd "$(dirname "$0")"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+runtime=$(go env GOROOT)/src/runtime
+replace=
+for file in $(sed -n 's|^+++ b/||p' runtime.patch); do
+	cat "$runtime/$file" >"$work/$file"
+	replace+="${replace:+,}\"$runtime/$file\":\"$work/$file\""
+done
+patch -s -p1 -d "$work" <runtime.patch
+echo "{\"Replace\":{$replace}}" >"$work/overlay.json"
+CGO_ENABLED=0 go test -c -vet=off -overlay "$work/overlay.json" -o "$work/sim.test" .
+
+# A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
+export work GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1
+run() { "$work/sim.test" -test.run '^TestSeeds$' -test.v -test.timeout 2m -sim.seeds 1 -sim.seed "$@"; }
+if [ $# -eq 1 ]; then
+	run "$first" -sim.log
+	exit
+fi
+
+report() {
+	if output=$(run "$1" 2>&1); then
+		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
+	else
+		echo "FAIL $1: $(grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal' <<<"$output" | cut -c1-300); replay with internal/sim/run.sh $1"
+		return 1
+	fi
+}
+export -f run report
+seq "$first" "$2" | xargs -P "${JOBS:-$(nproc)}" -n1 bash -c 'report "$0"'

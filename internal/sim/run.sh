@@ -21,7 +21,8 @@ CGO_ENABLED=0 go test -c -vet=off -overlay "$work/overlay.json" -o "$work/sim.te
 
 # A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
 export work GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1
-run() { "$work/sim.test" -test.run '^TestSeeds$' -test.v -test.timeout 2m -sim.seeds 1 -sim.seed "$@"; }
+# With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
+run() { timeout -s QUIT 20 "$work/sim.test" -test.run '^TestSeeds$' -test.v -sim.seeds 1 -sim.seed "$@"; }
 if [ $# -eq 1 ]; then
 	run "$first" -sim.log
 	exit
@@ -31,7 +32,7 @@ report() {
 	if output=$(run "$1" 2>&1); then
 		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
 	else
-		echo "FAIL $1: $(grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal' <<<"$output" | cut -c1-300); replay with internal/sim/run.sh $1"
+		echo "FAIL $1: $(grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output" | cut -c1-300); replay with internal/sim/run.sh $1"
 		return 1
 	fi
 }

@@ -7,3 +7,8 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A leader that could send but not receive took over 2 s to replace, as its heartbeats held off elections until Raft's quorum check. It now tells its peers to replace it. `sim.TestWritesResumeWithinTwoSeconds/deaf`.
 - A silent leader took up to 3 s to replace in 2 of 64 runs, probably through split votes. Followers now notice the silence before Raft's timers end, and campaign in turn. `sim.TestWritesResumeWithinTwoSeconds/power_lost`.
 - Retrying the batch "delete k, put k" on an absent key deleted it: the delete, rejected at first, was judged again after the put. Such rejections are now remembered. `records.TestARetriedBatchDoesNotApplyARejectedItemAfterALaterOne`.
+- An emptied node fetched copies for as long as writes went on: the leader asked for its newest position, which no copy ever reached. It now asks for the start of its log. `sim.TestAnEmptiedNodeRejoinsWhileWritesGoOn`.
+- A node that held no group had no peers, trusted its own clock, and pushed versions a minute ahead. `sim.TestOneWrongClockMovesNoVersion`.
+- A delay in one direction moved the agreed time by half of it, although every clock was right. `sim.TestALopsidedDelayMovesNoVersion`.
+- Pebble retried a compaction of a damaged level-0 table in a tight loop. `sim.TestACompactionThatMeetsDamage`.
+- A rollback's status spun for ever on the node that ran the trace, if its caller hung up while the trace was behind. `sim.TestAStatusRequestEndsWithItsCaller`.

@@ -118,11 +118,22 @@ func (l *Layout) GroupsOn(id NodeID) []GroupID {
 	return slices.DeleteFunc(l.AllGroups(), func(g GroupID) bool { return !slices.Contains(l.Groups[g], id) })
 }
 
-// PeersOf returns the nodes that share a group with a node.
+// PeersOf returns the nodes that share a group with a node. One that holds no group is a peer of the
+// first group's members, or it would have no clocks to hold its own against.
 func (l *Layout) PeersOf(id NodeID) []NodeID {
+	circle := slices.Clone(l.Groups[0])
+	held := slices.Concat(l.Groups...)
+	slices.Sort(held)
+	for _, n := range l.Nodes {
+		if _, holds := slices.BinarySearch(held, n.ID); !holds {
+			circle = append(circle, n.ID)
+		}
+	}
 	var peers []NodeID
-	for _, g := range l.GroupsOn(id) {
-		peers = append(peers, l.Groups[g]...)
+	for _, members := range append(slices.Clip(l.Groups), circle) {
+		if slices.Contains(members, id) {
+			peers = append(peers, members...)
+		}
 	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(peer NodeID) bool { return peer == id })

@@ -14,6 +14,8 @@ const (
 	sampleLife = time.Second
 	// tripsKept round trips are remembered for each peer. The quickest gives the best estimate.
 	tripsKept = 16
+	// quickTrip is a round trip so short that it hardly matters how it was split.
+	quickTrip = 10 * time.Millisecond
 	// mediansKept medians are smoothed into the offset. One bad clock giving way to another can
 	// look like two for a moment, and a lead, once in a log, never heals.
 	mediansKept = 31
@@ -57,6 +59,13 @@ type peerClock struct {
 type trip struct {
 	length time.Duration
 	lead   time.Duration // the peer's monotonic clock less ours
+}
+
+// estimate turns a peer's clock into one of ours. A trip may have been slow in either direction alone,
+// so a long one only bounds the answer. Within those bounds the peer is taken to agree with own.
+func (t trip) estimate(clock, own time.Duration) time.Duration {
+	doubt := max(0, t.length-quickTrip) / 2
+	return min(max(own, clock+t.lead-doubt), clock+t.lead+doubt)
 }
 
 // NewAgreement returns an agreement between this node and its peers, given as zones by name.
@@ -110,16 +119,17 @@ func (a *Agreement) Settle() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.clock.monotonic()
-	walls := map[string][]time.Duration{a.zone: {a.ownWall()}}
+	own := a.ownWall()
+	walls := map[string][]time.Duration{a.zone: {own}}
 	var agreed []time.Duration
 	for _, p := range a.peers {
 		if len(p.trips) == 0 || now-p.received > sampleLife {
 			continue
 		}
-		lead := slices.MinFunc(p.trips, func(x, y trip) int { return cmp.Compare(x.length, y.length) }).lead
-		walls[p.zone] = append(walls[p.zone], p.last.Wall+lead)
+		best := slices.MinFunc(p.trips, func(x, y trip) int { return cmp.Compare(x.length, y.length) })
+		walls[p.zone] = append(walls[p.zone], best.estimate(p.last.Wall, own))
 		if p.last.Agreed != 0 {
-			agreed = append(agreed, p.last.Agreed+lead)
+			agreed = append(agreed, best.estimate(p.last.Agreed, own))
 		}
 	}
 	var zones []time.Duration

@@ -141,8 +141,8 @@ func (l *memoryLog) LastIndex() (uint64, error) { return l.end().index, nil }
 
 func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
 
-// Snapshot carries no data. It tells a follower to fetch a copy.
+// Snapshot carries no data. It tells a follower to fetch a copy, unless it has reached the start of
+// this log. Naming the store's position instead would keep a follower fetching for as long as writes go on.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	applied := l.replica.store.Applied()
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: l.confState()}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.base.index), Term: new(l.base.term), ConfState: l.confState()}}, nil
 }

@@ -188,12 +188,13 @@ func (s *Rollbacks) handleProgress(ctx context.Context, r *replica.Replica, req 
 
 // traceTo waits, from any node and for as long as the trace is moving, until it can be read as of a moment.
 func (s *Rollbacks) traceTo(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
-	for {
+	for ctx.Err() == nil { // a local handler answers "not yet" even once ctx has ended
 		resp, err := s.progress.Call(ctx, s.homeGroup(p), &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
 		if err != nil || resp.GetReached() {
 			return err
 		}
 	}
+	return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
 }
 
 func (s *Rollbacks) traceToNow(ctx context.Context, rec *record, after hlc.Timestamp) (hlc.Timestamp, error) {

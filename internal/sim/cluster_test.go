@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"slices"
@@ -141,7 +140,7 @@ func (w *world) logf(format string, args ...any) {
 	line := fmt.Sprintf("%9.4f %s\n", time.Since(w.began).Seconds(), strings.TrimSpace(fmt.Sprintf(format, args...)))
 	w.diary.add(line)
 	if *showLog {
-		_, _ = io.WriteString(os.Stdout, line)
+		print(line) // a write to os.Stderr would be a system call, in which the scheduler may take another turn
 	}
 }
 

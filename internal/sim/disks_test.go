@@ -129,3 +129,20 @@ func TestDamageIsFoundAndRepaired(t *testing.T) {
 		})
 	}
 }
+
+// If Pebble retried the compaction without a pause, simulated time would stand still and this would hang.
+func TestACompactionThatMeetsDamage(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		for strings.Count(s.diary.String(), "will be rebuilt") == 0 {
+			if s.write(leader, 1); len(s.acked) > 900 {
+				t.Fatal("the damage was never found")
+			}
+			for _, name := range others[0].disk.Files(rowsDir) {
+				if strings.HasSuffix(name, ".sst") {
+					others[0].disk.Flip(name)
+				}
+			}
+		}
+	})
+}

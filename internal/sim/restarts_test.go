@@ -299,6 +299,24 @@ func TestEachDiskIsEmptiedInTurn(t *testing.T) {
 	})
 }
 
+func TestAnEmptiedNodeRejoinsWhileWritesGoOn(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		s.write(leader, 100)
+		others[0].lose(dataDir)
+		others[0].start()
+		for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+			_, _ = s.tryWrite(leader) // its return deposes the leader, perhaps in the middle of a write
+		}
+		if r := leader.replicaOf(others[0]); r.State != "follower" {
+			t.Errorf("it is still %v", r)
+		}
+		if copies := strings.Count(s.diary.String(), "fetched a copy"); copies != 1 {
+			t.Errorf("it fetched %d copies", copies)
+		}
+	})
+}
+
 func TestEmptiedDisksAreNotANewCluster(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		s.awaitHealth()

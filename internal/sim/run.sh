@@ -22,14 +22,14 @@ CGO_ENABLED=0 go test -c -vet=off -overlay "$work/overlay.json" -o "$work/sim.te
 # A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
 export work GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1
 # With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
-run() { timeout -s QUIT 20 "$work/sim.test" -test.run '^TestSeeds$' -test.v -sim.seeds 1 -sim.seed "$@"; }
+run() { timeout -s QUIT 20 "$work/sim.test" -test.run '^TestSeeds$' -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
 if [ $# -eq 1 ]; then
-	run "$first" -sim.log
+	run "$first"
 	exit
 fi
 
 report() {
-	if output=$(run "$1" 2>&1); then
+	if output=$(run "$1"); then
 		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
 	else
 		echo "FAIL $1: $(grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output" | cut -c1-300); replay with internal/sim/run.sh $1"

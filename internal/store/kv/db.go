@@ -61,6 +61,7 @@ type DB struct {
 
 // Open opens or creates the DB in dir.
 func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
+	compactions := newScheduler()
 	opts := &pebble.Options{
 		FS:                 fs,
 		DisableWAL:         true,
@@ -70,13 +71,17 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		MaxOpenFiles:       1000,
 		Logger:             logger{o.Log},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { o.OnDamage(codec.Damaged("%w", info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				compactions.damaged.Store(true)
+				o.OnDamage(codec.Damaged("%w", info.Details))
+			},
 		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 	// Reads must not start compactions: the heads that they want are about to be rewritten anyway.
 	opts.Experimental.ReadSamplingMultiplier = -1
+	opts.Experimental.CompactionScheduler = compactions
 	opts.EnsureDefaults()
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}

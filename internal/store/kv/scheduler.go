@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// scheduler is Pebble's own, except that it starts no compaction once damage has been found. Pebble
+// would retry one of a bad level-0 table at once and for ever, with a line in the log each time.
+type scheduler struct {
+	pebble.CompactionScheduler
+	damaged atomic.Bool
+}
+
+// newScheduler uses the only constructor that Pebble exports. It leaves out a timer that looks for a
+// rise in the allowed concurrency, which here never rises.
+func newScheduler() *scheduler {
+	return &scheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+func (s *scheduler) Register(goroutines int, db pebble.DBForCompaction) {
+	s.CompactionScheduler.Register(goroutines, haltable{db, &s.damaged})
+}
+
+type haltable struct {
+	pebble.DBForCompaction
+	halted *atomic.Bool
+}
+
+func (h haltable) GetAllowedWithoutPermission() int {
+	if h.halted.Load() {
+		return 0
+	}
+	return h.DBForCompaction.GetAllowedWithoutPermission()
+}

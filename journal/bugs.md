@@ -10,5 +10,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - An emptied node fetched copies for as long as writes went on: the leader asked for its newest position, which no copy ever reached. It now asks for the start of its log. `sim.TestAnEmptiedNodeRejoinsWhileWritesGoOn`.
 - A node that held no group had no peers, trusted its own clock, and pushed versions a minute ahead. `sim.TestOneWrongClockMovesNoVersion`.
 - A delay in one direction moved the agreed time by half of it, although every clock was right. `sim.TestALopsidedDelayMovesNoVersion`.
-- Pebble retried a compaction of a damaged level-0 table in a tight loop. `sim.TestACompactionThatMeetsDamage`.
+- Pebble retried a compaction of a damaged level-0 table in a tight loop, and after a restart the reading of its statistics too. `sim.TestACompactionThatMeetsDamage`, `sim.TestARestartThatMeetsDamage`.
 - A rollback's status spun for ever on the node that ran the trace, if its caller hung up while the trace was behind. `sim.TestAStatusRequestEndsWithItsCaller`.

@@ -146,3 +146,19 @@ func TestACompactionThatMeetsDamage(t *testing.T) {
 		}
 	})
 }
+
+// One bit in one table at a time, so that the node often opens and meets the damage in the background.
+func TestARestartThatMeetsDamage(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		for range 8 {
+			s.write(leader, 100)
+			others[0].stop()
+			tables := slices.DeleteFunc(others[0].disk.Files(rowsDir), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+			others[0].disk.Flip(tables[0])
+			others[0].start()
+			time.Sleep(time.Second)
+			s.roles()
+		}
+	})
+}

@@ -67,9 +67,7 @@ func runSeed(t *testing.T, seed uint64) {
 				}
 			},
 			Faults: func(context.Context) []history.Window {
-				w.rage(rng, faults, stormLength, cues)
-				w.logf("healed")
-				return excuses(w, faults)
+				return w.rage(rng, faults, stormLength, cues)
 			},
 		}
 		for _, n := range w.layout.Nodes {
@@ -86,10 +84,6 @@ func runSeed(t *testing.T, seed uint64) {
 		w.t.Logf("%d changes, %d rollbacks, %d failed calls, %.1f s, fingerprint %016x",
 			len(h.Ledger), len(h.Rollbacks), len(h.Failures), time.Since(w.began).Seconds(), fingerprint(w, h))
 	})
-}
-
-func excuses(w *world, faults []fault) []history.Window {
-	return nil
 }
 
 // fingerprint differs between two runs unless every change, read, failure and log line is the same, to the nanosecond.

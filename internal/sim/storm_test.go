@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/faults/history"
 	"github.com/harbor-mutual/recant/internal/sim/simdisk"
 )
 
@@ -22,6 +23,8 @@ type storm struct {
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
 	busy map[*machine]*atomic.Bool
+	// When the clock was first set back, and when a node was first restarted.
+	firstLag, firstRestart atomic.Pointer[time.Time]
 }
 
 // episode is one fault, with its own random numbers.
@@ -68,13 +71,12 @@ func shuffled[T any](rng *rand.Rand, items []T) []T {
 func upTo(rng *rand.Rand, d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
 
 // rage starts faults for a while, at random times and on cue, and returns when all have been undone.
-func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues <-chan struct{}) {
+func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues <-chan struct{}) []history.Window {
 	s := &storm{world: w, frail: shuffled(rng, w.machines)[:w.replicas/2], adrift: pick(rng, w.machines...), busy: map[*machine]*atomic.Bool{}}
 	for _, m := range w.machines {
 		s.busy[m] = new(atomic.Bool)
 	}
 	var episodes sync.WaitGroup
-	defer episodes.Wait()
 	gap := pick(rng, 600*time.Millisecond, 1200*time.Millisecond, 2400*time.Millisecond)
 	for end := time.Now().Add(length); time.Now().Before(end); {
 		select {
@@ -85,6 +87,21 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 		f, e := pick(rng, faults...), episode{s, rand.New(rand.NewPCG(rng.Uint64(), 0))}
 		episodes.Go(func() { f.run(e) })
 	}
+	episodes.Wait()
+	w.logf("healed")
+	return s.noTrueTime()
+}
+
+// noTrueTime returns the stretch in which versions may be behind the real time. A node that starts
+// and hears only one other clock takes the earlier of the two, until it hears a third.
+func (s *storm) noTrueTime() []history.Window {
+	lag, restart := s.firstLag.Load(), s.firstRestart.Load()
+	if lag == nil || restart == nil {
+		return nil
+	}
+	s.awaitHealth()
+	time.Sleep(500 * time.Millisecond) // a few rounds of heartbeats
+	return []history.Window{{Kind: history.NoTrueTime, From: slices.MaxFunc([]time.Time{*lag, *restart}, time.Time.Compare), To: time.Now()}}
 }
 
 // span is a fault's length: shorter than a heartbeat, about an election, or several.
@@ -158,7 +175,9 @@ func (e episode) delay() {
 func (e episode) stepClock() {
 	skew := pick(e.Rand, 0, 500*time.Millisecond, time.Minute, 365*24*time.Hour) * pick[time.Duration](e.Rand, -1, 1)
 	e.logf("%s: the clock is off by %v", e.adrift, skew)
-	e.adrift.skew.Store(int64(skew))
+	if e.adrift.skew.Store(int64(skew)); skew < 0 {
+		e.firstLag.CompareAndSwap(nil, new(time.Now()))
+	}
 }
 
 func (e episode) slowDisk() {
@@ -182,6 +201,7 @@ func (e episode) takeDown(m *machine, end func(*machine)) {
 	}
 	end(m)
 	e.last(m.start)
+	e.firstRestart.CompareAndSwap(nil, new(time.Now()))
 	e.busy[m].Store(false)
 }
 

@@ -71,6 +71,10 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		MaxOpenFiles:       1000,
 		Logger:             logger{o.Log},
 		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				o.Log.Error("pebble: background error", "error", err)
+				compactions.pace()
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				compactions.damaged.Store(true)
 				o.OnDamage(codec.Damaged("%w", info.Details))

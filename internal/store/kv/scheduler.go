@@ -2,6 +2,7 @@ package kv
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,6 +12,17 @@ import (
 type scheduler struct {
 	pebble.CompactionScheduler
 	damaged atomic.Bool
+	// failures counts the background errors since then.
+	failures atomic.Int64
+}
+
+// pace slows the one job that asks no scheduler. After Open, Pebble reads each table's statistics, and
+// retries a bad one as it would a compaction. The first errors may be a compaction's, under Pebble's lock.
+func (s *scheduler) pace() {
+	const unpaced, pause = 20, 50 * time.Millisecond
+	if s.damaged.Load() && s.failures.Add(1) > unpaced {
+		time.Sleep(pause)
+	}
 }
 
 // newScheduler uses the only constructor that Pebble exports. It leaves out a timer that looks for a

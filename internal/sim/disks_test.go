@@ -155,7 +155,9 @@ func TestARestartThatMeetsDamage(t *testing.T) {
 			s.write(leader, 100)
 			others[0].stop()
 			tables := slices.DeleteFunc(others[0].disk.Files(rowsDir), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-			others[0].disk.Flip(tables[0])
+			if len(tables) > 0 { // it has none if it had just begun to rebuild
+				others[0].disk.Flip(tables[0])
+			}
 			others[0].start()
 			time.Sleep(time.Second)
 			s.roles()

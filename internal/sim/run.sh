@@ -17,7 +17,7 @@ for file in $(sed -n 's|^+++ b/||p' runtime.patch); do
 done
 patch -s -p1 -d "$work" <runtime.patch
 echo "{\"Replace\":{$replace}}" >"$work/overlay.json"
-CGO_ENABLED=0 go test -c -vet=off -overlay "$work/overlay.json" -o "$work/sim.test" .
+CGO_ENABLED=0 go test -c -trimpath -vet=off -overlay "$work/overlay.json" -o "$work/sim.test" .
 
 # A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
 export work GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1
@@ -32,7 +32,8 @@ report() {
 	if output=$(run "$1"); then
 		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
 	else
-		echo "FAIL $1: $(grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output" | cut -c1-300); replay with internal/sim/run.sh $1"
+		why=$(grep -oE '[a-z-]+: [0-9]+ violations' <<<"$output" || grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output")
+		echo "FAIL $1: ${why//$'\n'/, }; replay with internal/sim/run.sh $1"
 		return 1
 	fi
 }

@@ -2710,6 +2710,8 @@ type Rollback struct {
 	// Shards that have decided all their targeted keys, out of all shards.
 	ShardsDone uint32 `protobuf:"varint,8,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
 	Shards     uint32 `protobuf:"varint,9,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The groups that can hold a target, in shard order. Empty for a planned or a complete rollback.
+	Groups []*GroupProgress `protobuf:"bytes,30,rep,name=groups,proto3" json:"groups,omitempty"`
 	// How far the search for changes built on bad values has come.
 	TracedTo uint64 `protobuf:"fixed64,10,opt,name=traced_to,json=tracedTo,proto3" json:"traced_to,omitempty"`
 	// Who created it, if it began as a dry run.
@@ -2811,6 +2813,13 @@ func (x *Rollback) GetShards() uint32 {
 	return 0
 }
 
+func (x *Rollback) GetGroups() []*GroupProgress {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 func (x *Rollback) GetTracedTo() uint64 {
 	if x != nil {
 		return x.TracedTo
@@ -2825,6 +2834,84 @@ func (x *Rollback) GetPlannedBy() string {
 	return ""
 }
 
+// GroupProgress is how far a rollback has come in the shards that share one replicated log.
+type GroupProgress struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstShard uint32                 `protobuf:"varint,1,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	LastShard  uint32                 `protobuf:"varint,2,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`
+	Done       bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	// The targets met, and the keys decided, so far.
+	Targets       uint64 `protobuf:"varint,4,opt,name=targets,proto3" json:"targets,omitempty"`
+	Keys          uint64 `protobuf:"varint,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupProgress) Reset() {
+	*x = GroupProgress{}
+	mi := &file_recantpb_recant_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupProgress) ProtoMessage() {}
+
+func (x *GroupProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
+func (*GroupProgress) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GroupProgress) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetLastShard() uint32 {
+	if x != nil {
+		return x.LastShard
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *GroupProgress) GetTargets() uint64 {
+	if x != nil {
+		return x.Targets
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
 type ControlRollbackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2835,7 +2922,7 @@ type ControlRollbackRequest struct {
 
 func (x *ControlRollbackRequest) Reset() {
 	*x = ControlRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2934,7 @@ func (x *ControlRollbackRequest) String() string {
 func (*ControlRollbackRequest) ProtoMessage() {}
 
 func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2947,7 @@ func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRollbackRequest.ProtoReflect.Descriptor instead.
 func (*ControlRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlRollbackRequest) GetId() string {
@@ -2886,7 +2973,7 @@ type GetRollbackRequest struct {
 
 func (x *GetRollbackRequest) Reset() {
 	*x = GetRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2985,7 @@ func (x *GetRollbackRequest) String() string {
 func (*GetRollbackRequest) ProtoMessage() {}
 
 func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2998,7 @@ func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollbackRequest.ProtoReflect.Descriptor instead.
 func (*GetRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRollbackRequest) GetId() string {
@@ -2931,7 +3018,7 @@ type ListRollbacksRequest struct {
 
 func (x *ListRollbacksRequest) Reset() {
 	*x = ListRollbacksRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3030,7 @@ func (x *ListRollbacksRequest) String() string {
 func (*ListRollbacksRequest) ProtoMessage() {}
 
 func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3043,7 @@ func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbacksRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRollbacksRequest) GetLimit() uint32 {
@@ -2983,7 +3070,7 @@ type ListRollbacksResponse struct {
 
 func (x *ListRollbacksResponse) Reset() {
 	*x = ListRollbacksResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3082,7 @@ func (x *ListRollbacksResponse) String() string {
 func (*ListRollbacksResponse) ProtoMessage() {}
 
 func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3095,7 @@ func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbacksResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRollbacksResponse) GetRollbacks() []*Rollback {
@@ -3035,7 +3122,7 @@ type KeyOutcome struct {
 
 func (x *KeyOutcome) Reset() {
 	*x = KeyOutcome{}
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3134,7 @@ func (x *KeyOutcome) String() string {
 func (*KeyOutcome) ProtoMessage() {}
 
 func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3147,7 @@ func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
 func (*KeyOutcome) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyOutcome) GetKey() string {
@@ -3089,7 +3176,7 @@ type ListRollbackKeysRequest struct {
 
 func (x *ListRollbackKeysRequest) Reset() {
 	*x = ListRollbackKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3188,7 @@ func (x *ListRollbackKeysRequest) String() string {
 func (*ListRollbackKeysRequest) ProtoMessage() {}
 
 func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3201,7 @@ func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRollbackKeysRequest) GetId() string {
@@ -3155,7 +3242,7 @@ type ListRollbackKeysResponse struct {
 
 func (x *ListRollbackKeysResponse) Reset() {
 	*x = ListRollbackKeysResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3254,7 @@ func (x *ListRollbackKeysResponse) String() string {
 func (*ListRollbackKeysResponse) ProtoMessage() {}
 
 func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3267,7 @@ func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRollbackKeysResponse) GetKeys() []*KeyOutcome {
@@ -3210,7 +3297,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3309,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3322,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Conflict) GetKey() string {
@@ -3286,7 +3373,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3385,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3398,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListConflictsRequest) GetId() string {
@@ -3403,7 +3490,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3502,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3515,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListConflictsResponse) GetAsOf() uint64 {
@@ -3464,7 +3551,7 @@ type GetConflictRequest struct {
 
 func (x *GetConflictRequest) Reset() {
 	*x = GetConflictRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3563,7 @@ func (x *GetConflictRequest) String() string {
 func (*GetConflictRequest) ProtoMessage() {}
 
 func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3576,7 @@ func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConflictRequest.ProtoReflect.Descriptor instead.
 func (*GetConflictRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetConflictRequest) GetId() string {
@@ -3545,7 +3632,7 @@ type ConflictDetail struct {
 
 func (x *ConflictDetail) Reset() {
 	*x = ConflictDetail{}
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3644,7 @@ func (x *ConflictDetail) String() string {
 func (*ConflictDetail) ProtoMessage() {}
 
 func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3657,7 @@ func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictDetail.ProtoReflect.Descriptor instead.
 func (*ConflictDetail) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConflictDetail) GetAsOf() uint64 {
@@ -3675,7 +3762,7 @@ type ConflictFilter struct {
 
 func (x *ConflictFilter) Reset() {
 	*x = ConflictFilter{}
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3774,7 @@ func (x *ConflictFilter) String() string {
 func (*ConflictFilter) ProtoMessage() {}
 
 func (x *ConflictFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3787,7 @@ func (x *ConflictFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictFilter.ProtoReflect.Descriptor instead.
 func (*ConflictFilter) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConflictFilter) GetKind() ConflictKind {
@@ -3765,7 +3852,7 @@ type GroupConflictsRequest struct {
 
 func (x *GroupConflictsRequest) Reset() {
 	*x = GroupConflictsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3864,7 @@ func (x *GroupConflictsRequest) String() string {
 func (*GroupConflictsRequest) ProtoMessage() {}
 
 func (x *GroupConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3877,7 @@ func (x *GroupConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupConflictsRequest.ProtoReflect.Descriptor instead.
 func (*GroupConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GroupConflictsRequest) GetId() string {
@@ -3847,7 +3934,7 @@ type ConflictGroup struct {
 
 func (x *ConflictGroup) Reset() {
 	*x = ConflictGroup{}
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3946,7 @@ func (x *ConflictGroup) String() string {
 func (*ConflictGroup) ProtoMessage() {}
 
 func (x *ConflictGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3959,7 @@ func (x *ConflictGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictGroup.ProtoReflect.Descriptor instead.
 func (*ConflictGroup) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ConflictGroup) GetKind() ConflictKind {
@@ -3952,7 +4039,7 @@ type GroupConflictsResponse struct {
 
 func (x *GroupConflictsResponse) Reset() {
 	*x = GroupConflictsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4051,7 @@ func (x *GroupConflictsResponse) String() string {
 func (*GroupConflictsResponse) ProtoMessage() {}
 
 func (x *GroupConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4064,7 @@ func (x *GroupConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupConflictsResponse.ProtoReflect.Descriptor instead.
 func (*GroupConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GroupConflictsResponse) GetAsOf() uint64 {
@@ -4020,7 +4107,7 @@ type GetConflictPathRequest struct {
 
 func (x *GetConflictPathRequest) Reset() {
 	*x = GetConflictPathRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4119,7 @@ func (x *GetConflictPathRequest) String() string {
 func (*GetConflictPathRequest) ProtoMessage() {}
 
 func (x *GetConflictPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4132,7 @@ func (x *GetConflictPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConflictPathRequest.ProtoReflect.Descriptor instead.
 func (*GetConflictPathRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetConflictPathRequest) GetId() string {
@@ -4093,7 +4180,7 @@ type PathStep struct {
 
 func (x *PathStep) Reset() {
 	*x = PathStep{}
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4192,7 @@ func (x *PathStep) String() string {
 func (*PathStep) ProtoMessage() {}
 
 func (x *PathStep) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4205,7 @@ func (x *PathStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStep.ProtoReflect.Descriptor instead.
 func (*PathStep) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PathStep) GetKey() string {
@@ -4182,7 +4269,7 @@ type ConflictPath struct {
 
 func (x *ConflictPath) Reset() {
 	*x = ConflictPath{}
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4281,7 @@ func (x *ConflictPath) String() string {
 func (*ConflictPath) ProtoMessage() {}
 
 func (x *ConflictPath) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4294,7 @@ func (x *ConflictPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictPath.ProtoReflect.Descriptor instead.
 func (*ConflictPath) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConflictPath) GetAsOf() uint64 {
@@ -4240,7 +4327,7 @@ type PreviewRollbackRequest struct {
 
 func (x *PreviewRollbackRequest) Reset() {
 	*x = PreviewRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4339,7 @@ func (x *PreviewRollbackRequest) String() string {
 func (*PreviewRollbackRequest) ProtoMessage() {}
 
 func (x *PreviewRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4352,7 @@ func (x *PreviewRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewRollbackRequest.ProtoReflect.Descriptor instead.
 func (*PreviewRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PreviewRollbackRequest) GetId() string {
@@ -4287,7 +4374,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4386,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4399,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Difference) GetField() string {
@@ -4350,7 +4437,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4449,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4462,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Sample) GetKey() string {
@@ -4423,7 +4510,7 @@ type NameCount struct {
 
 func (x *NameCount) Reset() {
 	*x = NameCount{}
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4522,7 @@ func (x *NameCount) String() string {
 func (*NameCount) ProtoMessage() {}
 
 func (x *NameCount) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4535,7 @@ func (x *NameCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCount.ProtoReflect.Descriptor instead.
 func (*NameCount) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NameCount) GetName() string {
@@ -4483,7 +4570,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4582,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4595,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Preview) GetRollback() *Rollback {
@@ -4582,7 +4669,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4681,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4694,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ResolveRequest) GetId() string {
@@ -4668,7 +4755,7 @@ type CreateResolutionRequest struct {
 
 func (x *CreateResolutionRequest) Reset() {
 	*x = CreateResolutionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4767,7 @@ func (x *CreateResolutionRequest) String() string {
 func (*CreateResolutionRequest) ProtoMessage() {}
 
 func (x *CreateResolutionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4780,7 @@ func (x *CreateResolutionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResolutionRequest.ProtoReflect.Descriptor instead.
 func (*CreateResolutionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateResolutionRequest) GetId() string {
@@ -4752,7 +4839,7 @@ type ResolutionCounts struct {
 
 func (x *ResolutionCounts) Reset() {
 	*x = ResolutionCounts{}
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4764,7 +4851,7 @@ func (x *ResolutionCounts) String() string {
 func (*ResolutionCounts) ProtoMessage() {}
 
 func (x *ResolutionCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4777,7 +4864,7 @@ func (x *ResolutionCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolutionCounts.ProtoReflect.Descriptor instead.
 func (*ResolutionCounts) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ResolutionCounts) GetMatched() uint64 {
@@ -4837,7 +4924,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4936,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4949,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Resolution) GetId() string {
@@ -4960,7 +5047,7 @@ type ResolutionRequest struct {
 
 func (x *ResolutionRequest) Reset() {
 	*x = ResolutionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5059,7 @@ func (x *ResolutionRequest) String() string {
 func (*ResolutionRequest) ProtoMessage() {}
 
 func (x *ResolutionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5072,7 @@ func (x *ResolutionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolutionRequest.ProtoReflect.Descriptor instead.
 func (*ResolutionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ResolutionRequest) GetId() string {
@@ -5013,7 +5100,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[57]
+	mi := &file_recantpb_recant_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5112,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[57]
+	mi := &file_recantpb_recant_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5125,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListResolutionsRequest) GetId() string {
@@ -5072,7 +5159,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5171,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5184,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -5124,7 +5211,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5223,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5236,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Skip) GetKey() string {
@@ -5178,7 +5265,7 @@ type ListSkipsRequest struct {
 
 func (x *ListSkipsRequest) Reset() {
 	*x = ListSkipsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5277,7 @@ func (x *ListSkipsRequest) String() string {
 func (*ListSkipsRequest) ProtoMessage() {}
 
 func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5290,7 @@ func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsRequest.ProtoReflect.Descriptor instead.
 func (*ListSkipsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListSkipsRequest) GetId() string {
@@ -5245,7 +5332,7 @@ type ListSkipsResponse struct {
 
 func (x *ListSkipsResponse) Reset() {
 	*x = ListSkipsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5344,7 @@ func (x *ListSkipsResponse) String() string {
 func (*ListSkipsResponse) ProtoMessage() {}
 
 func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5357,7 @@ func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsResponse.ProtoReflect.Descriptor instead.
 func (*ListSkipsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListSkipsResponse) GetSkipped() []*Skip {
@@ -5295,7 +5382,7 @@ type GetSecondOperatorRequest struct {
 
 func (x *GetSecondOperatorRequest) Reset() {
 	*x = GetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5394,7 @@ func (x *GetSecondOperatorRequest) String() string {
 func (*GetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5407,7 @@ func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
 }
 
 type SetSecondOperatorRequest struct {
@@ -5333,7 +5420,7 @@ type SetSecondOperatorRequest struct {
 
 func (x *SetSecondOperatorRequest) Reset() {
 	*x = SetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5432,7 @@ func (x *SetSecondOperatorRequest) String() string {
 func (*SetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5445,7 @@ func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*SetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetSecondOperatorRequest) GetRequired() bool {
@@ -5388,7 +5475,7 @@ type SecondOperator struct {
 
 func (x *SecondOperator) Reset() {
 	*x = SecondOperator{}
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5487,7 @@ func (x *SecondOperator) String() string {
 func (*SecondOperator) ProtoMessage() {}
 
 func (x *SecondOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5500,7 @@ func (x *SecondOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondOperator.ProtoReflect.Descriptor instead.
 func (*SecondOperator) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SecondOperator) GetRequired() bool {
@@ -5455,7 +5542,7 @@ type SetSuspensionRequest struct {
 
 func (x *SetSuspensionRequest) Reset() {
 	*x = SetSuspensionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5554,7 @@ func (x *SetSuspensionRequest) String() string {
 func (*SetSuspensionRequest) ProtoMessage() {}
 
 func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5567,7 @@ func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SetSuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetSuspensionRequest) GetActor() string {
@@ -5517,7 +5604,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5616,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5629,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Suspension) GetActor() string {
@@ -5588,7 +5675,7 @@ type ListSuspensionsRequest struct {
 
 func (x *ListSuspensionsRequest) Reset() {
 	*x = ListSuspensionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +5687,7 @@ func (x *ListSuspensionsRequest) String() string {
 func (*ListSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +5700,7 @@ func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
 }
 
 type ListSuspensionsResponse struct {
@@ -5625,7 +5712,7 @@ type ListSuspensionsResponse struct {
 
 func (x *ListSuspensionsResponse) Reset() {
 	*x = ListSuspensionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5724,7 @@ func (x *ListSuspensionsResponse) String() string {
 func (*ListSuspensionsResponse) ProtoMessage() {}
 
 func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5737,7 @@ func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListSuspensionsResponse) GetSuspensions() []*Suspension {
@@ -5672,7 +5759,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5771,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5784,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *IssueTokenRequest) GetSubject() string {
@@ -5739,7 +5826,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +5838,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +5851,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5796,7 +5883,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +5895,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +5908,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
 }
 
 type NodeAddress struct {
@@ -5837,7 +5924,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +5936,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +5949,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -5898,7 +5985,7 @@ type GroupRoute struct {
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5910,7 +5997,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5923,7 +6010,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -5952,7 +6039,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5964,7 +6051,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5977,7 +6064,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -6016,7 +6103,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6028,7 +6115,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6041,7 +6128,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
 }
 
 type NodeStatus struct {
@@ -6064,7 +6151,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6076,7 +6163,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6089,7 +6176,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6177,7 +6264,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6276,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6202,7 +6289,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -6254,7 +6341,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6266,7 +6353,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6366,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -6324,7 +6411,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6336,7 +6423,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6349,7 +6436,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -6397,7 +6484,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6409,7 +6496,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6422,7 +6509,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -6451,7 +6538,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6463,7 +6550,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6476,7 +6563,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -6657,7 +6744,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0ealready_undone\x18\x06 \x01(\x04R\ralreadyUndone\x12\x18\n" +
 	"\aderived\x18\a \x01(\x04R\aderived\x12\x12\n" +
 	"\x04open\x18\b \x01(\x04R\x04open\x12\x1a\n" +
-	"\bresolved\x18\t \x01(\x04R\bresolved\"\xe8\x02\n" +
+	"\bresolved\x18\t \x01(\x04R\bresolved\"\x9a\x03\n" +
 	"\bRollback\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.RollbackStateR\x05state\x12+\n" +
@@ -6669,11 +6756,20 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1f\n" +
 	"\vshards_done\x18\b \x01(\rR\n" +
 	"shardsDone\x12\x16\n" +
-	"\x06shards\x18\t \x01(\rR\x06shards\x12\x1b\n" +
+	"\x06shards\x18\t \x01(\rR\x06shards\x120\n" +
+	"\x06groups\x18\x1e \x03(\v2\x18.recant.v1.GroupProgressR\x06groups\x12\x1b\n" +
 	"\ttraced_to\x18\n" +
 	" \x01(\x06R\btracedTo\x12\x1d\n" +
 	"\n" +
-	"planned_by\x18\v \x01(\tR\tplannedBy\"[\n" +
+	"planned_by\x18\v \x01(\tR\tplannedBy\"\x91\x01\n" +
+	"\rGroupProgress\x12\x1f\n" +
+	"\vfirst_shard\x18\x01 \x01(\rR\n" +
+	"firstShard\x12\x1d\n" +
+	"\n" +
+	"last_shard\x18\x02 \x01(\rR\tlastShard\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
+	"\atargets\x18\x04 \x01(\x04R\atargets\x12\x12\n" +
+	"\x04keys\x18\x05 \x01(\x04R\x04keys\"[\n" +
 	"\x16ControlRollbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x19.recant.v1.RollbackActionR\x06action\"$\n" +
@@ -7087,7 +7183,7 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 }
 
 var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -7128,60 +7224,61 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(*CreateRollbackRequest)(nil),    // 36: recant.v1.CreateRollbackRequest
 	(*RollbackCounts)(nil),           // 37: recant.v1.RollbackCounts
 	(*Rollback)(nil),                 // 38: recant.v1.Rollback
-	(*ControlRollbackRequest)(nil),   // 39: recant.v1.ControlRollbackRequest
-	(*GetRollbackRequest)(nil),       // 40: recant.v1.GetRollbackRequest
-	(*ListRollbacksRequest)(nil),     // 41: recant.v1.ListRollbacksRequest
-	(*ListRollbacksResponse)(nil),    // 42: recant.v1.ListRollbacksResponse
-	(*KeyOutcome)(nil),               // 43: recant.v1.KeyOutcome
-	(*ListRollbackKeysRequest)(nil),  // 44: recant.v1.ListRollbackKeysRequest
-	(*ListRollbackKeysResponse)(nil), // 45: recant.v1.ListRollbackKeysResponse
-	(*Conflict)(nil),                 // 46: recant.v1.Conflict
-	(*ListConflictsRequest)(nil),     // 47: recant.v1.ListConflictsRequest
-	(*ListConflictsResponse)(nil),    // 48: recant.v1.ListConflictsResponse
-	(*GetConflictRequest)(nil),       // 49: recant.v1.GetConflictRequest
-	(*ConflictDetail)(nil),           // 50: recant.v1.ConflictDetail
-	(*ConflictFilter)(nil),           // 51: recant.v1.ConflictFilter
-	(*GroupConflictsRequest)(nil),    // 52: recant.v1.GroupConflictsRequest
-	(*ConflictGroup)(nil),            // 53: recant.v1.ConflictGroup
-	(*GroupConflictsResponse)(nil),   // 54: recant.v1.GroupConflictsResponse
-	(*GetConflictPathRequest)(nil),   // 55: recant.v1.GetConflictPathRequest
-	(*PathStep)(nil),                 // 56: recant.v1.PathStep
-	(*ConflictPath)(nil),             // 57: recant.v1.ConflictPath
-	(*PreviewRollbackRequest)(nil),   // 58: recant.v1.PreviewRollbackRequest
-	(*Difference)(nil),               // 59: recant.v1.Difference
-	(*Sample)(nil),                   // 60: recant.v1.Sample
-	(*NameCount)(nil),                // 61: recant.v1.NameCount
-	(*Preview)(nil),                  // 62: recant.v1.Preview
-	(*ResolveRequest)(nil),           // 63: recant.v1.ResolveRequest
-	(*CreateResolutionRequest)(nil),  // 64: recant.v1.CreateResolutionRequest
-	(*ResolutionCounts)(nil),         // 65: recant.v1.ResolutionCounts
-	(*Resolution)(nil),               // 66: recant.v1.Resolution
-	(*ResolutionRequest)(nil),        // 67: recant.v1.ResolutionRequest
-	(*ListResolutionsRequest)(nil),   // 68: recant.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil),  // 69: recant.v1.ListResolutionsResponse
-	(*Skip)(nil),                     // 70: recant.v1.Skip
-	(*ListSkipsRequest)(nil),         // 71: recant.v1.ListSkipsRequest
-	(*ListSkipsResponse)(nil),        // 72: recant.v1.ListSkipsResponse
-	(*GetSecondOperatorRequest)(nil), // 73: recant.v1.GetSecondOperatorRequest
-	(*SetSecondOperatorRequest)(nil), // 74: recant.v1.SetSecondOperatorRequest
-	(*SecondOperator)(nil),           // 75: recant.v1.SecondOperator
-	(*SetSuspensionRequest)(nil),     // 76: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 77: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 78: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 79: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 80: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 81: recant.v1.IssueTokenResponse
-	(*RoutesRequest)(nil),            // 82: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 83: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 84: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 85: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 86: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 87: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 88: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 89: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 90: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 91: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 92: recant.v1.VouchResponse
+	(*GroupProgress)(nil),            // 39: recant.v1.GroupProgress
+	(*ControlRollbackRequest)(nil),   // 40: recant.v1.ControlRollbackRequest
+	(*GetRollbackRequest)(nil),       // 41: recant.v1.GetRollbackRequest
+	(*ListRollbacksRequest)(nil),     // 42: recant.v1.ListRollbacksRequest
+	(*ListRollbacksResponse)(nil),    // 43: recant.v1.ListRollbacksResponse
+	(*KeyOutcome)(nil),               // 44: recant.v1.KeyOutcome
+	(*ListRollbackKeysRequest)(nil),  // 45: recant.v1.ListRollbackKeysRequest
+	(*ListRollbackKeysResponse)(nil), // 46: recant.v1.ListRollbackKeysResponse
+	(*Conflict)(nil),                 // 47: recant.v1.Conflict
+	(*ListConflictsRequest)(nil),     // 48: recant.v1.ListConflictsRequest
+	(*ListConflictsResponse)(nil),    // 49: recant.v1.ListConflictsResponse
+	(*GetConflictRequest)(nil),       // 50: recant.v1.GetConflictRequest
+	(*ConflictDetail)(nil),           // 51: recant.v1.ConflictDetail
+	(*ConflictFilter)(nil),           // 52: recant.v1.ConflictFilter
+	(*GroupConflictsRequest)(nil),    // 53: recant.v1.GroupConflictsRequest
+	(*ConflictGroup)(nil),            // 54: recant.v1.ConflictGroup
+	(*GroupConflictsResponse)(nil),   // 55: recant.v1.GroupConflictsResponse
+	(*GetConflictPathRequest)(nil),   // 56: recant.v1.GetConflictPathRequest
+	(*PathStep)(nil),                 // 57: recant.v1.PathStep
+	(*ConflictPath)(nil),             // 58: recant.v1.ConflictPath
+	(*PreviewRollbackRequest)(nil),   // 59: recant.v1.PreviewRollbackRequest
+	(*Difference)(nil),               // 60: recant.v1.Difference
+	(*Sample)(nil),                   // 61: recant.v1.Sample
+	(*NameCount)(nil),                // 62: recant.v1.NameCount
+	(*Preview)(nil),                  // 63: recant.v1.Preview
+	(*ResolveRequest)(nil),           // 64: recant.v1.ResolveRequest
+	(*CreateResolutionRequest)(nil),  // 65: recant.v1.CreateResolutionRequest
+	(*ResolutionCounts)(nil),         // 66: recant.v1.ResolutionCounts
+	(*Resolution)(nil),               // 67: recant.v1.Resolution
+	(*ResolutionRequest)(nil),        // 68: recant.v1.ResolutionRequest
+	(*ListResolutionsRequest)(nil),   // 69: recant.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),  // 70: recant.v1.ListResolutionsResponse
+	(*Skip)(nil),                     // 71: recant.v1.Skip
+	(*ListSkipsRequest)(nil),         // 72: recant.v1.ListSkipsRequest
+	(*ListSkipsResponse)(nil),        // 73: recant.v1.ListSkipsResponse
+	(*GetSecondOperatorRequest)(nil), // 74: recant.v1.GetSecondOperatorRequest
+	(*SetSecondOperatorRequest)(nil), // 75: recant.v1.SetSecondOperatorRequest
+	(*SecondOperator)(nil),           // 76: recant.v1.SecondOperator
+	(*SetSuspensionRequest)(nil),     // 77: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 78: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 79: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 80: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 81: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 82: recant.v1.IssueTokenResponse
+	(*RoutesRequest)(nil),            // 83: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 84: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 85: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 86: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 87: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 88: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 89: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 90: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 91: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 92: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 93: recant.v1.VouchResponse
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
@@ -7212,125 +7309,126 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	2,   // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
 	35,  // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
 	37,  // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
-	3,   // 28: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
-	38,  // 29: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
-	4,   // 30: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
-	4,   // 31: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
-	43,  // 32: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
-	5,   // 33: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
-	6,   // 34: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
-	12,  // 35: recant.v1.Conflict.because:type_name -> recant.v1.Ref
-	5,   // 36: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
-	6,   // 37: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
-	7,   // 38: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
-	46,  // 39: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	46,  // 40: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
-	26,  // 41: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
-	13,  // 42: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
-	13,  // 43: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
-	13,  // 44: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
-	5,   // 45: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
-	6,   // 46: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
-	7,   // 47: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
-	51,  // 48: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
-	8,   // 49: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
-	5,   // 50: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
-	6,   // 51: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
-	53,  // 52: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
-	1,   // 53: recant.v1.PathStep.op:type_name -> recant.v1.Op
-	56,  // 54: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
-	4,   // 55: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
-	59,  // 56: recant.v1.Sample.differences:type_name -> recant.v1.Difference
-	38,  // 57: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
-	60,  // 58: recant.v1.Preview.samples:type_name -> recant.v1.Sample
-	61,  // 59: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
-	61,  // 60: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
-	61,  // 61: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
-	9,   // 62: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
-	51,  // 63: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
-	9,   // 64: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
-	2,   // 65: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
-	51,  // 66: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
-	9,   // 67: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
-	65,  // 68: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
-	66,  // 69: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
-	10,  // 70: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
-	70,  // 71: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
-	77,  // 72: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	83,  // 73: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	84,  // 74: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	88,  // 75: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	87,  // 76: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	89,  // 77: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	14,  // 78: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	17,  // 79: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	20,  // 80: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	22,  // 81: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	24,  // 82: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	28,  // 83: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	30,  // 84: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
-	31,  // 85: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
-	36,  // 86: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	39,  // 87: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	40,  // 88: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	41,  // 89: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	44,  // 90: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	47,  // 91: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	49,  // 92: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	52,  // 93: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
-	55,  // 94: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
-	58,  // 95: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
-	63,  // 96: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
-	64,  // 97: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
-	67,  // 98: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
-	67,  // 99: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
-	68,  // 100: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
-	71,  // 101: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
-	73,  // 102: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
-	74,  // 103: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
-	76,  // 104: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	78,  // 105: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	80,  // 106: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	82,  // 107: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	86,  // 108: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	91,  // 109: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	15,  // 110: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	19,  // 111: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	21,  // 112: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	23,  // 113: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	25,  // 114: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	29,  // 115: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	29,  // 116: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
-	34,  // 117: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
-	38,  // 118: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	38,  // 119: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	38,  // 120: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	42,  // 121: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	45,  // 122: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	48,  // 123: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	50,  // 124: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	54,  // 125: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
-	57,  // 126: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
-	62,  // 127: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
-	12,  // 128: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
-	66,  // 129: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
-	66,  // 130: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
-	66,  // 131: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
-	69,  // 132: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
-	72,  // 133: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
-	75,  // 134: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
-	75,  // 135: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
-	77,  // 136: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	79,  // 137: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	81,  // 138: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	85,  // 139: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	90,  // 140: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	92,  // 141: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	110, // [110:142] is the sub-list for method output_type
-	78,  // [78:110] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	39,  // 28: recant.v1.Rollback.groups:type_name -> recant.v1.GroupProgress
+	3,   // 29: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
+	38,  // 30: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
+	4,   // 31: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
+	4,   // 32: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
+	44,  // 33: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
+	5,   // 34: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
+	6,   // 35: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
+	12,  // 36: recant.v1.Conflict.because:type_name -> recant.v1.Ref
+	5,   // 37: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
+	6,   // 38: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
+	7,   // 39: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
+	47,  // 40: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
+	47,  // 41: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
+	26,  // 42: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
+	13,  // 43: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
+	13,  // 44: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
+	13,  // 45: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
+	5,   // 46: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
+	6,   // 47: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
+	7,   // 48: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
+	52,  // 49: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
+	8,   // 50: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
+	5,   // 51: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
+	6,   // 52: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
+	54,  // 53: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
+	1,   // 54: recant.v1.PathStep.op:type_name -> recant.v1.Op
+	57,  // 55: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
+	4,   // 56: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
+	60,  // 57: recant.v1.Sample.differences:type_name -> recant.v1.Difference
+	38,  // 58: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
+	61,  // 59: recant.v1.Preview.samples:type_name -> recant.v1.Sample
+	62,  // 60: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
+	62,  // 61: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
+	62,  // 62: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
+	9,   // 63: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
+	52,  // 64: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
+	9,   // 65: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
+	2,   // 66: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
+	52,  // 67: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
+	9,   // 68: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
+	66,  // 69: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
+	67,  // 70: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
+	10,  // 71: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
+	71,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
+	78,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	84,  // 74: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	85,  // 75: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	89,  // 76: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	88,  // 77: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	90,  // 78: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	14,  // 79: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	17,  // 80: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	20,  // 81: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	22,  // 82: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	24,  // 83: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	28,  // 84: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	30,  // 85: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	31,  // 86: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	36,  // 87: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	40,  // 88: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	41,  // 89: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	42,  // 90: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	45,  // 91: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	48,  // 92: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	50,  // 93: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	53,  // 94: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
+	56,  // 95: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
+	59,  // 96: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
+	64,  // 97: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
+	65,  // 98: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
+	68,  // 99: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
+	68,  // 100: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
+	69,  // 101: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	72,  // 102: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	74,  // 103: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	75,  // 104: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	77,  // 105: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	79,  // 106: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	81,  // 107: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	83,  // 108: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	87,  // 109: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	92,  // 110: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	15,  // 111: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	19,  // 112: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	21,  // 113: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	23,  // 114: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	25,  // 115: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	29,  // 116: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	29,  // 117: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	34,  // 118: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	38,  // 119: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	38,  // 120: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	38,  // 121: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	43,  // 122: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	46,  // 123: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	49,  // 124: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	51,  // 125: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	55,  // 126: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
+	58,  // 127: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
+	63,  // 128: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
+	12,  // 129: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
+	67,  // 130: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
+	67,  // 131: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
+	67,  // 132: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
+	70,  // 133: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	73,  // 134: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	76,  // 135: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	76,  // 136: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	78,  // 137: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	80,  // 138: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	82,  // 139: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	86,  // 140: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	91,  // 141: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	93,  // 142: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	111, // [111:143] is the sub-list for method output_type
+	79,  // [79:111] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -7347,16 +7445,16 @@ func file_recantpb_recant_proto_init() {
 		(*StreamResponse_Write)(nil),
 		(*StreamResponse_Error)(nil),
 	}
-	file_recantpb_recant_proto_msgTypes[36].OneofWrappers = []any{}
-	file_recantpb_recant_proto_msgTypes[40].OneofWrappers = []any{}
-	file_recantpb_recant_proto_msgTypes[42].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[37].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[41].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   82,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

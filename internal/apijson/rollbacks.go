@@ -46,11 +46,22 @@ func rollbackForm(r *recantpb.Rollback) any {
 		Counts     counts             `json:"counts"`
 		ShardsDone uint32             `json:"shards_done"`
 		Shards     uint32             `json:"shards"`
+		Groups     []any              `json:"groups,omitempty"`
 		TracedTo   version            `json:"traced_to,omitzero"`
 	}{
 		r.Id, Name(r.State), r.Select, r.StartedBy, r.Reason, version(r.Cut),
-		countsForm(r.Counts), r.ShardsDone, r.Shards, version(r.TracedTo),
+		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo),
 	}
+}
+
+func groupProgressForm(g *recantpb.GroupProgress) any {
+	return struct {
+		FirstShard uint32 `json:"first_shard"`
+		LastShard  uint32 `json:"last_shard"`
+		Done       bool   `json:"done"`
+		Targets    uint64 `json:"targets"`
+		Keys       uint64 `json:"keys"`
+	}{g.FirstShard, g.LastShard, g.Done, g.Targets, g.Keys}
 }
 
 func rollbacksForm(r *recantpb.ListRollbacksResponse) any {

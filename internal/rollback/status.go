@@ -2,6 +2,8 @@ package rollback
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,7 +70,7 @@ func (s *Rollbacks) statusAfter(ctx context.Context, rec *record) (*recantpb.Rol
 }
 
 func (s *Rollbacks) status(ctx context.Context, rec *record) (*recantpb.Rollback, error) {
-	sum, shardsDone, err := s.sumTallies(ctx, rec)
+	sum, groups, err := s.sumTallies(ctx, rec)
 	if err != nil {
 		return nil, err
 	}
@@ -77,30 +79,45 @@ func (s *Rollbacks) status(ctx context.Context, rec *record) (*recantpb.Rollback
 		return nil, err
 	}
 	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
-	return s.describe(rec, sum, shardsDone, traced), nil
+	status := s.describe(rec, sum, s.shardsDone(groups), traced)
+	status.Groups = groups
+	return status, nil
 }
 
 // sumTallies adds up the groups' progress. For a paused or cancelled rollback it also makes sure
 // that every group has stopped, so nobody is told so while a revert can still happen.
-func (s *Rollbacks) sumTallies(ctx context.Context, rec *record) (sum totals, shardsDone uint32, err error) {
+func (s *Rollbacks) sumTallies(ctx context.Context, rec *record) (sum totals, groups []*recantpb.GroupProgress, err error) {
 	layout := s.rt.Layout()
 	if rec.state == planned || rec.state == complete {
-		return rec.Totals, layout.Shards, nil
+		return rec.Totals, nil, nil
 	}
 	req := &pb.TallyRequest{Pass: rec.pass()}
 	if rec.state == paused || rec.state == cancelled {
 		req.Fence = uint64(rec.version)
 	}
 	tallies, err := s.tally.CallAll(ctx, toEach(s.targetGroups(rec.targets()), req))
-	shardsDone = layout.Shards
-	for g, tally := range tallies {
+	for _, g := range slices.Sorted(maps.Keys(tallies)) {
+		tally := tallies[g]
 		sum.add(tally)
 		s.rt.Clock().Observe(hlc.Timestamp(tally.GetDecidedAt()))
-		if !tally.GetDone() {
-			shardsDone -= layout.ShardCount(g)
+		first, last := layout.ShardRange(g)
+		groups = append(groups, &recantpb.GroupProgress{
+			FirstShard: first, LastShard: last, Done: tally.GetDone(), Targets: tally.GetTargets(),
+			Keys: tally.GetReverted() + tally.GetConflict() + tally.GetAlreadyUndone(),
+		})
+	}
+	return sum, groups, err
+}
+
+// shardsDone counts the shards that no group is still working on.
+func (s *Rollbacks) shardsDone(groups []*recantpb.GroupProgress) uint32 {
+	done := s.rt.Layout().Shards
+	for _, g := range groups {
+		if !g.GetDone() {
+			done -= g.GetLastShard() - g.GetFirstShard() + 1
 		}
 	}
-	return sum, shardsDone, err
+	return done
 }
 
 func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {

@@ -12,3 +12,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A delay in one direction moved the agreed time by half of it, although every clock was right. `sim.TestALopsidedDelayMovesNoVersion`.
 - Pebble retried a compaction of a damaged level-0 table in a tight loop, and after a restart the reading of its statistics too. `sim.TestACompactionThatMeetsDamage`, `sim.TestARestartThatMeetsDamage`.
 - A rollback's status spun for ever on the node that ran the trace, if its caller hung up while the trace was behind. `sim.TestAStatusRequestEndsWithItsCaller`.
+- A rollback judged the same chunk again and again, with no pause, while an earlier call's chunk was in flight on a leader that had been cut off. It now waits for that chunk. `sim.TestSeeds` hangs on this in about 1 seed of 1,000; no scenario sets it up.

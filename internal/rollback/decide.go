@@ -63,10 +63,14 @@ func (s *Rollbacks) handleDecide(ctx context.Context, r *replica.Replica, req *p
 	}
 	defer w.job.Pause()
 	err = w.run(ctx, w.set.Candidates(ctx, w.job, r.Store(), s.heldBy(r), hlc.Timestamp(tally.GetCursor())))
-	if errors.Is(err, errSuperseded) {
-		err = nil
+	if !errors.Is(err, errSuperseded) {
+		return w.tally, err
 	}
-	return w.tally, err
+	// The other call's chunk may still be in flight. Until it is applied, each new call would repeat this one.
+	if err := r.Update(ctx, replica.Bulk, func(*store.Writer) error { return nil }); err != nil {
+		return nil, err
+	}
+	return readTally(r.Store(), req.GetPass())
 }
 
 func (s *Rollbacks) heldBy(r *replica.Replica) func(key string) bool {

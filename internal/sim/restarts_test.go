@@ -271,6 +271,27 @@ func TestARebootedNodeWaitsForADeadOneUntilItIsVouchedFor(t *testing.T) {
 	})
 }
 
+// The rebooted replica cannot know that it never acknowledged the entry, which has now gone with its only holder's disk.
+func TestAFloorThatNoDiskHoldsNeedsAVouch(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		rebooted, third := others[0], others[1]
+		rebooted.losePower(0)
+		third.kill()
+		if _, err := s.tryWrite(leader); recantpb.CodeOf(err) != recantpb.Code_CODE_OUTCOME_UNKNOWN {
+			t.Fatalf("a write to a leader with no majority gave %v", err)
+		}
+		rebooted.start()
+		rebooted.awaitState("doubtful", third)
+		leader.lose(dataDir)
+		third.start()
+		leader.start()
+		s.requireNoService(s.machines...)
+		rebooted.awaitState("catching_up")
+		s.vouchIfStranded(others)
+	})
+}
+
 func TestEveryMachineLosesPowerAtOnce(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		for _, m := range s.machines {

@@ -18,7 +18,8 @@ type storm struct {
 	*world
 	// frail machines are the only ones whose disks lose synced data. They are a minority of any group,
 	// which is all that the promises cover.
-	frail []*machine
+	frail    []*machine
+	lostData atomic.Bool
 	// adrift is the machine whose clock goes wrong.
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
@@ -89,6 +90,9 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 	}
 	episodes.Wait()
 	w.logf("healed")
+	if s.lostData.Load() {
+		w.vouchIfStranded(w.except(s.frail...))
+	}
 	return s.noTrueTime()
 }
 
@@ -281,20 +285,25 @@ func (e episode) failedWrite() {
 	})
 }
 
+func (e episode) victim() *machine {
+	e.lostData.Store(true)
+	return pick(e.Rand, e.frail...)
+}
+
 func (e episode) oldDisk() {
-	m := pick(e.Rand, e.frail...)
+	m := e.victim()
 	image := m.disk.Snapshot()
 	time.Sleep(e.span())
 	e.takeDown(m, func(m *machine) { m.swapDisk(image) })
 }
 
 func (e episode) emptyDisk() {
-	e.takeDown(pick(e.Rand, e.frail...), func(m *machine) { m.lose(pick(e.Rand, dataDir, dataDir, logDir, dataDir+"/store")) })
+	e.takeDown(e.victim(), func(m *machine) { m.lose(pick(e.Rand, dataDir, dataDir, logDir, dataDir+"/store")) })
 }
 
 // damage flips a bit under a running node or before a restart, or deletes a file.
 func (e episode) damage() {
-	m := pick(e.Rand, e.frail...)
+	m := e.victim()
 	files := m.disk.Files(pick(e.Rand, logDir, historyDir, rowsDir))
 	if len(files) == 0 {
 		return

@@ -9,7 +9,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Retrying the batch "delete k, put k" on an absent key deleted it: the delete, rejected at first, was judged again after the put. Such rejections are now remembered. `records.TestARetriedBatchDoesNotApplyARejectedItemAfterALaterOne`.
 - An emptied node fetched copies for as long as writes went on: the leader asked for its newest position, which no copy ever reached. It now asks for the start of its log. `sim.TestAnEmptiedNodeRejoinsWhileWritesGoOn`.
 - A node that held no group had no peers, trusted its own clock, and pushed versions a minute ahead. `sim.TestOneWrongClockMovesNoVersion`.
-- A delay in one direction moved the agreed time by half of it, although every clock was right. `sim.TestALopsidedDelayMovesNoVersion`.
+- A delay in one direction moved the agreed time by half of it, although every clock was right. The first fix trusted the node's own clock within the error of a slow link, which let a wrong one through. `sim.TestALopsidedDelayMovesNoVersion`, `sim.TestASlowLinkDoesNotMakeAWrongClockLookRight`.
 - Pebble retried a compaction of a damaged level-0 table in a tight loop, and after a restart the reading of its statistics too. `sim.TestACompactionThatMeetsDamage`, `sim.TestARestartThatMeetsDamage`.
 - A rollback's status spun for ever on the node that ran the trace, if its caller hung up while the trace was behind. `sim.TestAStatusRequestEndsWithItsCaller`.
 - A rollback judged the same chunk again and again, with no pause, while an earlier call's chunk was in flight on a leader that had been cut off. It now waits for that chunk. `sim.TestSeeds` hangs on this in about 1 seed of 1,000; no scenario sets it up.

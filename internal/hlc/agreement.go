@@ -62,10 +62,11 @@ type trip struct {
 }
 
 // estimate turns a peer's clock into one of ours. A trip may have been slow in either direction alone,
-// so a long one only bounds the answer. Within those bounds the peer is taken to agree with own.
-func (t trip) estimate(clock, own time.Duration) time.Duration {
+// so a long one only bounds the answer. Within those bounds the peer is taken to agree with the time
+// that this node already believes.
+func (t trip) estimate(clock, believed time.Duration) time.Duration {
 	doubt := max(0, t.length-quickTrip) / 2
-	return min(max(own, clock+t.lead-doubt), clock+t.lead+doubt)
+	return min(max(believed, clock+t.lead-doubt), clock+t.lead+doubt)
 }
 
 // NewAgreement returns an agreement between this node and its peers, given as zones by name.
@@ -121,15 +122,16 @@ func (a *Agreement) Settle() {
 	now := a.clock.monotonic()
 	own := a.ownWall()
 	walls := map[string][]time.Duration{a.zone: {own}}
+	believed := cmp.Or(time.Duration(a.clock.offset.Load()), own)
 	var agreed []time.Duration
 	for _, p := range a.peers {
 		if len(p.trips) == 0 || now-p.received > sampleLife {
 			continue
 		}
 		best := slices.MinFunc(p.trips, func(x, y trip) int { return cmp.Compare(x.length, y.length) })
-		walls[p.zone] = append(walls[p.zone], best.estimate(p.last.Wall, own))
+		walls[p.zone] = append(walls[p.zone], best.estimate(p.last.Wall, believed))
 		if p.last.Agreed != 0 {
-			agreed = append(agreed, best.estimate(p.last.Agreed, own))
+			agreed = append(agreed, best.estimate(p.last.Agreed, believed))
 		}
 	}
 	var zones []time.Duration

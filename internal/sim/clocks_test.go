@@ -53,3 +53,24 @@ func TestALopsidedDelayMovesNoVersion(t *testing.T) {
 		heal()
 	})
 }
+
+func TestASlowLinkDoesNotMakeAWrongClockLookRight(t *testing.T) {
+	const skew = 200 * time.Millisecond
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		adrift, others := s.roles()
+		adrift.skew.Store(int64(skew))
+		var heals []func()
+		for _, m := range others {
+			heals = append(heals, s.network.Delay(adrift.host, m.host, 500*time.Millisecond), s.network.Delay(m.host, adrift.host, 500*time.Millisecond))
+		}
+		for range 10 {
+			time.Sleep(500 * time.Millisecond)
+			if status, err := adrift.status(); err == nil && math.Abs(status.Nodes[0].ClockOffsetMs-float64(skew.Milliseconds())) > float64(clockTolerance.Milliseconds()) {
+				t.Fatalf("the agreed time has moved: %v", status.Nodes[0])
+			}
+		}
+		for _, heal := range heals {
+			heal()
+		}
+	})
+}

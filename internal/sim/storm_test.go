@@ -24,8 +24,8 @@ type storm struct {
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
 	busy map[*machine]*atomic.Bool
-	// When the clock was first set back, and when a node was first restarted.
-	firstLag, firstRestart atomic.Pointer[time.Time]
+
+	firstLag, firstLead, firstDelay, firstRestart first
 }
 
 // episode is one fault, with its own random numbers.
@@ -96,16 +96,39 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 	return s.noTrueTime()
 }
 
-// noTrueTime returns the stretch in which versions may be behind the real time. A node that starts
-// and hears only one other clock takes the earlier of the two, until it hears a third.
+// noTrueTime returns the stretch in which a node that started beside a wrong clock may have had no way
+// to outvote it. With only one other clock heard, it takes the earlier. Over slow links, it cannot
+// tell a clock that is ahead from a packet that is late.
 func (s *storm) noTrueTime() []history.Window {
-	lag, restart := s.firstLag.Load(), s.firstRestart.Load()
-	if lag == nil || restart == nil {
+	from := onceAll(&s.firstLag, &s.firstRestart)
+	if lead := onceAll(&s.firstLead, &s.firstDelay, &s.firstRestart); from == nil || lead != nil && lead.Before(*from) {
+		from = lead
+	}
+	if from == nil {
 		return nil
 	}
 	s.awaitHealth()
-	time.Sleep(500 * time.Millisecond) // a few rounds of heartbeats
-	return []history.Window{{Kind: history.NoTrueTime, From: slices.MaxFunc([]time.Time{*lag, *restart}, time.Time.Compare), To: time.Now()}}
+	time.Sleep(3 * time.Second) // the agreed time is a median of the last three seconds
+	return []history.Window{{Kind: history.NoTrueTime, From: *from, To: time.Now()}}
+}
+
+// first is when something first happened, or nil.
+type first struct{ atomic.Pointer[time.Time] }
+
+func (f *first) note() { f.CompareAndSwap(nil, new(time.Now())) }
+
+// onceAll returns when the last of some things first happened, or nil if one never did.
+func onceAll(things ...*first) (last *time.Time) {
+	for _, f := range things {
+		at := f.Load()
+		if at == nil {
+			return nil
+		}
+		if last == nil || at.After(*last) {
+			last = at
+		}
+	}
+	return last
 }
 
 // span is a fault's length: shorter than a heartbeat, about an election, or several.
@@ -168,6 +191,7 @@ func (e episode) delay() {
 	side, other := e.sides()
 	d := pick(e.Rand, 20*time.Millisecond, 150*time.Millisecond, 700*time.Millisecond)
 	e.logf("delay %s -> %v by up to %v", side[0], other, d)
+	e.firstDelay.note()
 	heal := func() {}
 	for _, to := range other {
 		heal = both(heal, e.network.Delay(side[0].host, to.host, d))
@@ -180,7 +204,9 @@ func (e episode) stepClock() {
 	skew := pick(e.Rand, 0, 500*time.Millisecond, time.Minute, 365*24*time.Hour) * pick[time.Duration](e.Rand, -1, 1)
 	e.logf("%s: the clock is off by %v", e.adrift, skew)
 	if e.adrift.skew.Store(int64(skew)); skew < 0 {
-		e.firstLag.CompareAndSwap(nil, new(time.Now()))
+		e.firstLag.note()
+	} else if skew > 0 {
+		e.firstLead.note()
 	}
 }
 
@@ -205,7 +231,7 @@ func (e episode) takeDown(m *machine, end func(*machine)) {
 	}
 	end(m)
 	e.last(m.start)
-	e.firstRestart.CompareAndSwap(nil, new(time.Now()))
+	e.firstRestart.note()
 	e.busy[m].Store(false)
 }
 

@@ -61,11 +61,15 @@ type world struct {
 	diary    diary
 }
 
+var bubbles int
+
 // simulate runs test in a bubble, on a new cluster that has a leader for every group.
 func simulate(t *testing.T, s shape, test func(w *world)) {
 	// Libraries pool channels, which belong to the bubble that made them. Two collections empty the pools.
-	defer runtime.GC()
-	defer runtime.GC()
+	if bubbles++; bubbles > 1 {
+		runtime.GC()
+		runtime.GC()
+	}
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, s)
 		t.Cleanup(w.end)

@@ -28,7 +28,7 @@ type method[Req, Resp any] func(recantpb.RecantClient, context.Context, Req, ...
 
 // call makes one attempt at one node, with no causal token and no retry.
 func call[Req, Resp any](m *machine, rpc method[Req, Resp], req Req) (resp Resp, err error) {
-	conn, err := grpc.NewClient("passthrough:///"+m.address(), 
+	conn, err := grpc.NewClient("passthrough:///"+m.address(),
 		grpc.WithContextDialer(m.world.callers.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		return resp, err

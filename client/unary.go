@@ -26,6 +26,10 @@ var mutating = map[string]bool{
 	recantpb.Recant_ControlRollback_FullMethodName: true,
 	recantpb.Recant_SetSuspension_FullMethodName:   true,
 	recantpb.Recant_IssueToken_FullMethodName:      true,
+	recantpb.Recant_Revoke_FullMethodName:          true,
+	recantpb.Recant_RotateKeys_FullMethodName:      true,
+	recantpb.Recant_RetireKeys_FullMethodName:      true,
+	recantpb.Recant_SetProvider_FullMethodName:     true,
 	recantpb.Recant_Vouch_FullMethodName:           true,
 }
 

@@ -5875,6 +5875,408 @@ func (x *IssueTokenResponse) GetExpiresUnixS() int64 {
 	return 0
 }
 
+// Exactly one of id and subject is given.
+type RevokeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *RevokeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type RotateKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeysRequest) Reset() {
+	*x = RotateKeysRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeysRequest) ProtoMessage() {}
+
+func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
+func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *RotateKeysRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type RetireKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireKeysRequest) Reset() {
+	*x = RetireKeysRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireKeysRequest) ProtoMessage() {}
+
+func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
+func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *RetireKeysRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type SetProviderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent removes the provider.
+	Provider      *Provider `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Reason        string    `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProviderRequest) Reset() {
+	*x = SetProviderRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProviderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProviderRequest) ProtoMessage() {}
+
+func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
+func (*SetProviderRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *SetProviderRequest) GetProvider() *Provider {
+	if x != nil {
+		return x.Provider
+	}
+	return nil
+}
+
+func (x *SetProviderRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type Provider struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Issuer   string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Audience string                 `protobuf:"bytes,2,opt,name=audience,proto3" json:"audience,omitempty"`
+	// "sub" if empty.
+	SubjectClaim  string      `protobuf:"bytes,3,opt,name=subject_claim,json=subjectClaim,proto3" json:"subject_claim,omitempty"`
+	SubjectPrefix string      `protobuf:"bytes,4,opt,name=subject_prefix,json=subjectPrefix,proto3" json:"subject_prefix,omitempty"`
+	Rules         []*RoleRule `protobuf:"bytes,5,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provider) Reset() {
+	*x = Provider{}
+	mi := &file_recantpb_recant_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provider) ProtoMessage() {}
+
+func (x *Provider) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provider.ProtoReflect.Descriptor instead.
+func (*Provider) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *Provider) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Provider) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
+func (x *Provider) GetSubjectClaim() string {
+	if x != nil {
+		return x.SubjectClaim
+	}
+	return ""
+}
+
+func (x *Provider) GetSubjectPrefix() string {
+	if x != nil {
+		return x.SubjectPrefix
+	}
+	return ""
+}
+
+func (x *Provider) GetRules() []*RoleRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// RoleRule gives roles to the tokens whose claim is the value, or is a list that holds it.
+type RoleRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Roles         []string               `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	Prefixes      []string               `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoleRule) Reset() {
+	*x = RoleRule{}
+	mi := &file_recantpb_recant_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleRule) ProtoMessage() {}
+
+func (x *RoleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleRule.ProtoReflect.Descriptor instead.
+func (*RoleRule) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *RoleRule) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *RoleRule) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *RoleRule) GetRoles() []string {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *RoleRule) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+type SignInChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new version of the system record `_signin`.
+	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The generation of signing keys that new tokens get.
+	Generation    uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInChange) Reset() {
+	*x = SignInChange{}
+	mi := &file_recantpb_recant_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInChange) ProtoMessage() {}
+
+func (x *SignInChange) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInChange.ProtoReflect.Descriptor instead.
+func (*SignInChange) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *SignInChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SignInChange) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type RoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5883,7 +6285,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5895,7 +6297,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5908,7 +6310,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
 }
 
 type NodeAddress struct {
@@ -5924,7 +6326,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5936,7 +6338,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5949,7 +6351,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -5985,7 +6387,7 @@ type GroupRoute struct {
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5997,7 +6399,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6010,7 +6412,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -6039,7 +6441,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6453,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6466,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -6103,7 +6505,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6517,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6530,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{83}
 }
 
 type NodeStatus struct {
@@ -6151,7 +6553,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6565,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6578,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6264,7 +6666,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6678,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6691,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -6341,7 +6743,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6353,7 +6755,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6366,7 +6768,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -6411,7 +6813,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6423,7 +6825,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6436,7 +6838,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -6484,7 +6886,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6496,7 +6898,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6509,7 +6911,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -6538,7 +6940,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6550,7 +6952,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6563,7 +6965,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -7001,7 +7403,34 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x12IssueTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12$\n" +
-	"\x0eexpires_unix_s\x18\x03 \x01(\x03R\fexpiresUnixS\"\x0f\n" +
+	"\x0eexpires_unix_s\x18\x03 \x01(\x03R\fexpiresUnixS\"Q\n" +
+	"\rRevokeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"+\n" +
+	"\x11RotateKeysRequest\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"+\n" +
+	"\x11RetireKeysRequest\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"]\n" +
+	"\x12SetProviderRequest\x12/\n" +
+	"\bprovider\x18\x01 \x01(\v2\x13.recant.v1.ProviderR\bprovider\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x01\n" +
+	"\bProvider\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1a\n" +
+	"\baudience\x18\x02 \x01(\tR\baudience\x12#\n" +
+	"\rsubject_claim\x18\x03 \x01(\tR\fsubjectClaim\x12%\n" +
+	"\x0esubject_prefix\x18\x04 \x01(\tR\rsubjectPrefix\x12)\n" +
+	"\x05rules\x18\x05 \x03(\v2\x13.recant.v1.RoleRuleR\x05rules\"h\n" +
+	"\bRoleRule\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
+	"\x05roles\x18\x03 \x03(\tR\x05roles\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"H\n" +
+	"\fSignInChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\"\x0f\n" +
 	"\rRoutesRequest\"I\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -7134,7 +7563,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"SkipReason\x12\x1b\n" +
 	"\x17SKIP_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13SKIP_REASON_CHANGED\x10\x01\x12\x1d\n" +
-	"\x19SKIP_REASON_NOT_MERGEABLE\x10\x022\x80\x12\n" +
+	"\x19SKIP_REASON_NOT_MERGEABLE\x10\x022\x8e\x14\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
@@ -7165,7 +7594,13 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\rSetSuspension\x12\x1f.recant.v1.SetSuspensionRequest\x1a\x15.recant.v1.Suspension\x12X\n" +
 	"\x0fListSuspensions\x12!.recant.v1.ListSuspensionsRequest\x1a\".recant.v1.ListSuspensionsResponse\x12I\n" +
 	"\n" +
-	"IssueToken\x12\x1c.recant.v1.IssueTokenRequest\x1a\x1d.recant.v1.IssueTokenResponse\x12=\n" +
+	"IssueToken\x12\x1c.recant.v1.IssueTokenRequest\x1a\x1d.recant.v1.IssueTokenResponse\x12;\n" +
+	"\x06Revoke\x12\x18.recant.v1.RevokeRequest\x1a\x17.recant.v1.SignInChange\x12C\n" +
+	"\n" +
+	"RotateKeys\x12\x1c.recant.v1.RotateKeysRequest\x1a\x17.recant.v1.SignInChange\x12C\n" +
+	"\n" +
+	"RetireKeys\x12\x1c.recant.v1.RetireKeysRequest\x1a\x17.recant.v1.SignInChange\x12E\n" +
+	"\vSetProvider\x12\x1d.recant.v1.SetProviderRequest\x1a\x17.recant.v1.SignInChange\x12=\n" +
 	"\x06Routes\x12\x18.recant.v1.RoutesRequest\x1a\x19.recant.v1.RoutesResponse\x12=\n" +
 	"\x06Status\x12\x18.recant.v1.StatusRequest\x1a\x19.recant.v1.StatusResponse\x12:\n" +
 	"\x05Vouch\x12\x17.recant.v1.VouchRequest\x1a\x18.recant.v1.VouchResponseB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
@@ -7183,7 +7618,7 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 }
 
 var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -7268,17 +7703,24 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(*ListSuspensionsResponse)(nil),  // 80: recant.v1.ListSuspensionsResponse
 	(*IssueTokenRequest)(nil),        // 81: recant.v1.IssueTokenRequest
 	(*IssueTokenResponse)(nil),       // 82: recant.v1.IssueTokenResponse
-	(*RoutesRequest)(nil),            // 83: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 84: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 85: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 86: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 87: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 88: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 89: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 90: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 91: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 92: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 93: recant.v1.VouchResponse
+	(*RevokeRequest)(nil),            // 83: recant.v1.RevokeRequest
+	(*RotateKeysRequest)(nil),        // 84: recant.v1.RotateKeysRequest
+	(*RetireKeysRequest)(nil),        // 85: recant.v1.RetireKeysRequest
+	(*SetProviderRequest)(nil),       // 86: recant.v1.SetProviderRequest
+	(*Provider)(nil),                 // 87: recant.v1.Provider
+	(*RoleRule)(nil),                 // 88: recant.v1.RoleRule
+	(*SignInChange)(nil),             // 89: recant.v1.SignInChange
+	(*RoutesRequest)(nil),            // 90: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 91: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 92: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 93: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 94: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 95: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 96: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 97: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 98: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 99: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 100: recant.v1.VouchResponse
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
@@ -7355,80 +7797,90 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	10,  // 71: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
 	71,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
 	78,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	84,  // 74: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	85,  // 75: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	89,  // 76: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	88,  // 77: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	90,  // 78: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	14,  // 79: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	17,  // 80: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	20,  // 81: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	22,  // 82: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	24,  // 83: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	28,  // 84: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	30,  // 85: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
-	31,  // 86: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
-	36,  // 87: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	40,  // 88: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	41,  // 89: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	42,  // 90: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	45,  // 91: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	48,  // 92: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	50,  // 93: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	53,  // 94: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
-	56,  // 95: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
-	59,  // 96: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
-	64,  // 97: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
-	65,  // 98: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
-	68,  // 99: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
-	68,  // 100: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
-	69,  // 101: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
-	72,  // 102: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
-	74,  // 103: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
-	75,  // 104: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
-	77,  // 105: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	79,  // 106: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	81,  // 107: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	83,  // 108: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	87,  // 109: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	92,  // 110: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	15,  // 111: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	19,  // 112: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	21,  // 113: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	23,  // 114: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	25,  // 115: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	29,  // 116: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	29,  // 117: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
-	34,  // 118: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
-	38,  // 119: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	38,  // 120: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	38,  // 121: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	43,  // 122: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	46,  // 123: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	49,  // 124: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	51,  // 125: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	55,  // 126: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
-	58,  // 127: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
-	63,  // 128: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
-	12,  // 129: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
-	67,  // 130: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
-	67,  // 131: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
-	67,  // 132: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
-	70,  // 133: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
-	73,  // 134: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
-	76,  // 135: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
-	76,  // 136: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
-	78,  // 137: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	80,  // 138: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	82,  // 139: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	86,  // 140: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	91,  // 141: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	93,  // 142: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	111, // [111:143] is the sub-list for method output_type
-	79,  // [79:111] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	87,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
+	88,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
+	91,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	92,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	96,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	95,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	97,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	14,  // 81: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	17,  // 82: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	20,  // 83: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	22,  // 84: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	24,  // 85: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	28,  // 86: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	30,  // 87: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	31,  // 88: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	36,  // 89: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	40,  // 90: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	41,  // 91: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	42,  // 92: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	45,  // 93: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	48,  // 94: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	50,  // 95: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	53,  // 96: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
+	56,  // 97: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
+	59,  // 98: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
+	64,  // 99: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
+	65,  // 100: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
+	68,  // 101: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
+	68,  // 102: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
+	69,  // 103: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	72,  // 104: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	74,  // 105: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	75,  // 106: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	77,  // 107: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	79,  // 108: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	81,  // 109: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	83,  // 110: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
+	84,  // 111: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
+	85,  // 112: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
+	86,  // 113: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
+	90,  // 114: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	94,  // 115: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	99,  // 116: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	15,  // 117: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	19,  // 118: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	21,  // 119: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	23,  // 120: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	25,  // 121: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	29,  // 122: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	29,  // 123: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	34,  // 124: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	38,  // 125: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	38,  // 126: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	38,  // 127: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	43,  // 128: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	46,  // 129: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	49,  // 130: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	51,  // 131: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	55,  // 132: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
+	58,  // 133: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
+	63,  // 134: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
+	12,  // 135: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
+	67,  // 136: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
+	67,  // 137: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
+	67,  // 138: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
+	70,  // 139: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	73,  // 140: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	76,  // 141: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	76,  // 142: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	78,  // 143: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	80,  // 144: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	82,  // 145: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	89,  // 146: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
+	89,  // 147: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
+	89,  // 148: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
+	89,  // 149: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
+	93,  // 150: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	98,  // 151: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	100, // 152: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	117, // [117:153] is the sub-list for method output_type
+	81,  // [81:117] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -7454,7 +7906,7 @@ func file_recantpb_recant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   83,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

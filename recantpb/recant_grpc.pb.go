@@ -48,6 +48,10 @@ const (
 	Recant_SetSuspension_FullMethodName     = "/recant.v1.Recant/SetSuspension"
 	Recant_ListSuspensions_FullMethodName   = "/recant.v1.Recant/ListSuspensions"
 	Recant_IssueToken_FullMethodName        = "/recant.v1.Recant/IssueToken"
+	Recant_Revoke_FullMethodName            = "/recant.v1.Recant/Revoke"
+	Recant_RotateKeys_FullMethodName        = "/recant.v1.Recant/RotateKeys"
+	Recant_RetireKeys_FullMethodName        = "/recant.v1.Recant/RetireKeys"
+	Recant_SetProvider_FullMethodName       = "/recant.v1.Recant/SetProvider"
 	Recant_Routes_FullMethodName            = "/recant.v1.Recant/Routes"
 	Recant_Status_FullMethodName            = "/recant.v1.Recant/Status"
 	Recant_Vouch_FullMethodName             = "/recant.v1.Recant/Vouch"
@@ -101,6 +105,14 @@ type RecantClient interface {
 	SetSuspension(ctx context.Context, in *SetSuspensionRequest, opts ...grpc.CallOption) (*Suspension, error)
 	ListSuspensions(ctx context.Context, in *ListSuspensionsRequest, opts ...grpc.CallOption) (*ListSuspensionsResponse, error)
 	IssueToken(ctx context.Context, in *IssueTokenRequest, opts ...grpc.CallOption) (*IssueTokenResponse, error)
+	// Revoke voids one token, or all that a subject has been given so far.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*SignInChange, error)
+	// RotateKeys begins a generation of signing keys. Tokens that earlier ones signed stay good.
+	RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*SignInChange, error)
+	// RetireKeys voids the tokens of every generation but the newest.
+	RetireKeys(ctx context.Context, in *RetireKeysRequest, opts ...grpc.CallOption) (*SignInChange, error)
+	// SetProvider sets or removes the OpenID Connect provider.
+	SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*SignInChange, error)
 	Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
@@ -408,6 +420,46 @@ func (c *recantClient) IssueToken(ctx context.Context, in *IssueTokenRequest, op
 	return out, nil
 }
 
+func (c *recantClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*SignInChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignInChange)
+	err := c.cc.Invoke(ctx, Recant_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*SignInChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignInChange)
+	err := c.cc.Invoke(ctx, Recant_RotateKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) RetireKeys(ctx context.Context, in *RetireKeysRequest, opts ...grpc.CallOption) (*SignInChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignInChange)
+	err := c.cc.Invoke(ctx, Recant_RetireKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*SignInChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignInChange)
+	err := c.cc.Invoke(ctx, Recant_SetProvider_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RoutesResponse)
@@ -486,6 +538,14 @@ type RecantServer interface {
 	SetSuspension(context.Context, *SetSuspensionRequest) (*Suspension, error)
 	ListSuspensions(context.Context, *ListSuspensionsRequest) (*ListSuspensionsResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
+	// Revoke voids one token, or all that a subject has been given so far.
+	Revoke(context.Context, *RevokeRequest) (*SignInChange, error)
+	// RotateKeys begins a generation of signing keys. Tokens that earlier ones signed stay good.
+	RotateKeys(context.Context, *RotateKeysRequest) (*SignInChange, error)
+	// RetireKeys voids the tokens of every generation but the newest.
+	RetireKeys(context.Context, *RetireKeysRequest) (*SignInChange, error)
+	// SetProvider sets or removes the OpenID Connect provider.
+	SetProvider(context.Context, *SetProviderRequest) (*SignInChange, error)
 	Routes(context.Context, *RoutesRequest) (*RoutesResponse, error)
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
@@ -586,6 +646,18 @@ func (UnimplementedRecantServer) ListSuspensions(context.Context, *ListSuspensio
 }
 func (UnimplementedRecantServer) IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method IssueToken not implemented")
+}
+func (UnimplementedRecantServer) Revoke(context.Context, *RevokeRequest) (*SignInChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedRecantServer) RotateKeys(context.Context, *RotateKeysRequest) (*SignInChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RotateKeys not implemented")
+}
+func (UnimplementedRecantServer) RetireKeys(context.Context, *RetireKeysRequest) (*SignInChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireKeys not implemented")
+}
+func (UnimplementedRecantServer) SetProvider(context.Context, *SetProviderRequest) (*SignInChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetProvider not implemented")
 }
 func (UnimplementedRecantServer) Routes(context.Context, *RoutesRequest) (*RoutesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Routes not implemented")
@@ -1128,6 +1200,78 @@ func _Recant_IssueToken_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_RotateKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RotateKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).RotateKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_RotateKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).RotateKeys(ctx, req.(*RotateKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_RetireKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).RetireKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_RetireKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).RetireKeys(ctx, req.(*RetireKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_SetProvider_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetProviderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).SetProvider(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_SetProvider_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).SetProvider(ctx, req.(*SetProviderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_Routes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RoutesRequest)
 	if err := dec(in); err != nil {
@@ -1300,6 +1444,22 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "IssueToken",
 			Handler:    _Recant_IssueToken_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Recant_Revoke_Handler,
+		},
+		{
+			MethodName: "RotateKeys",
+			Handler:    _Recant_RotateKeys_Handler,
+		},
+		{
+			MethodName: "RetireKeys",
+			Handler:    _Recant_RetireKeys_Handler,
+		},
+		{
+			MethodName: "SetProvider",
+			Handler:    _Recant_SetProvider_Handler,
 		},
 		{
 			MethodName: "Routes",

@@ -26,7 +26,7 @@ var encodeOptions = json.JoinOptions(
 		as(signingKeyForm), as(checkpointForm), as(verificationForm), as(exportPageForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(conflictForm), as(conflictsForm), as(conflictDetailForm),
-		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(vouchForm),
+		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm),
 		as(routesForm), as(statusForm),
 	)),
 )

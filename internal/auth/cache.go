@@ -9,7 +9,7 @@ import (
 const maxCacheBytes = 32 << 20
 
 // cache remembers tokens whose signature was good, since checking one costs more than serving a
-// read. Nobody without the signing key can add to it. When full it drops tokens at random.
+// read. Nobody without a signing key can add to it. When full it drops tokens at random.
 type cache struct {
 	mu     sync.RWMutex
 	claims map[string]*Claims
@@ -26,6 +26,7 @@ func (c *cache) put(token string, claims *Claims) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.claims[token] != nil {
+		c.claims[strings.Clone(token)] = claims
 		return
 	}
 	c.bytes += len(token)

@@ -1,5 +1,6 @@
-// Package auth issues and verifies tokens: JWTs signed with the cluster's Ed25519 key and bound to
-// its ID. A token names a subject, its roles and the key prefixes that it may touch, and it expires.
+// Package auth issues and verifies tokens: the cluster's own, which are JWTs signed with an Ed25519
+// key and bound to its ID, and those of an OpenID Connect provider. A token yields a subject, its
+// roles and the key prefixes that it may touch, until it expires or the Policy stops accepting it.
 // What each role may do is decided in package service.
 package auth
 
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -30,11 +32,20 @@ type Grant struct {
 
 // Claims is what a token says. It is shared between requests and must not be changed.
 type Claims struct {
+	// ID is empty for a provider's token.
 	ID       string
 	Subject  string
 	Roles    []Role
 	Prefixes []string
 	Expires  time.Time
+
+	issued time.Time
+	// Either provider mapped the token to these claims, or the key of a generation signed it.
+	provider   *Provider
+	key        string
+	generation uint32
+	// acceptedAt is one more than the version of the last policy that accepted it.
+	acceptedAt atomic.Uint64
 }
 
 // Has reports whether the token holds role, or one that implies it.
@@ -60,35 +71,55 @@ type payload struct {
 	jwt.RegisteredClaims
 	Roles    []Role   `json:"roles"`
 	Prefixes []string `json:"prefixes,omitempty"`
+	// IssuedNS is finer than "iat", so that a subject can get a new token right after a revocation.
+	IssuedNS   int64  `json:"issued_ns"`
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 // Signer issues and verifies one cluster's tokens. It is safe for concurrent use.
 type Signer struct {
+	// Refresh adopts the newest policy, or says why it cannot be sure of having it. Set it before use.
+	Refresh func() error
+
+	// key is generation 0's. It seals cursors even after it is retired.
 	key       ed25519.PrivateKey
 	clusterID string
 	now       func() time.Time
 	verified  cache
+	policy    atomic.Pointer[adopted]
+	signing   atomic.Pointer[SigningKey]
 }
 
 // NewSigner returns a Signer that judges expiry by now, which should be the cluster's agreed time,
 // so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
-	return &Signer{key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	s := &Signer{Refresh: func() error { return nil }, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	s.signing.Store(&SigningKey{private: key})
+	_ = s.Adopt(0, nil) // there is nothing to decode
+	return s
 }
+
+// Now returns the time by which tokens are judged.
+func (s *Signer) Now() time.Time { return s.now() }
 
 // Issue returns a new token and what it says. The expiry is rounded up to a whole second.
 func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 	if g.Subject == "" || len(g.Roles) == 0 || g.TTL <= 0 {
 		return "", nil, recantpb.Invalidf("a token needs a subject, at least one role and a lifetime")
 	}
+	key, now := s.signing.Load(), s.now()
 	p := payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID: rand.Text(), Subject: g.Subject, Audience: jwt.ClaimStrings{s.clusterID},
-			ExpiresAt: jwt.NewNumericDate(s.now().Add(g.TTL).Add(time.Second - 1)),
+			ExpiresAt: jwt.NewNumericDate(now.Add(g.TTL).Add(time.Second - 1)),
 		},
-		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes),
+		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation,
 	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p).SignedString(s.key)
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
+	if key.id != "" {
+		unsigned.Header["kid"] = key.id
+	}
+	token, err := unsigned.SignedString(key.private)
 	if err != nil {
 		return "", nil, fmt.Errorf("signing a token: %w", err)
 	}
@@ -96,53 +127,97 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 		return "", nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 			"the token would be %d bytes, and the limit is %d; use fewer or shorter prefixes", len(token), MaxTokenBytes)
 	}
-	return token, p.claims(), nil
+	return token, p.claims(key.id), nil
 }
 
-// Verify returns what token says, or an error with the code "unauthenticated".
+// Verify returns what token says. Its error has the code "unauthenticated"; or "forbidden" if a
+// provider's token earns no role; or "unavailable" if the key to judge it by cannot be had.
 func (s *Signer) Verify(token string) (*Claims, error) {
-	claims := s.verified.get(token)
-	if claims == nil {
-		var err error
-		if claims, err = s.parse(token); err != nil {
-			return nil, err
+	if claims := s.verified.get(token); claims != nil {
+		// Under other settings, a provider's token may still be good for other roles.
+		if err := s.Check(claims); err == nil || claims.provider == nil || claims.provider.equal(s.policy.Load().Provider) {
+			return orError(claims, err)
 		}
+	}
+	claims, err := s.parse(token)
+	if err == nil {
+		err = s.Check(claims)
+	}
+	if err == nil {
 		s.verified.put(token, claims)
 	}
-	if err := s.CheckExpiry(claims); err != nil {
+	return orError(claims, err)
+}
+
+func orError(claims *Claims, err error) (*Claims, error) {
+	if err != nil {
 		return nil, err
 	}
 	return claims, nil
 }
 
-// CheckExpiry returns an error with the code "unauthenticated" once claims have expired.
+// Check returns an error with the code "unauthenticated" once claims have expired or been revoked.
 // It is for connections that outlast the call to Verify.
-func (s *Signer) CheckExpiry(claims *Claims) error {
-	if s.now().Before(claims.Expires) {
-		return nil
+func (s *Signer) Check(claims *Claims) error {
+	if !s.now().Before(claims.Expires) {
+		return unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
 	}
-	return unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
+	if p := s.policy.Load(); claims.acceptedAt.Load() != uint64(p.version)+1 {
+		if err := p.Refuses(claims); err != nil {
+			return err
+		}
+		claims.acceptedAt.Store(uint64(p.version) + 1)
+	}
+	return nil
 }
 
-// parse checks everything but the expiry, which is all that can change about a token.
+// Stale reports whether the policy has changed since it last accepted claims.
+func (s *Signer) Stale(claims *Claims) bool {
+	return claims.acceptedAt.Load() != uint64(s.policy.Load().version)+1
+}
+
+var errForeign = unauthenticatedf("the token is damaged, or was issued by neither this cluster nor its identity provider")
+
+// parse checks a token's signature and form. Whether its key is trusted is for Check to say.
 func (s *Signer) parse(token string) (*Claims, error) {
 	if len(token) > MaxTokenBytes {
 		return nil, unauthenticatedf("the token is longer than %d bytes", MaxTokenBytes)
 	}
+	if provider := s.policy.Load().verifier; provider != nil && issuerOf(token) == provider.settings.Issuer {
+		return provider.verify(token)
+	}
 	var p payload
-	_, err := jwt.ParseWithClaims(token, &p, func(*jwt.Token) (any, error) { return s.key.Public(), nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	var key string
+	_, err := jwt.ParseWithClaims(token, &p, func(t *jwt.Token) (any, error) {
+		key, _ = t.Header["kid"].(string)
+		return s.publicKey(key)
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
 	switch {
 	case err != nil || !slices.Contains(p.Audience, s.clusterID):
-		return nil, unauthenticatedf("the token is damaged, or was not issued by this cluster")
+		return nil, errForeign
 	case p.ID == "" || p.Subject == "" || p.ExpiresAt == nil:
 		return nil, unauthenticatedf("the token lacks an ID, a subject or an expiry")
 	}
-	return p.claims(), nil
+	claims := p.claims(key)
+	return claims, s.awaitKey(claims)
 }
 
-func (p *payload) claims() *Claims {
-	return &Claims{ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time}
+// issuerOf returns who a token says that it is from, unverified. The cluster's own name nobody.
+func issuerOf(token string) string {
+	var said jwt.RegisteredClaims
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &said) // a damaged token is refused either way
+	return said.Issuer
+}
+
+func (p *payload) claims(key string) *Claims {
+	c := &Claims{
+		ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time,
+		issued: time.Unix(0, p.IssuedNS), key: key,
+	}
+	if key != "" { // or the holder of a retired first key could claim a later generation
+		c.generation = p.Generation
+	}
+	return c
 }
 
 func unauthenticatedf(format string, args ...any) error {

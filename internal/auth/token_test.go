@@ -10,6 +10,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -35,7 +36,7 @@ func TestAnotherNodeReadsWhatWasGranted(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, err := NewSigner(testKey(1), "c1", time.Now).Verify(token)
-	if diff := cmp.Diff(want, got); err != nil || diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreUnexported(Claims{})); err != nil || diff != "" {
 		t.Fatal(err, diff)
 	}
 	if !got.Has(Writer) || !got.Has(Reader) || got.Has(Auditor) {

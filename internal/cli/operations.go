@@ -24,7 +24,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	issue.Flags().StringSliceVar(&req.Roles, "role", nil, "`roles` to grant: "+auth.JoinRoles(auth.AllRoles, ", "))
 	issue.Flags().StringArrayVar(&req.Prefixes, "prefix", nil, "limit it to keys that begin with this `text` (repeatable)")
 	ttl := issue.Flags().Duration("ttl", 24*time.Hour, "how long it lasts")
-	return parent("token", "Issue tokens", a.calling(issue, func(ctx context.Context, c *client.Client, args []string) error {
+	return parent("token", "Issue and revoke tokens", a.revokeCommand(), a.rotateCommand(), a.retireCommand(), a.providerCommand(), a.calling(issue, func(ctx context.Context, c *client.Client, args []string) error {
 		if *ttl < time.Second {
 			return recantpb.Invalidf("--ttl must be at least 1s")
 		}

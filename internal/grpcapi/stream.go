@@ -36,7 +36,6 @@ const (
 type stream struct {
 	service *service.Service
 	conn    grpc.ServerStream
-	caller  service.Caller
 
 	// Invariant: a request holds its cost from before it starts until its reply is sent.
 	budget *semaphore.Weighted
@@ -48,6 +47,7 @@ type stream struct {
 type request struct {
 	recantpb.StreamRequest
 	incoming incoming
+	caller   service.Caller
 	cost     int64
 }
 
@@ -68,13 +68,13 @@ func (a *api) serveStream(_ any, conn grpc.ServerStream) error {
 		return err
 	}
 	s := &stream{
-		service: a.service, conn: conn, caller: caller,
+		service: a.service, conn: conn,
 		budget: semaphore.NewWeighted(streamBudgetBytes), sending: make(chan struct{}, 1),
 	}
 
 	// Only returning from here interrupts a read, so reading has a goroutine of its own.
 	ended := make(chan error, 1)
-	go func() { ended <- s.read() }()
+	go func() { ended <- s.read(caller) }()
 	select {
 	case err = <-ended:
 	case <-a.draining.Done():
@@ -86,7 +86,7 @@ func (a *api) serveStream(_ any, conn grpc.ServerStream) error {
 }
 
 // read starts requests until the client has no more, or the stream ends.
-func (s *stream) read() error {
+func (s *stream) read(caller service.Caller) error {
 	idle := make(chan *request)
 	defer close(idle)
 	for workers := 0; ; {
@@ -97,6 +97,8 @@ func (s *stream) read() error {
 		} else if err != nil {
 			return err
 		}
+		caller = s.service.Renew(caller)
+		req.caller = caller
 		guess := req.incoming.size + len(req.GetGet().GetKeys())*guessedRecordBytes
 		req.cost = int64(min(max(guess, minCostBytes), streamBudgetBytes))
 		if err := s.budget.Acquire(s.conn.Context(), req.cost); err != nil {
@@ -147,7 +149,7 @@ func (s *stream) call(req *request, resp *recantpb.StreamResponse) error {
 	if req.incoming.err != nil {
 		return s.service.Refuse(req.incoming.err)
 	}
-	caller := s.caller
+	caller := req.caller
 	caller.After = max(caller.After, hlc.Timestamp(req.After))
 	switch call := req.Call.(type) {
 	case *recantpb.StreamRequest_Get:

@@ -23,6 +23,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/service"
+	"github.com/harbor-mutual/recant/internal/signin"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wal"
 	"github.com/harbor-mutual/recant/internal/wire"
@@ -41,6 +42,7 @@ type node struct {
 	host     *replica.Host
 	router   *route.Router
 	service  *service.Service
+	signIn   *signin.Follower
 	watch    *evidence.Watch
 	metrics  *prometheus.Registry
 }
@@ -110,8 +112,12 @@ func (n *node) assemble(st *store.Store) error {
 	}
 	notary := evidence.NewNotary(signer, n.watch)
 	recs := records.New(n.router, background)
+	tokens := auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
+	if n.signIn, err = signin.New(tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
+		return err
+	}
 	n.service = service.New(service.Deps{
-		Signer: auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() }),
+		Signer: tokens,
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence:  notary,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
@@ -129,6 +135,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { return n.tend(inner) })
+	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error {
 		select {
 		case <-n.Crash:

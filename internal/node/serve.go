@@ -19,7 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/httpapi"
 )
 
-// clockPatience is how long a starting node keeps callers waiting while it learns the time.
+// clockPatience is how long a starting node keeps callers waiting while it learns the time, and what has been revoked.
 const clockPatience = 1500 * time.Millisecond
 
 type listeners struct{ http, grpc, peer net.Listener }
@@ -66,7 +66,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 64 << 10,
 	}
-	for began := time.Now(); !n.host.Clock.Known() && time.Since(began) < clockPatience && ctx.Err() == nil; {
+	for began := time.Now(); (!n.host.Clock.Known() || !n.signIn.Informed()) && time.Since(began) < clockPatience && ctx.Err() == nil; {
 		time.Sleep(10 * time.Millisecond)
 	}
 

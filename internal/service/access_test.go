@@ -67,6 +67,10 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{"operator", "p/", `POST /v1/tokens {"subject":"new","roles":["reader"],"prefixes":["p/"]}`,
 			&pb.IssueTokenRequest{Subject: "new", Roles: []string{"reader"}, Prefixes: []string{"p/"}}},
 		{"operator", "", "POST /v1/nodes/n3/vouch", &pb.VouchRequest{Node: "n3"}},
+		{"operator", "", `POST /v1/revocations {"subject":"leaver"}`, &pb.RevokeRequest{Subject: "leaver"}},
+		{"operator", "", "POST /v1/signin/rotate", &pb.RotateKeysRequest{}},
+		{"operator", "", "POST /v1/signin/retire", &pb.RetireKeysRequest{}},
+		{"operator", "", "DELETE /v1/signin/provider", &pb.SetProviderRequest{}},
 		{anyRole, "any", "GET /v1/status", &pb.StatusRequest{}},
 		{anyRole, "any", "GET /v1/routes", &pb.RoutesRequest{}},
 	}
@@ -74,6 +78,9 @@ func accessTable(id string, past hlc.Timestamp) []access {
 
 // check makes a call by every transport, and returns the HTTP reply.
 func (l live) check(call access, who, token, want string) string {
+	if _, retires := call.grpc.(*pb.RetireKeysRequest); retires && want == "" {
+		want = "invalid" // it is let in, but would void the caller's own token
+	}
 	reply := l.http(token, call.http)
 	if reply.Error.Code != want {
 		l.t.Errorf("%s, %s: want %q, got %s", who, call.http, want, reply.text)
@@ -105,6 +112,8 @@ func (l live) badTokens() map[string]string {
 	l.mustHTTP(sign(key, l.Layout.ID, 0), "GET /v1/status") // so each of these differs from a good token in one way
 	return map[string]string{
 		"no token":        "",
+		"revoked":         l.revoked("id"),
+		"revoked subject": l.revoked("subject"),
 		"expired":         sign(key, l.Layout.ID, -61*time.Minute),
 		"another cluster": sign(key, "other", 0),
 		"another key":     sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), l.Layout.ID, 0),

@@ -19,6 +19,7 @@ const (
 
 // Caller is who sent a request. Only Authenticate makes one.
 type Caller struct {
+	token  string
 	claims *auth.Claims
 	// actor is whom a delegate acts for, or "".
 	actor string
@@ -30,14 +31,18 @@ type Caller struct {
 
 // Authenticate finds the caller from a request's headers. Transports call it before they read a body.
 func (s *Service) Authenticate(header func(name string) []string) (Caller, error) {
-	claims, err := s.verify(header(HeaderAuthorization))
+	token, err := bearer(header(HeaderAuthorization))
+	if err != nil {
+		return Caller{}, err
+	}
+	claims, err := s.deps.Signer.Verify(token)
 	if err != nil {
 		return Caller{}, err
 	}
 	actor, errActor := atMostOne(header, HeaderActor)
 	after, errAfter := atMostOne(header, HeaderAfter)
 	key, errKey := atMostOne(header, HeaderIdempotencyKey)
-	c := Caller{claims: claims, actor: actor, IdempotencyKey: key}
+	c := Caller{token: token, claims: claims, actor: actor, IdempotencyKey: key}
 	if err := cmp.Or(errActor, errAfter, errKey, c.checkActingFor(actor), checkIdempotencyKey(len(key))); err != nil {
 		return Caller{}, err
 	}
@@ -49,13 +54,24 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 	return c, nil
 }
 
-func (s *Service) verify(authorization []string) (*auth.Claims, error) {
-	if len(authorization) == 1 {
-		if scheme, token, _ := strings.Cut(authorization[0], " "); strings.EqualFold(scheme, "Bearer") {
-			return s.deps.Signer.Verify(strings.TrimSpace(token))
+// Renew returns the caller of a stream with the roles that its token has now, since a provider's
+// rules may change. If the token is no longer good, each call says so.
+func (s *Service) Renew(c Caller) Caller {
+	if s.deps.Signer.Stale(c.claims) {
+		if claims, err := s.deps.Signer.Verify(c.token); err == nil && (c.actor == "" || claims.Has(auth.Delegate)) {
+			c.claims = claims
 		}
 	}
-	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, `send one header "Authorization: Bearer TOKEN"`)
+	return c
+}
+
+func bearer(authorization []string) (token string, err error) {
+	if len(authorization) == 1 {
+		if scheme, token, _ := strings.Cut(authorization[0], " "); strings.EqualFold(scheme, "Bearer") {
+			return strings.TrimSpace(token), nil
+		}
+	}
+	return "", recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, `send one header "Authorization: Bearer TOKEN"`)
 }
 
 // atMostOne returns a header's value, or "" if it is absent. An empty one is refused, because

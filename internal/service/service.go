@@ -104,7 +104,7 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule) error {
 	// A stream's token was verified when it opened, which may be long ago.
-	if err := s.deps.Signer.CheckExpiry(c.claims); err != nil {
+	if err := s.deps.Signer.Check(c.claims); err != nil {
 		return err
 	}
 	if len(r.anyOf) > 0 && !slices.ContainsFunc(r.anyOf, c.claims.Has) {

@@ -35,6 +35,9 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 		if err != nil {
 			return nil, err
 		}
+		if err := s.ensureKey(ctx, c); err != nil {
+			return nil, about("no token was issued", err)
+		}
 		token, claims, err := s.deps.Signer.Issue(grant)
 		if err != nil {
 			return nil, err
@@ -71,10 +74,13 @@ func (c Caller) checkGrantedPrefix(prefix string) error {
 // However often it is sent, it applies once.
 func (c Caller) systemWrite(key string, record any, reason string) (*recantpb.Write, error) {
 	value, err := json.Marshal(record)
-	return &recantpb.Write{
-		Op: recantpb.Op_OP_PUT, Key: key, Value: value, Overwrite: true, Reason: reason,
-		Actor: c.actor, IdempotencyKey: []byte(rand.Text()),
-	}, err
+	w := c.systemPut(key, value, reason)
+	w.Overwrite = true
+	return w, err
+}
+
+func (c Caller) systemPut(key string, value []byte, reason string) *recantpb.Write {
+	return &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, Value: value, Reason: reason, Actor: c.actor, IdempotencyKey: []byte(rand.Text())}
 }
 
 func (s *Service) record(ctx context.Context, c Caller, w *recantpb.Write) error {

@@ -3,9 +3,9 @@ package service
 import (
 	"cmp"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
+	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -57,7 +57,7 @@ func checkActor(what, name string) error {
 	if err := checkRequired(what, name, recantpb.MaxNameBytes); err != nil {
 		return err
 	}
-	if strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
+	if !auth.IsName(name) {
 		return recantpb.Invalidf("%s has a control character, or a space at one end: %q", what, name)
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -48,6 +49,9 @@ type app struct {
 
 	json   bool
 	target target
+	// zone is the time zone that dates are read in, and that history is shown in.
+	zone     *time.Location
+	zoneName string
 
 	running     bool // the arguments were accepted, and a command has begun
 	printed     bool // some of a result is out
@@ -81,7 +85,7 @@ func (a *app) run(ctx context.Context, args []string) int {
 		return int(status)
 	}
 	if !a.running {
-		err = recantpb.Invalidf("%v", err)
+		err = recantpb.AsError(err, recantpb.Code_CODE_INVALID)
 		a.json = a.json || slices.Contains(args, "--json") // parsing may have stopped short of it
 	}
 	return a.report(cmd, err)
@@ -129,6 +133,9 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			// Cobra makes these checks only after this hook.
 			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			if err == nil {
+				err = a.settleFlags(cmd.Flags())
+			}
 			a.running = err == nil
 			return err
 		},
@@ -136,6 +143,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the result as JSON")
+	root.PersistentFlags().StringVar(&a.zoneName, "zone", "", "the time `zone` for dates and history, such as Europe/London (or RECANT_ZONE; default UTC)")
 
 	section := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})

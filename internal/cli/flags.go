@@ -11,15 +11,6 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// boundFlag takes a version or an RFC 3339 time.
-func boundFlag(flags *pflag.FlagSet, into *uint64, name, usage string) {
-	flags.Func(name, usage, func(text string) error {
-		bound, err := hlc.ParseBound(text)
-		*into = uint64(bound)
-		return err
-	})
-}
-
 // refsFlag takes KEY@VERSION, any number of times.
 func refsFlag(flags *pflag.FlagSet, into *[]*recantpb.Ref, name, usage string) {
 	flags.Func(name, usage, func(text string) error {
@@ -58,12 +49,8 @@ func filterFlags(flags *pflag.FlagSet, s *recantpb.Selector) {
 	narrowingFlag(flags, func(v string) { s.Via = v }, "via", "changes made through this `delegate`")
 	narrowingFlag(flags, func(v string) { s.Run = v }, "run", "changes of this `run`")
 	narrowingFlag(flags, func(v string) { s.Keys = append(s.Keys, v) }, "key", "changes to this `key` (repeatable)")
+	keysFileFlags(flags, &s.Keys)
 	narrowingFlag(flags, func(v string) { s.Prefix = v }, "prefix", "changes to keys that begin with this `text`")
 	narrowingFlag(flags, func(v string) { s.Rollback = v }, "rollback", "the changes made by the rollback with this `ID`")
 	rangeFlags(flags, s)
-}
-
-func rangeFlags(flags *pflag.FlagSet, s *recantpb.Selector) {
-	boundFlag(flags, &s.From, "from", "changes at or after this `time` or version")
-	boundFlag(flags, &s.To, "to", "changes before this `time` or version")
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -24,62 +26,157 @@ const (
 
 var changeTableColumns = []string{"time", "version", "key", "actor", "op", "change"}
 
+// changeQuery holds the flags that history and audit share.
+type changeQuery struct {
+	filter         recantpb.Selector
+	before, fields bool
+	*listOptions
+}
+
+func changeQueryFlags(cmd *cobra.Command) *changeQuery {
+	q := &changeQuery{listOptions: listFlags(cmd)}
+	cmd.Flags().BoolVar(&q.before, "before", false, "add the whole value before each change to JSON and CSV")
+	cmd.Flags().BoolVar(&q.fields, "fields", false, "add the fields that each change altered to JSON and CSV")
+	return q
+}
+
+func (q *changeQuery) request() (*recantpb.AuditRequest, error) {
+	f := &q.filter
+	if f.From != 0 && f.From == f.To {
+		return nil, recantpb.Invalidf("--from and --to are the same moment, so nothing lies between them; for a whole day or month, use --during")
+	}
+	return &recantpb.AuditRequest{
+		Actors: f.Actors, Via: f.Via, Keys: f.Keys, Prefix: f.Prefix, Run: f.Run, Rollback: f.Rollback,
+		From: f.From, To: f.To, Before: q.before, Fields: q.fields,
+	}, nil
+}
+
 func (a *app) historyCommand() *cobra.Command {
-	var filter recantpb.Selector
 	cmd := &cobra.Command{
 		Use: "history KEY", Short: "Show every change to one record, oldest first", Args: takes(1, 1),
 		Example: `  recant history policy/1
-  recant history policy/1 --from 2027-03-01T00:00:00Z --format jsonl`,
+  recant history policy/1 --during 2027-03 --format jsonl --fields`,
 	}
-	rangeFlags(cmd.Flags(), &filter)
-	options := listFlags(cmd)
+	q := changeQueryFlags(cmd)
+	rangeFlags(cmd.Flags(), &q.filter)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		filter.Keys = args
-		return printList(a, options, changeList(ctx, c, &filter))
+		q.filter.Keys = args
+		req, err := q.request()
+		if err != nil {
+			return err
+		}
+		return printList(a, q.listOptions, a.changeList(ctx, c, req, q.listOptions))
 	})
 }
 
 func (a *app) auditCommand() *cobra.Command {
-	var filter recantpb.Selector
 	cmd := &cobra.Command{
-		Use: "audit", Short: "Show the changes that match a filter, causes before effects", Args: takes(0, 0),
+		Use: "audit", Short: "Show, count or follow the changes that match a filter", Args: takes(0, 0),
 		Long: `Show the changes that match every filter given, causes before effects.
 
 The table shows which fields each change touched. The other formats have the whole value after it.`,
-		Example: `  recant audit --actor rate-fix-7
-  recant audit --actor ann --prefix policy/ --from 2027-03-01T00:00:00Z --to 2027-04-01T00:00:00Z --format csv > march.csv`,
+		Example: `  recant audit --summary --prefix policy/ --from 2027-03-09
+  recant audit --actor rate-fix-7
+  recant audit --actor ann --keys-file policies.csv --during 2027-03 --zone Europe/London --format csv --fields > march.csv
+  recant audit --follow --from-now --format jsonl --cursor-file feed.cursor`,
 	}
-	filterFlags(cmd.Flags(), &filter)
-	options := listFlags(cmd)
+	q, flags := changeQueryFlags(cmd), cmd.Flags()
+	filterFlags(flags, &q.filter)
+	summary := flags.Bool("summary", false, "count the changes by actor, run, hour and field")
+	by := flags.StringSlice("by", nil, "with --summary, count only by these `kinds`; field is much the slowest")
+	follow := flags.Bool("follow", false, "go on printing changes as they are made")
+	var feed feedOptions
+	flags.BoolVar(&feed.fromNow, "from-now", false, "with --follow, skip the changes made so far")
+	narrowingFlag(flags, func(v string) { feed.cursorFile = v }, "cursor-file", "with --follow, resume from the cursor in this `file`, and keep it there")
+	for _, other := range []string{"follow", "cursor", "before", "fields"} {
+		cmd.MarkFlagsMutuallyExclusive("summary", other)
+	}
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		return printList(a, options, changeList(ctx, c, &filter))
+		req, err := q.request()
+		switch {
+		case err != nil:
+			return err
+		case len(*by) > 0 && !*summary:
+			return recantpb.Invalidf("--by needs --summary")
+		case feed != feedOptions{} && !*follow:
+			return recantpb.Invalidf("--from-now and --cursor-file need --follow")
+		case *summary:
+			return a.printSummary(ctx, c, &recantpb.SummarizeRequest{Audit: req, By: *by}, q.listOptions)
+		}
+		changes := a.changeList(ctx, c, req, q.listOptions)
+		if *follow {
+			return a.followChanges(ctx, c, req, changes, q.listOptions, &feed)
+		}
+		if flags.Changed("keys-file") && q.limit == 0 && q.cursor == "" {
+			return a.printListedChanges(req.Keys, changes, q.listOptions)
+		}
+		return printList(a, q.listOptions, changes)
 	})
 }
 
-func changeList(ctx context.Context, c *client.Client, f *recantpb.Selector) list[*recantpb.Change] {
+// changeList lists an audit. For a table, it makes req ask for the values before.
+func (a *app) changeList(ctx context.Context, c *client.Client, req *recantpb.AuditRequest, o *listOptions) list[*recantpb.Change] {
+	if chosen, _ := a.chosenFormat(o); chosen == formatTable {
+		req.Before, req.Fields = true, false
+	}
+	columns := []string{"time", "version", "key", "actor", "via", "op", "prev", "reads", "run", "reason", "rollback", "restores", "value"}
+	if req.Before {
+		columns = append(columns, "before")
+	}
+	if req.Fields {
+		columns = append(columns, "fields")
+	}
 	return list[*recantpb.Change]{
 		name: "changes",
 		fetch: func(cursor string, limit uint32) (page[*recantpb.Change], error) {
-			reply, err := c.AuditPage(ctx, &recantpb.AuditRequest{
-				Actors: f.Actors, Via: f.Via, Keys: f.Keys, Prefix: f.Prefix, Run: f.Run, Rollback: f.Rollback,
-				From: f.From, To: f.To, Limit: limit, Cursor: cursor,
-			})
+			req.Cursor, req.Limit = cursor, limit
+			reply, err := c.AuditPage(ctx, req)
 			return page[*recantpb.Change]{reply.GetAsOf(), reply.GetChanges(), reply.GetCursor()}, err
 		},
-		columns:      []string{"time", "version", "key", "actor", "via", "op", "prev", "reads", "run", "reason", "rollback", "restores", "value"},
-		cells:        changeCells,
+		columns: columns,
+		cells: func(change *recantpb.Change) []string {
+			cells := changeCells(change, a.zone)
+			if req.Before {
+				cells = append(cells, string(change.Before))
+			}
+			if req.Fields {
+				cells = append(cells, fieldsText(change))
+			}
+			return cells
+		},
 		tableColumns: changeTableColumns,
-		tableRows:    func(changes []*recantpb.Change) ([][]string, error) { return changeTable(ctx, c, changes) },
+		tableRows: func(changes []*recantpb.Change) (rows [][]string, _ error) {
+			for _, change := range changes {
+				rows = append(rows, changeRow(change, change.Before, a.zone))
+			}
+			return rows, nil
+		},
 	}
 }
 
-func changeCells(c *recantpb.Change) []string {
+// fieldsText describes a change's fields in full, for one cell.
+func fieldsText(c *recantpb.Change) string {
+	var parts []string
+	for _, field := range c.Fields {
+		part := valueText(field.Before, recantpb.MaxValueBytes) + " → " + valueText(field.After, recantpb.MaxValueBytes)
+		if field.Path != "" {
+			part = field.Path[1:] + ": " + part
+		}
+		parts = append(parts, part)
+	}
+	if c.FieldsOmitted > 0 {
+		parts = append(parts, fmt.Sprintf("and %d more", c.FieldsOmitted))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func changeCells(c *recantpb.Change, zone *time.Location) []string {
 	reads := make([]string, len(c.Reads))
 	for i, read := range c.Reads {
 		reads[i] = refText(read)
 	}
 	return []string{
-		exactTimeText(c.Version), versionText(c.Version), c.Key, c.Actor, c.Via, apijson.Name(c.Op), versionText(c.Prev),
+		exactTimeIn(c.Version, zone), versionText(c.Version), c.Key, c.Actor, c.Via, apijson.Name(c.Op), versionText(c.Prev),
 		strings.Join(reads, " "), c.Run, c.Reason, c.Rollback, versionText(c.Restores), string(c.Value),
 	}
 }
@@ -111,14 +208,14 @@ func changeTable(ctx context.Context, c *client.Client, changes []*recantpb.Chan
 				}
 				before = record.Value
 			}
-			rows[i] = changeRow(change, before)
+			rows[i] = changeRow(change, before, time.UTC)
 			return nil
 		})
 	}
 	return rows, reads.Wait()
 }
 
-func changeRow(c *recantpb.Change, before []byte) []string {
+func changeRow(c *recantpb.Change, before []byte, zone *time.Location) []string {
 	actor, what := c.Actor, differences(before, c.Value)
 	if c.Via != "" {
 		actor += " via " + c.Via
@@ -136,7 +233,7 @@ func changeRow(c *recantpb.Change, before []byte) []string {
 	if notes != nil {
 		what += "  (" + strings.Join(notes, "; ") + ")"
 	}
-	return []string{timeText(c.Version), versionText(c.Version), c.Key, actor, apijson.Name(c.Op), what}
+	return []string{momentText(hlc.Timestamp(c.Version), zone), versionText(c.Version), c.Key, actor, apijson.Name(c.Op), what}
 }
 
 // differences describes, on one line, how two values differ. An empty value is an absent one.

@@ -1,72 +1,87 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/importer"
+	"github.com/harbor-mutual/recant/internal/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	importBatchLines = 5000
-	importBatchBytes = 8 << 20
 	// maxReportedLines bounds the failures that the JSON result lists. Standard error has them all.
 	maxReportedLines = 1000
+	// loggedProgressEvery is how often a long import says how far it is, when it is not on a terminal.
+	loggedProgressEvery = 10 * time.Second
 )
 
 func (a *app) importCommand() *cobra.Command {
-	var defaults client.Write
+	var form intake.Options
+	var how importer.Options
 	cmd := &cobra.Command{
-		Use: "import [FILE]", Short: "Write records from JSON Lines", Args: takes(0, 1),
-		Long: `Write records from JSON Lines in FILE or on standard input.
+		Use: "import [FILE]", Short: "Write records from JSON Lines or CSV", Args: takes(0, 1),
+		Long: `Write records from JSON Lines, a JSON array or CSV, in FILE or on standard input.
 
-A line is a record, {"key":…,"value":…}, as "recant scan --format jsonl" prints them, or a write
-with an "op", as in POST /v1/write. Records are only created, unless --overwrite is given.
+With --key, each row is stored whole under a key built from its fields. Without it, a row has a
+"key": a record as "recant scan" prints it, or a write with an "op", as in POST /v1/write.
 
-A line that fails is reported with its number, and the rest go on. Lines for one key apply in order.`,
-		Example: `  recant import policies.jsonl --run load-2027-03
+Records are only created, unless --overwrite is given. A row that fails is reported with its line,
+and the rest go on. A row that its record already matches is left alone, so after an interruption
+or a correction, run the same command again.`,
+		Example: `  recant import policies.csv --key 'policy/{id}' --type zip=text --dry-run
+  recant import policies.jsonl --run load-2027-03
   recant rollback start --run load-2027-03 --reason "wrong file"`,
 	}
-	cmd.Flags().BoolVar(&defaults.Overwrite, "overwrite", false, "let records replace those that exist")
-	annotationFlags(cmd, &defaults)
+	flags := cmd.Flags()
+	narrowingFlag(flags, func(v string) { form.Key = v }, "key", "build each key from a `template` such as 'policy/{id}'")
+	flags.StringToStringVar(&form.Types, "type", nil, "read a CSV column as text, number, boolean or json: `COLUMN=TYPE` (repeatable)")
+	flags.BoolVar(&form.DecimalComma, "decimal-comma", false, "read CSV numbers such as 1.234,5")
+	flags.StringVar(&form.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
+	flags.BoolVar(&form.Defaults.Overwrite, "overwrite", false, "let records replace those that exist")
+	flags.BoolVar(&how.Replay, "replay", false, "send every row in order, even several for one key; not safe to repeat")
+	flags.BoolVar(&how.DryRun, "dry-run", false, "check the file's rows, and write nothing")
+	annotationFlags(cmd, &form.Defaults)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		input := a.stdin
-		if len(args) > 0 && args[0] != "-" {
-			file, err := os.Open(args[0])
-			if err != nil {
-				return err
+		input, err := a.open(cmp.Or(append(args, "-")...))
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		run := &importRun{app: a, began: time.Now(), logged: time.Now(), input: input, report: importReport{Failures: []lineFailure{}}}
+		if file, ok := input.(*os.File); ok {
+			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+				run.size = info.Size()
 			}
-			defer file.Close()
-			input = file
 		}
-		report := importReport{Failures: []lineFailure{}}
-		err := a.importLines(ctx, c, input, defaults, &report)
-		err = cmp.Or(err, a.result(report, func() {
-			a.printf("%s written, %d failed\n", counted(report.Written, "line"), report.Failed)
-		}))
-		if err == nil && report.Failed > 0 {
-			return exitStatus(exitFailure)
-		}
-		return err
+		form.Note = run.note
+		return run.finish(how, importer.Run(ctx, c, intake.Records(run, form), how, run.count))
 	})
 }
 
+// open opens a file, or standard input for "-".
+func (a *app) open(name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(a.stdin), nil
+	}
+	return os.Open(name)
+}
+
 type importReport struct {
-	Written  int           `json:"written"`
-	Failed   int           `json:"failed"`
-	Failures []lineFailure `json:"failures"`
+	// Written counts, in a dry run, the rows that would be sent.
+	Written   int           `json:"written"`
+	Unchanged int           `json:"unchanged"`
+	Failed    int           `json:"failed"`
+	Failures  []lineFailure `json:"failures"`
 }
 
 type lineFailure struct {
@@ -75,134 +90,89 @@ type lineFailure struct {
 	Error *recantpb.Error `json:"error"`
 }
 
-// importLine is a decoded line: a write, or why it is not one.
-type importLine struct {
-	number int
-	write  client.Write
-	err    error
+// importRun tells how an import is going.
+type importRun struct {
+	*app
+	input         io.Reader
+	size          int64 // zero if unknown
+	read          atomic.Int64
+	began, logged time.Time
+	report        importReport
+	lastLine      int
+
+	// The file is read on another goroutine, so its notes wait here to be printed.
+	mu    sync.Mutex
+	notes []string
 }
 
-// importLines writes one batch while the next is decoded.
-func (a *app) importLines(ctx context.Context, c *client.Client, input io.Reader, defaults client.Write, report *importReport) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	batches, readErr := make(chan []importLine), make(chan error, 1)
-	go func() {
-		readErr <- readBatches(input, defaults, func(batch []importLine) bool {
-			select {
-			case batches <- batch:
-				return true
-			case <-ctx.Done():
-				return false
+func (r *importRun) Read(p []byte) (int, error) {
+	n, err := r.input.Read(p)
+	r.read.Add(int64(n))
+	return n, err
+}
+
+func (r *importRun) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+func (r *importRun) printNotes() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, note := range r.notes {
+		r.notef("%s", note)
+	}
+	r.notes = nil
+}
+
+func (r *importRun) count(rows []importer.Outcome) {
+	r.printNotes()
+	for _, row := range rows {
+		switch r.lastLine = row.Line; {
+		case row.Unchanged:
+			r.report.Unchanged++
+		case row.Err == nil:
+			r.report.Written++
+		default:
+			failure := recantpb.AsError(row.Err, client.CodeInvalid)
+			if failure.Code == client.CodeExists {
+				failure = recantpb.Errorf(failure.Code, "%.100q exists with another value; to replace it, use --overwrite", row.Write.Key)
 			}
-		})
-	}()
-	for done := 0; ; {
-		select {
-		case batch := <-batches:
-			done = batch[len(batch)-1].number
-			if !a.importBatch(ctx, c, batch, report) {
-				return fmt.Errorf("stopped after line %d; later lines were not sent", done)
+			r.notef("line %d: %s", row.Line, failure.Error())
+			if r.report.Failed++; r.report.Failed <= maxReportedLines {
+				r.report.Failures = append(r.report.Failures, lineFailure{row.Line, row.Write.Key, failure})
 			}
-			a.progressf("%d written, %d failed", report.Written, report.Failed)
-		case err := <-readErr:
-			return cmp.Or(err, ctx.Err())
-		case <-ctx.Done():
-			return fmt.Errorf("interrupted after line %d; later lines were not sent", done)
 		}
+	}
+	done := r.report.Written + r.report.Unchanged + r.report.Failed
+	progress := fmt.Sprintf("%d rows, %d failed, %.0f a second", done, r.report.Failed, float64(done)/time.Since(r.began).Seconds())
+	if r.size > 0 {
+		progress += fmt.Sprintf(", %d%% of the file read", 100*r.read.Load()/r.size)
+	}
+	if r.progressf("%s", progress); !r.stderrTerminal && time.Since(r.logged) > loggedProgressEvery {
+		r.notef("%s", progress)
+		r.logged = time.Now()
 	}
 }
 
-// importBatch reports false after a failure that the lines to come would share.
-func (a *app) importBatch(ctx context.Context, c *client.Client, batch []importLine, report *importReport) (goOn bool) {
-	writes := make([]client.Write, 0, len(batch))
-	for _, line := range batch {
-		if line.err == nil {
-			writes = append(writes, line.write)
+func (r *importRun) finish(how importer.Options, err error) error {
+	r.printNotes()
+	tally := fmt.Sprintf("%s written, %d unchanged, %d failed", counted(r.report.Written, "row"), r.report.Unchanged, r.report.Failed)
+	if how.DryRun {
+		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(r.report.Written, "row"), r.report.Failed)
+	}
+	if err != nil {
+		if r.lastLine > 0 {
+			r.notef("Up to line %d: %s.", r.lastLine, tally)
 		}
-	}
-	results, goOn := c.Write(ctx, writes), true
-	for _, line := range batch {
-		if line.err == nil {
-			line.err, results = results[0].Err, results[1:]
+		if !how.Replay && !how.DryRun && (r.lastLine > 0 || client.CodeOf(err) != client.CodeInvalid) {
+			r.notef("The import is not complete. It is safe to run again: rows that are in place are left alone.")
 		}
-		if line.err == nil {
-			report.Written++
-			continue
-		}
-		failure := recantpb.AsError(line.err, client.CodeInvalid)
-		a.notef("line %d: %s", line.number, failure.Error())
-		if report.Failed++; report.Failed <= maxReportedLines {
-			report.Failures = append(report.Failures, lineFailure{line.number, line.write.Key, failure})
-		}
-		switch failure.Code {
-		case client.CodeUnauthenticated, client.CodeOverloaded, client.CodeUnavailable, client.CodeOutcomeUnknown:
-			goOn = false
-		}
+		return err
 	}
-	return goOn
-}
-
-// readBatches passes on batches that are not empty, until the input ends or send reports false.
-func readBatches(input io.Reader, defaults client.Write, send func([]importLine) bool) error {
-	lines := bufio.NewScanner(input)
-	lines.Buffer(make([]byte, 1<<20), recantpb.MaxBatchBytes)
-	var batch []importLine
-	number, size := 0, 0
-	for lines.Scan() {
-		text := lines.Bytes()
-		if number++; number == 1 {
-			text = bytes.TrimPrefix(text, []byte("\uFEFF"))
-		}
-		if len(bytes.TrimSpace(text)) == 0 {
-			continue
-		}
-		write, err := decodeLine(text, defaults)
-		batch, size = append(batch, importLine{number, write, err}), size+len(text)
-		if len(batch) == importBatchLines || size >= importBatchBytes {
-			if !send(batch) {
-				return nil
-			}
-			batch, size = nil, 0
-		}
+	if err := r.result(r.report, func() { r.printf("%s\n", tally) }); err != nil || r.report.Failed == 0 {
+		return err
 	}
-	if len(batch) > 0 {
-		send(batch)
-	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return recantpb.Errorf(client.CodeTooLarge, "line %d has over %d bytes; it and later lines were not sent", number+1, recantpb.MaxBatchBytes)
-	}
-	return lines.Err()
-}
-
-func decodeLine(text []byte, defaults client.Write) (client.Write, error) {
-	var record struct {
-		Key   string         `json:"key"`
-		Value jsontext.Value `json:"value"`
-		// A scan prints these. The import makes a change of its own, so they are dropped.
-		Version string `json:"version"`
-		Time    string `json:"time"`
-		Actor   string `json:"actor"`
-	}
-	err := apijson.Decode(text, &record)
-	if err == nil {
-		defaults.Op, defaults.Key, defaults.Value = client.OpPut, record.Key, record.Value
-		return defaults, nil
-	}
-	var kind struct {
-		Op *string `json:"op"`
-	}
-	if json.Unmarshal(text, &kind) != nil || kind.Op == nil {
-		return client.Write{Key: record.Key}, err
-	}
-	item := apijson.DecodeItem(text)
-	if item.Err != nil {
-		return client.Write{Key: item.Key}, item.Err
-	}
-	w := item.Write
-	return client.Write{
-		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
-		Unconditional: w.Unconditional, Reads: clientRefs(w.Reads), Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
-		Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
-	}, nil
+	return exitStatus(exitFailure)
 }

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -64,15 +62,22 @@ type list[Row any] struct {
 	tableRows    func([]Row) ([][]string, error)
 }
 
+func (a *app) chosenFormat(o *listOptions) (format, error) {
+	switch {
+	case !a.json:
+		return cmp.Or(o.format, formatTable), nil
+	case o.format == formatTable || o.format == formatCSV:
+		return "", recantpb.Invalidf("--json and --format %s contradict each other", o.format)
+	}
+	return cmp.Or(o.format, formatJSON), nil
+}
+
 // printList streams a list. If a page fails, so does the command, and a JSON document is left
 // unclosed: a shorter list must never pass for the whole.
 func printList[Row any](a *app, o *listOptions, l list[Row]) error {
-	chosen := cmp.Or(o.format, formatTable)
-	if a.json {
-		if o.format == formatTable || o.format == formatCSV {
-			return recantpb.Invalidf("--json and --format %s contradict each other", o.format)
-		}
-		chosen = cmp.Or(o.format, formatJSON)
+	chosen, err := a.chosenFormat(o)
+	if err != nil {
+		return err
 	}
 	printPage := map[format]func(*app, page[Row], uint64) error{
 		formatTable: l.printTable, formatJSON: l.printJSON, formatJSONL: l.printJSONL, formatCSV: l.printCSV,
@@ -145,33 +150,6 @@ func (l list[Row]) printJSONL(a *app, p page[Row], _ uint64) error {
 		}
 	}
 	return nil
-}
-
-func (l list[Row]) printCSV(a *app, p page[Row], before uint64) error {
-	keep := "\n\t"
-	if a.stdoutTerminal {
-		keep = ""
-	}
-	var lines [][]string
-	if before == 0 {
-		lines = append(lines, l.columns)
-	}
-	for _, row := range p.rows {
-		cells := l.cells(row)
-		for i, cell := range cells {
-			cells[i] = defuse(escape(cell, keep))
-		}
-		lines = append(lines, cells)
-	}
-	return csv.NewWriter(a.out()).WriteAll(lines)
-}
-
-// defuse keeps a spreadsheet from taking a cell for a formula.
-func defuse(cell string) string {
-	if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(cell)); strings.ContainsRune("=+-@＝＋－＠", first) {
-		return "'" + cell
-	}
-	return cell
 }
 
 func (l list[Row]) printTable(a *app, p page[Row], before uint64) (err error) {

@@ -138,9 +138,7 @@ func versionText(version uint64) string {
 
 func timeText(version uint64) string { return hlc.Timestamp(version).Time().Format(time.RFC3339) }
 
-func exactTimeText(version uint64) string {
-	return hlc.Timestamp(version).Time().Format(time.RFC3339Nano)
-}
+func exactTimeText(version uint64) string { return exactTimeIn(version, time.UTC) }
 
 // counted returns, for example, "1 key" or "2 keys".
 func counted[N int | uint32 | uint64](n N, noun string) string {

@@ -46,12 +46,15 @@ func FuzzJSONOnATerminalIsHarmlessAndMeansTheSame(f *testing.F) {
 	})
 }
 
-func TestDefuse(t *testing.T) {
-	for cell, want := range map[string]string{
+func TestACellIsNeverAFormulaAndAlwaysFits(t *testing.T) {
+	for text, want := range map[string]string{
 		"": "", "plain": "plain", "a=b": "a=b", "=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@x": "'@x", "\t =1": "'\t =1", "＝1": "'＝1",
+		"'=1": "''=1", "a;=1": `a\u003b=1`, "a\n@b": `a\u000a@b`, "a; b\nc": "a; b\nc",
+		strings.Repeat("é", maxCellUnits): strings.Repeat("é", maxCellUnits),
+		strings.Repeat("😀", maxCellUnits): strings.Repeat("😀", maxCellUnits/2) + "… (cut from 130800 bytes)",
 	} {
-		if got := defuse(cell); got != want {
-			t.Errorf("defuse(%q) = %q, want %q", cell, got, want)
+		if got, cut := spreadsheetCell(text, false); got != want || cut != strings.Contains(want, "cut from") {
+			t.Errorf("%.40q became %.40q, want %.40q", text, got, want)
 		}
 	}
 }
@@ -89,7 +92,7 @@ func pagesOf(pages ...[]string) list[*recantpb.KeyOutcome] {
 func TestAListSpansPagesEvenEmptyOnes(t *testing.T) {
 	const a, b = `{"key":"a","outcome":""}`, `{"key":"b","outcome":""}`
 	for chosen, want := range map[format]string{
-		formatTable: "KEY\na\nb\n", formatCSV: "key\na\nb\n", formatJSONL: a + "\n" + b + "\n", formatJSON: `{"keys":[` + a + "," + b + "]}\n",
+		formatTable: "KEY\na\nb\n", formatCSV: "\uFEFFkey\na\nb\n", formatJSONL: a + "\n" + b + "\n", formatJSON: `{"keys":[` + a + "," + b + "]}\n",
 	} {
 		program, output := testApp(false)
 		err := printList(program, &listOptions{format: chosen}, pagesOf([]string{}, []string{"a"}, []string{}, []string{"b"}, []string{}))

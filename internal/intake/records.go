@@ -1,0 +1,137 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"iter"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Options say how to read a file of records.
+type Options struct {
+	// Key builds each key from its row, as "policy/{id}" does, and makes the whole row the value.
+	// Without it, a row has a field called "key".
+	Key string
+	// Types gives a table's columns, by name, a type in place of the one that their cells suggest.
+	Types        map[string]string
+	DecimalComma bool
+	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
+	Encoding string
+	// Defaults gives each record its Overwrite, Run and Reason.
+	Defaults client.Write
+	// Note is told what was made of a table, before its first row is yielded.
+	Note func(format string, args ...any)
+}
+
+// Row is a write, or why the text at Line is not one.
+type Row struct {
+	Line  int
+	Write client.Write
+	Err   error
+}
+
+// Records yields the rows of a JSON or CSV file. An error means that the rest cannot be read, and
+// is the last item.
+func Records(r io.Reader, o Options) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		rows, err := openRecords(r, o)
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		rows(yield)
+	}
+}
+
+func openRecords(r io.Reader, o Options) (iter.Seq2[Row, error], error) {
+	key, err := parseTemplate(cmp.Or(o.Key, keyColumn))
+	if err != nil {
+		return nil, err
+	}
+	charset := encoding.Nop
+	if o.Encoding != "" {
+		if charset, err = htmlindex.Get(o.Encoding); err != nil {
+			return nil, recantpb.Invalidf("%.40q is not an encoding such as windows-1252 or shift_jis", o.Encoding)
+		}
+	}
+	o.Defaults.Op = client.OpPut
+	switch t, err := openText(r, charset); {
+	case err != nil:
+		return nil, err
+	case len(t.head) < headBytes && len(t.firstLine()) == 0:
+		return nil, recantpb.Invalidf("the file is empty")
+	case !t.isJSON():
+		return t.tableRecords(key, o)
+	case len(o.Types) > 0 || o.DecimalComma:
+		return nil, recantpb.Invalidf("--type and --decimal-comma are for CSV, and this is JSON")
+	default:
+		return t.jsonRecords(key, o), nil
+	}
+}
+
+func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for doc, err := range t.documents() {
+			row := Row{Line: doc.line, Write: o.Defaults}
+			switch {
+			case err != nil:
+			case o.Key == "":
+				row.Write, row.Err = decodeWrite(doc.text, o.Defaults)
+			default:
+				row.Write.Value = bytes.Clone(doc.text)
+				row.Write.Key, row.Err = key.fromObject(doc.text)
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// decodeWrite reads a record, or an item of a batch.
+func decodeWrite(text []byte, defaults client.Write) (client.Write, error) {
+	var record struct {
+		Key   string         `json:"key"`
+		Value jsontext.Value `json:"value"`
+		// A scan prints these. The import makes a change of its own, so they are dropped.
+		Version string `json:"version"`
+		Time    string `json:"time"`
+		Actor   string `json:"actor"`
+	}
+	err := apijson.Decode(text, &record)
+	if err == nil {
+		defaults.Key, defaults.Value = record.Key, record.Value
+		return defaults, nil
+	}
+	var kind struct{ Op, Value jsontext.Value }
+	switch {
+	case json.Unmarshal(text, &kind, json.MatchCaseInsensitiveNames(true)) != nil, kind.Op == nil && kind.Value != nil:
+		return client.Write{Key: record.Key}, err
+	case kind.Op == nil:
+		return client.Write{Key: record.Key}, recantpb.Invalidf(
+			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
+	}
+	item := apijson.DecodeItem(bytes.Clone(text))
+	if item.Err != nil {
+		return client.Write{Key: item.Key}, item.Err
+	}
+	w := item.Write
+	write := client.Write{
+		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
+		Unconditional: w.Unconditional, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
+		Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
+	}
+	for _, read := range w.Reads {
+		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
+	}
+	return write, nil
+}

@@ -1,0 +1,100 @@
+// Package intake reads what people hand to the command line: lists of keys, files of records, and
+// dates. It takes them as editors and spreadsheets save them. Where one could mean two things it
+// does not choose, but stops with the line, the value and the fix. Its memory does not grow with a file.
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxRowBytes stops a quote that is never closed from drawing the whole file into memory.
+	maxRowBytes = recantpb.MaxBatchBytes
+	// headBytes is how much of a file is looked at to tell its form.
+	headBytes = 1 << 20
+)
+
+var errLongRow = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a row has over %d bytes", maxRowBytes)
+
+// text is a file as UTF-8, with "\n" for each line end.
+type text struct {
+	*bufio.Reader
+	// head is the file's beginning. It is valid until the first read.
+	head []byte
+}
+
+// openText decodes r as its byte-order mark says or, if it has none, as charset.
+func openText(r io.Reader, charset encoding.Encoding) (text, error) {
+	t := text{Reader: bufio.NewReaderSize(&lineEnds{r: transform.NewReader(r, unicode.BOMOverride(charset.NewDecoder()))}, headBytes)}
+	var err error
+	if t.head, err = t.Peek(headBytes); err != nil && err != io.EOF {
+		return t, err
+	}
+	if bytes.HasPrefix(t.head, []byte("PK\x03\x04")) {
+		return t, recantpb.Invalidf("this is a workbook or a ZIP archive; save the sheet as CSV UTF-8")
+	}
+	return t, nil
+}
+
+// lineEnds turns "\r\n" and "\r" into "\n".
+type lineEnds struct {
+	r       io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(p []byte) (int, error) {
+	n, err := l.r.Read(p)
+	if !l.afterCR && bytes.IndexByte(p[:n], '\r') < 0 {
+		return n, err
+	}
+	out := p[:0]
+	for _, c := range p[:n] {
+		switch {
+		case c == '\r':
+			out = append(out, '\n')
+		case c != '\n' || !l.afterCR:
+			out = append(out, c)
+		}
+		l.afterCR = c == '\r'
+	}
+	return len(out), err
+}
+
+// tracker follows a parser that reads ahead. It tells the line of an offset, and fails once the parser is
+// too far past the last offset that was asked about.
+type tracker struct {
+	r       io.Reader
+	pending bytes.Buffer
+	offset  int64 // of pending's first byte
+	ends    int   // line ends before it
+}
+
+func (t *tracker) Read(p []byte) (int, error) {
+	if t.pending.Len() > maxRowBytes {
+		return 0, errLongRow
+	}
+	n, err := t.r.Read(p)
+	t.pending.Write(p[:n])
+	return n, err
+}
+
+// lineAt takes offsets that do not fall.
+func (t *tracker) lineAt(offset int64) int {
+	passed := t.pending.Next(int(max(offset-t.offset, 0)))
+	t.offset, t.ends = t.offset+int64(len(passed)), t.ends+bytes.Count(passed, []byte("\n"))
+	return t.ends + 1
+}
+
+// atLine names the line of an error, which is invalid input unless it has another code.
+func atLine(line int, err error) error {
+	e := recantpb.AsError(err, recantpb.Code_CODE_INVALID)
+	return recantpb.Errorf(e.Code, "line %d: %s", line, e.Message)
+}

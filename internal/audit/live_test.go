@@ -165,7 +165,8 @@ func TestTheFeedGivesEachChangeOnceWhileNodesCrash(t *testing.T) {
 	}
 	stop()
 	work.Wait()
-	for next() > 0 {
+	for more := true; more; {
+		more = next() > 0
 	}
 	all := audit(t, follower, &pb.AuditRequest{Prefix: "k/"})
 	if !slices.EqualFunc(all, fed, func(a, b *pb.Change) bool { return a.Key == b.Key && a.Version == b.Version }) {

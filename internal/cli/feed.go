@@ -68,7 +68,7 @@ func (a *app) followChanges(ctx context.Context, c *client.Client, query *recant
 		a.notef("To go on from here, add: --cursor %s", shellWord(printedTo))
 	}
 	if ctx.Err() != nil {
-		return nil
+		err = nil // an interrupt is how a feed is meant to end
 	}
 	return err
 }

@@ -142,7 +142,7 @@ var formatted = map[bool]*regexp.Regexp{
 
 // numberOf returns a cell as a JSON number. It works on the digits, so nothing is rounded.
 func numberOf(cell string, decimalComma bool) (string, bool) {
-	if isPlainNumber(cell) && !(decimalComma && strings.Contains(cell, ".")) {
+	if isPlainNumber(cell) && (!decimalComma || !strings.Contains(cell, ".")) {
 		return cell, true
 	}
 	cell, sign := strings.Replace(width.Narrow.String(cell), "−", "-", 1), ""

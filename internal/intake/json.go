@@ -34,17 +34,23 @@ func (t text) documents() iter.Seq2[document, error] {
 }
 
 func (t text) lines(yield func(document, error) bool) {
-	lines, line := bufio.NewScanner(t), 1
-	lines.Buffer(make([]byte, headBytes), maxRowBytes)
-	for ; lines.Scan(); line++ {
-		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 && !yield(document{line, text}, nil) {
+	var buf []byte
+	for line := 1; ; {
+		part, err := t.ReadSlice('\n')
+		switch buf = append(buf, part...); {
+		case len(buf) > maxRowBytes:
+			yield(document{}, atLine(line, errLongRow))
+			return
+		case errors.Is(err, bufio.ErrBufferFull):
+			continue
+		case err != nil && !errors.Is(err, io.EOF):
+			yield(document{}, err)
 			return
 		}
-	}
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		yield(document{}, atLine(line, errLongRow))
-	} else if err != nil {
-		yield(document{}, err)
+		if text := bytes.TrimSpace(buf); len(text) > 0 && !yield(document{line, text}, nil) || err != nil {
+			return
+		}
+		buf, line = buf[:0], line+1
 	}
 }
 
@@ -61,7 +67,7 @@ func (t text) streamed(yield func(document, error) bool) {
 			value, err = dec.ReadValue()
 		}
 		switch syntax, malformed := errors.AsType[*jsontext.SyntacticError](err); {
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return
 		case malformed:
 			err = atLine(place.lineAt(syntax.ByteOffset), recantpb.Invalidf("malformed JSON: %.200s", syntax.Err))

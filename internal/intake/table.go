@@ -100,7 +100,7 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 			cells, err := reader.Read()
 			row := tableRow{cells: trimmed(cells)}
 			switch syntax, malformed := errors.AsType[*csv.ParseError](err); {
-			case err == io.EOF:
+			case errors.Is(err, io.EOF):
 				return
 			case errors.Is(err, csv.ErrBareQuote):
 				row.line, row.err, err = h.line+syntax.StartLine, errBareQuote, nil

@@ -6,6 +6,7 @@ package intake
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 
 	"golang.org/x/text/encoding"
@@ -33,9 +34,10 @@ type text struct {
 
 // openText decodes r as its byte-order mark says or, if it has none, as charset.
 func openText(r io.Reader, charset encoding.Encoding) (text, error) {
+	r = bufio.NewReaderSize(r, headBytes) // the decoder reads only 4 KiB at a time
 	t := text{Reader: bufio.NewReaderSize(&lineEnds{r: transform.NewReader(r, unicode.BOMOverride(charset.NewDecoder()))}, headBytes)}
 	var err error
-	if t.head, err = t.Peek(headBytes); err != nil && err != io.EOF {
+	if t.head, err = t.Peek(headBytes); err != nil && !errors.Is(err, io.EOF) {
 		return t, err
 	}
 	if bytes.HasPrefix(t.head, []byte("PK\x03\x04")) {

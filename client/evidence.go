@@ -32,3 +32,6 @@ func (c *Client) Export(ctx context.Context, q *recantpb.ExportRequest, w io.Wri
 		}
 	}
 }
+
+// Backups returns the calls that `recant backup` makes, with the retries of [Client.Service].
+func (c *Client) Backups() recantpb.BackupsClient { return recantpb.NewBackupsClient(anyNode{c}) }

@@ -32,18 +32,22 @@ is loopback. A shard's replicas go to different zones; a node with no zone is it
 		Example: `  recant init --dir harbor --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
   scp -rp harbor/n1 db1.example.com:/var/lib/recant/
   ssh db1.example.com recant node --dir /var/lib/recant/n1`,
-		RunE: func(*cobra.Command, []string) error { return a.initCluster(o) },
+		RunE: func(*cobra.Command, []string) error { return a.initCluster(node.Init, o) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` to create it in")
-	flags.Func("node", "a member, as `NAME=HOST[:PORT][@ZONE]` (repeatable)", func(text string) error {
-		member, err := parseMember(text)
-		o.Nodes = append(o.Nodes, member)
-		return err
-	})
+	memberFlag(flags, &o.Nodes)
 	shapeFlags(flags, &o.Shards, &o.Replicas, &o.Groups)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("node")))
 	return cmd
+}
+
+func memberFlag(flags *pflag.FlagSet, members *[]cluster.Node) {
+	flags.Func("node", "a member, as `NAME=HOST[:PORT][@ZONE]` (repeatable)", func(text string) error {
+		member, err := parseMember(text)
+		*members = append(*members, member)
+		return err
+	})
 }
 
 func shapeFlags(flags *pflag.FlagSet, shards, replicas, groups *int) {
@@ -77,8 +81,8 @@ func parseMember(text string) (cluster.Node, error) {
 	return cluster.Node{Name: name, Zone: zone, HTTP: at(0), GRPC: at(1), Peer: at(2)}, nil
 }
 
-func (a *app) initCluster(o node.InitOptions) error {
-	layout, token, err := node.Init(vfs.Default, o)
+func (a *app) initCluster(create node.InitFunc, o node.InitOptions) error {
+	layout, token, err := create(vfs.Default, o)
 	if err != nil {
 		return err
 	}

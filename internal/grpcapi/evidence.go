@@ -19,3 +19,16 @@ func (a *api) describeEvidence() *grpc.ServiceDesc {
 		},
 	}
 }
+
+func (a *api) describeBackups() *grpc.ServiceDesc {
+	s := a.service
+	return &grpc.ServiceDesc{
+		ServiceName: recantpb.Backups_ServiceDesc.ServiceName,
+		Metadata:    recantpb.Backups_ServiceDesc.Metadata,
+		Methods: []grpc.MethodDesc{
+			unary(a, "BeginBackup", s.BeginBackup),
+			unary(a, "ReadBackupRows", s.ReadBackupRows),
+			unary(a, "ReadBackupHistory", s.ReadBackupHistory),
+		},
+	}
+}

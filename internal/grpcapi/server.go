@@ -55,6 +55,7 @@ func NewServer(s *service.Service, opts ...grpc.ServerOption) *Server {
 	a := &api{service: s, draining: draining}
 	server.RegisterService(a.describe(), nil)
 	server.RegisterService(a.describeEvidence(), nil)
+	server.RegisterService(a.describeBackups(), nil)
 	grpc_health_v1.RegisterHealthServer(server, health{api: a})
 	reflection.Register(server)
 	return &Server{Server: server, drain: drain}

@@ -36,6 +36,8 @@ type Options struct {
 	Cores string
 	// NodeArgs are added to each `recant node` command.
 	NodeArgs []string
+	// Init makes the nodes' folders. Nil means node.Init.
+	Init node.InitFunc
 }
 
 // Up creates the cluster if its folder holds none, starts whichever nodes are down, and returns
@@ -109,7 +111,10 @@ func (c *Cluster) create(o Options) error {
 		c.Nodes = append(c.Nodes, Node{Name: name, HTTP: "http://" + addrs[0], GRPC: addrs[1], Data: c.dataDir(name)})
 		c.launch.Addrs[name] = addrs[:portsPerNode]
 	}
-	layout, token, err := node.Init(vfs.Default, node.InitOptions{Dir: c.Dir, Nodes: members, Shards: o.Shards, Replicas: o.Replicas, Groups: o.Groups})
+	if o.Init == nil {
+		o.Init = node.Init
+	}
+	layout, token, err := o.Init(vfs.Default, node.InitOptions{Dir: c.Dir, Nodes: members, Shards: o.Shards, Replicas: o.Replicas, Groups: o.Groups})
 	if err != nil {
 		return err
 	}

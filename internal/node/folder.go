@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,12 @@ type InitOptions struct {
 	Nodes                    []cluster.Node
 	Shards, Replicas, Groups int
 }
+
+// InitFunc is Init, or something that stands in for it, as a restore does.
+type InitFunc func(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err error)
+
+// StoreDir returns where the node in a folder keeps its store.
+func StoreDir(dir string) string { return filepath.Join(dir, storeDir) }
 
 // Init creates a cluster: a folder for each node, to be moved to its machine, and a token with every
 // role. It is the only thing that creates shards. A node with no data never takes itself for a new one.

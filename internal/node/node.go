@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/audit"
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/backup/source"
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/evidence"
@@ -44,6 +45,7 @@ type node struct {
 	service  *service.Service
 	signIn   *signin.Follower
 	watch    *evidence.Watch
+	backups  *source.Source
 	metrics  *prometheus.Registry
 }
 
@@ -82,6 +84,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity) (err er
 	if err := n.assemble(st); err != nil {
 		return err
 	}
+	defer n.backups.Close()
 	return n.run(ctx, ports)
 }
 
@@ -111,6 +114,7 @@ func (n *node) assemble(st *store.Store) error {
 		return err
 	}
 	notary := evidence.NewNotary(signer, n.watch)
+	n.backups = source.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
 	tokens := auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
 	if n.signIn, err = signin.New(tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
@@ -119,7 +123,7 @@ func (n *node) assemble(st *store.Store) error {
 	n.service = service.New(service.Deps{
 		Signer: tokens,
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
-		Evidence:  notary,
+		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
 		Cluster:   overseer{n.host}, Registry: n.metrics,
 	})

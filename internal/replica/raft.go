@@ -255,6 +255,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
 	r.host.appliedBytes += bytesOf(entries)
 	for _, e := range entries {
+		r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
 		err := r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
 		if errors.Is(err, store.ErrDamaged) {
 			r.startFetch(r.nextSource())
@@ -264,7 +265,6 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 		}
 	}
 	applied := r.store.Applied()
-	r.host.Clock.Observe(applied.Stamp)
 	if l := r.lead.Load(); l != nil {
 		l.finish(applied.Stamp)
 		r.transferIfDrained()

@@ -28,6 +28,7 @@ type Deps struct {
 	Rollbacks Rollbacks
 	Cluster   Cluster
 	Evidence  Evidence
+	Backups   Backups
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
 }

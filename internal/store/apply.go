@@ -41,6 +41,7 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	if err != nil {
 		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
 	}
+	g.takePins(entry, steps, stamp)
 	for i := range steps {
 		if steps[i].kind != stepChange {
 			continue

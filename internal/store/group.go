@@ -45,6 +45,7 @@ type Group struct {
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex
 	applier
+	pins []*Pin // those that wait for their stamp
 
 	// A change's records are in the columns before mu is taken to publish it. The fields below are
 	// changed with both locks held, except frozen and durable, which need syncMu and mu.

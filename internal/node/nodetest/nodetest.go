@@ -40,6 +40,12 @@ type process struct {
 // Start starts a cluster of 512 shards, and returns when every node is ready.
 func Start(t testing.TB, nodes int) *Cluster {
 	t.Helper()
+	return StartWith(t, nodes, node.Init)
+}
+
+// StartWith is Start, with the nodes' folders made by create.
+func StartWith(t testing.TB, nodes int, create node.InitFunc) *Cluster {
+	t.Helper()
 	c := &Cluster{t: t, Dir: t.TempDir(), marks: vfs.NewMem(), running: make([]*process, nodes)}
 	addresses := freeAddresses(t, 3*nodes)
 	options := node.InitOptions{Dir: c.Dir}
@@ -48,7 +54,7 @@ func Start(t testing.TB, nodes int) *Cluster {
 			cluster.Node{Name: fmt.Sprint("n", i+1), HTTP: addresses[3*i], GRPC: addresses[3*i+1], Peer: addresses[3*i+2]})
 	}
 	var err error
-	if c.Layout, c.Token, err = node.Init(vfs.Default, options); err != nil {
+	if c.Layout, c.Token, err = create(vfs.Default, options); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harbor-mutual/recant/internal/backup/shelf"
+	"github.com/harbor-mutual/recant/internal/evidence"
+)
+
+const (
+	pieceSection = "pieces"
+	// pieceBytes of history, before compression, seal a piece.
+	pieceBytes = 32 << 20
+	// maxPieceBytes leaves room for the page that passes pieceBytes, and for the largest row.
+	maxPieceBytes = 256 << 20
+)
+
+// piece names an object by the hash of its content, which is stored with Zstandard in Bytes.
+type piece struct {
+	SHA256 evidence.Hash `json:"sha256"`
+	Bytes  int64         `json:"bytes"`
+}
+
+func (p piece) name() string { return pieceSection + "/" + p.SHA256.String() + ".zst" }
+
+// With these options and no stream, neither can fail or start a goroutine.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(parallelGroups))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(parallelGroups), zstd.WithDecoderMaxMemory(maxPieceBytes))
+		return d
+	})
+)
+
+func (p piece) read(ctx context.Context, s shelf.Shelf) ([]byte, error) {
+	stored, err := s.Get(ctx, p.name(), maxPieceBytes)
+	if err != nil {
+		return nil, err
+	}
+	content, err := decoder().DecodeAll(stored, nil)
+	if err != nil || sha256.Sum256(content) != p.SHA256 {
+		return nil, fmt.Errorf("%s is damaged", p.name())
+	}
+	return content, nil
+}

@@ -1,0 +1,243 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/backup"
+	"github.com/harbor-mutual/recant/internal/backup/shelf"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/local"
+	"github.com/harbor-mutual/recant/internal/node"
+)
+
+const placeHelp = `PLACE is a folder, or s3://BUCKET/PREFIX. For S3, give --s3-endpoint or AWS_ENDPOINT_URL, the keys in
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and if need be AWS_SESSION_TOKEN and AWS_REGION.`
+
+// place holds the flags that find backups, and pick one.
+type place struct {
+	endpoint, key string
+	id            hlc.Timestamp
+}
+
+func placeFlags(cmd *cobra.Command) *place {
+	p := &place{}
+	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n\n" + placeHelp
+	cmd.Flags().StringVar(&p.endpoint, "s3-endpoint", "", "the `URL` of the S3 service (or AWS_ENDPOINT_URL)")
+	return p
+}
+
+func pickFlags(cmd *cobra.Command) *place {
+	p := placeFlags(cmd)
+	signedByFlag(cmd, &p.key, "the `key` that must have signed the backup")
+	cmd.Flags().Func("backup", "the backup's `ID` (default: the newest)", func(text string) (err error) {
+		p.id, err = hlc.Parse(text)
+		return err
+	})
+	return p
+}
+
+func (p *place) shelf(location string) (shelf.Shelf, error) {
+	return shelf.Open(location, shelf.S3Config{
+		Endpoint: cmp.Or(p.endpoint, os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	})
+}
+
+func (p *place) pick(ctx context.Context, location string) (*backup.Backup, error) {
+	s, err := p.shelf(location)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Open(ctx, s, p.id, p.key)
+}
+
+// counting shows a count of changes while work runs. work must print nothing.
+func (a *app) counting(verb string, work func(*backup.Progress) error) (*backup.Progress, error) {
+	progress, done := &backup.Progress{}, make(chan struct{})
+	var shower sync.WaitGroup
+	shower.Go(func() {
+		for {
+			a.progressf("%s %s", verb, counted(progress.Changes.Load(), "change"))
+			select {
+			case <-time.After(200 * time.Millisecond):
+			case <-done:
+				return
+			}
+		}
+	})
+	defer shower.Wait()
+	defer close(done)
+	return progress, work(progress)
+}
+
+// backupForm is a backup as --json shows it.
+type backupForm struct {
+	ID      string `json:"id"`
+	Time    string `json:"time"`
+	Cluster string `json:"cluster"`
+	Key     string `json:"key"`
+	Changes uint64 `json:"changes"`
+	Bytes   int64  `json:"bytes"`
+}
+
+func formOfBackup(b *backup.Backup) backupForm {
+	changes, bytes := b.Size()
+	return backupForm{b.Cut().String(), exactTimeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes}
+}
+
+func (f backupForm) String() string {
+	return fmt.Sprintf("%s of %s: %s in %s", f.ID, f.Time, counted(f.Changes, "change"), bytesText(uint64(f.Bytes)))
+}
+
+func (a *app) backupCommand() *cobra.Command {
+	return parent("backup", "Back up a running cluster to a folder or to S3", a.backupCreateCommand(), a.backupListCommand(), a.backupCheckCommand())
+}
+
+func (a *app) backupCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create PLACE", Short: "Back up the whole cluster at one cut, sending only what is new", Args: takes(1, 1),
+		Example: `  recant backup create /backups/harbor
+  recant backup create s3://backups/harbor --s3-endpoint https://s3.example.com`,
+	}
+	p := placeFlags(cmd)
+	full := cmd.Flags().Bool("full", false, "send everything, even what the place seems to hold")
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		s, err := p.shelf(args[0])
+		if err != nil {
+			return err
+		}
+		var b *backup.Backup
+		sent, err := a.counting("Copied", func(progress *backup.Progress) (err error) {
+			b, err = backup.Take(ctx, c.Backups(), s, *full, progress)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		form := struct {
+			Backup     backupForm `json:",embed"`
+			NewChanges uint64     `json:"new_changes"`
+			NewBytes   int64      `json:"new_bytes"`
+		}{formOfBackup(b), sent.Changes.Load(), sent.Bytes.Load()}
+		return a.result(form, func() {
+			a.printf("Backup %s. New: %s in %s.\n", form.Backup, counted(form.NewChanges, "change"), bytesText(uint64(form.NewBytes)))
+		})
+	})
+}
+
+func (a *app) backupListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list PLACE", Short: "List the backups in a place, oldest first", Args: takes(1, 1), Example: "  recant backup list /backups/harbor",
+	}
+	p := placeFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := p.shelf(args[0])
+		if err != nil {
+			return err
+		}
+		ids, err := backup.List(cmd.Context(), s)
+		if err != nil {
+			return err
+		}
+		forms, rows := []map[string]string{}, [][]string{heading("id", "time")}
+		for _, id := range ids {
+			forms = append(forms, map[string]string{"id": id.String(), "time": exactTimeText(uint64(id))})
+			rows = append(rows, []string{id.String(), timeText(uint64(id))})
+		}
+		return a.result(map[string]any{"backups": forms}, func() { a.printTable(rows) })
+	}
+	return cmd
+}
+
+func (a *app) backupCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "check PLACE", Short: "Read a whole backup, and check it against its signed checkpoint, with no cluster", Args: takes(1, 1),
+		Example: `  recant backup check /backups/harbor --signed-by "$(cat harbor.key)"`,
+	}
+	p := pickFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		b, err := p.pick(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		if _, err := a.counting("Checked", func(progress *backup.Progress) error { return b.Check(cmd.Context(), progress) }); err != nil {
+			return err
+		}
+		form := formOfBackup(b)
+		return a.result(form, func() { a.printf("Intact: backup %s, signed by %s.\n", form, form.Key) })
+	}
+	return cmd
+}
+
+func (a *app) restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "restore PLACE", Short: "Build a new cluster, of any number of nodes, from a backup", Args: takes(1, 1),
+		Long: `Build a new cluster from a backup, with its history, rollbacks and conflicts. A rollback that was
+running carries on. The cluster has new keys, so old nodes cannot join it and old tokens do not work.
+
+With --node it makes a folder to copy to each machine, as "recant init" does. With --local it starts
+the cluster on this machine, as "recant local up" does.`,
+		Example: `  recant restore /backups/harbor --dir /tmp/rehearsal --local 3
+  recant restore /backups/harbor --dir harbor2 --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north`,
+	}
+	p, flags := pickFlags(cmd), cmd.Flags()
+	var o node.InitOptions
+	var here local.Options
+	flags.StringVar(&o.Dir, "dir", "", "the `folder` to create it in")
+	memberFlag(flags, &o.Nodes)
+	countFlag(flags, &o.Replicas, "replicas", "the `number` of copies of each shard (default 3)")
+	countFlag(flags, &here.Nodes, "local", "start it on this machine, with this `number` of nodes")
+	flags.IntVar(&here.BasePort, "base-port", defaultPort, "with --local, the first `port`; 0 picks free ones")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.MarkFlagsOneRequired("node", "local")
+	cmd.MarkFlagsMutuallyExclusive("node", "local")
+	cmd.MarkFlagsMutuallyExclusive("node", "base-port")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		b, err := p.pick(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
+			_, err = a.counting("Restored", func(progress *backup.Progress) error {
+				layout, token, err = b.Restore(ctx, o, progress)
+				return err
+			})
+			return layout, token, err
+		}
+		if here.Nodes == 0 {
+			err = a.initCluster(restore, o)
+		} else {
+			here.Dir, here.Replicas, here.Init = o.Dir, o.Replicas, restore
+			err = a.restoreHere(ctx, here)
+		}
+		if err == nil {
+			a.notef("Restored backup %s. Check the running cluster with: recant verify %s --signed-by %s",
+				formOfBackup(b), shellWord(filepath.Join(o.Dir, backup.CheckpointFile)), shellWord(b.Key()))
+		}
+		return err
+	}
+	return cmd
+}
+
+func (a *app) restoreHere(ctx context.Context, o local.Options) error {
+	if _, err := local.Open(o.Dir); err == nil { // Up would start that one
+		return fmt.Errorf("%s already holds a cluster; a restored cluster needs a new folder", o.Dir)
+	}
+	c, err := local.Up(ctx, o)
+	if err != nil {
+		return err
+	}
+	return a.printLocal(c)
+}

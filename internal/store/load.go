@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+// Load applies fragments as the next entry of a group that has no log yet. Replicas that load the same
+// entries can start as one group.
+func (g *Group) Load(fragments []byte) error {
+	at := g.Applied()
+	return g.Apply(at.Index+1, max(at.Term, 1), fragments)
+}
+
+// LoadRows loads a page from Pin.Rows, which may be empty, with a stamp above the given one.
+func (g *Group) LoadRows(page []byte, above hlc.Timestamp) error {
+	fragment := append(make([]byte, fragmentHeaderBytes, fragmentHeaderBytes+len(page)), page...)
+	finishFragment(fragment, max(above, g.Applied().Stamp)+1)
+	steps, _, err := parseEntry(nil, fragment, 0)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(steps, func(s step) bool { return s.kind != stepSetRow }) {
+		return errors.New("a page of rows holds something else")
+	}
+	return g.Load(fragment)
+}

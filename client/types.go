@@ -102,6 +102,8 @@ type Write struct {
 	Overwrite bool
 	// Unconditional makes a patch apply on top of whatever is there.
 	Unconditional bool
+	// IfChanged makes the write fail with CodeUnchanged, and add no version, if the value would stay the same.
+	IfChanged bool
 	// Reads are the versions of other records that the change was built on. A rollback of one of
 	// them flags this change.
 	Reads []Ref
@@ -135,6 +137,7 @@ const (
 	CodeActorSuspended  = recantpb.Code_CODE_ACTOR_SUSPENDED
 	CodeNotFound        = recantpb.Code_CODE_NOT_FOUND
 	CodeExists          = recantpb.Code_CODE_EXISTS
+	CodeUnchanged       = recantpb.Code_CODE_UNCHANGED
 	CodeVersionMismatch = recantpb.Code_CODE_VERSION_MISMATCH
 	CodeTooLarge        = recantpb.Code_CODE_TOO_LARGE
 	CodeOverloaded      = recantpb.Code_CODE_OVERLOADED

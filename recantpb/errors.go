@@ -29,6 +29,7 @@ var grpcCodes = map[Code]codes.Code{
 	Code_CODE_ACTOR_SUSPENDED:  codes.PermissionDenied,
 	Code_CODE_NOT_FOUND:        codes.NotFound,
 	Code_CODE_EXISTS:           codes.AlreadyExists,
+	Code_CODE_UNCHANGED:        codes.AlreadyExists,
 	Code_CODE_VERSION_MISMATCH: codes.Aborted,
 	Code_CODE_TOO_LARGE:        codes.OutOfRange,
 	Code_CODE_OVERLOADED:       codes.ResourceExhausted,

@@ -38,6 +38,8 @@ const (
 	Code_CODE_UNAVAILABLE Code = 10
 	// The write may have been applied. Send it again with the same idempotency key.
 	Code_CODE_OUTCOME_UNKNOWN Code = 11
+	// A write with `if_changed` found its record already as it would leave it.
+	Code_CODE_UNCHANGED Code = 20
 )
 
 // Enum value maps for Code.
@@ -55,6 +57,7 @@ var (
 		9:  "CODE_OVERLOADED",
 		10: "CODE_UNAVAILABLE",
 		11: "CODE_OUTCOME_UNKNOWN",
+		20: "CODE_UNCHANGED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":      0,
@@ -69,6 +72,7 @@ var (
 		"CODE_OVERLOADED":       9,
 		"CODE_UNAVAILABLE":      10,
 		"CODE_OUTCOME_UNKNOWN":  11,
+		"CODE_UNCHANGED":        20,
 	}
 )
 
@@ -966,8 +970,10 @@ type Write struct {
 	Actor string `protobuf:"bytes,10,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Takes the place of the call's idempotency key for this item.
 	IdempotencyKey []byte `protobuf:"bytes,11,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Add no version if the value would stay the same. This is judged before the other conditions.
+	IfChanged     bool `protobuf:"varint,20,opt,name=if_changed,json=ifChanged,proto3" json:"if_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1075,6 +1081,13 @@ func (x *Write) GetIdempotencyKey() []byte {
 		return x.IdempotencyKey
 	}
 	return nil
+}
+
+func (x *Write) GetIfChanged() bool {
+	if x != nil {
+		return x.IfChanged
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -7006,7 +7019,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\xc0\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\xdf\x02\n" +
 	"\x05Write\x12\x1d\n" +
 	"\x02op\x18\x01 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7020,7 +7033,9 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06reason\x18\t \x01(\tR\x06reason\x12\x14\n" +
 	"\x05actor\x18\n" +
 	" \x01(\tR\x05actor\x12'\n" +
-	"\x0fidempotency_key\x18\v \x01(\fR\x0eidempotencyKey\"8\n" +
+	"\x0fidempotency_key\x18\v \x01(\fR\x0eidempotencyKey\x12\x1d\n" +
+	"\n" +
+	"if_changed\x18\x14 \x01(\bR\tifChanged\"8\n" +
 	"\fWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.recant.v1.WriteR\x06writes\"O\n" +
 	"\vWriteResult\x12\x18\n" +
@@ -7486,7 +7501,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\";\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04risk\x18\x02 \x01(\tR\x04risk*\x8f\x02\n" +
+	"\x04risk\x18\x02 \x01(\tR\x04risk*\xa3\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -7500,7 +7515,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0fCODE_OVERLOADED\x10\t\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\n" +
 	"\x12\x18\n" +
-	"\x14CODE_OUTCOME_UNKNOWN\x10\v*`\n" +
+	"\x14CODE_OUTCOME_UNKNOWN\x10\v\x12\x12\n" +
+	"\x0eCODE_UNCHANGED\x10\x14*`\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

@@ -16,6 +16,7 @@ type write struct {
 	IfVersion     version        `json:"if_version"`
 	Overwrite     bool           `json:"overwrite"`
 	Unconditional bool           `json:"unconditional"`
+	IfChanged     bool           `json:"if_changed"`
 	Reads         reads          `json:"reads"`
 	Run           string         `json:"run"`
 	Reason        string         `json:"reason"`
@@ -41,7 +42,7 @@ func (r *reads) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 func (f *write) proto(op recantpb.Op, key string) (*recantpb.Write, error) {
 	w := &recantpb.Write{
 		Op: op, Key: key, Value: f.Value, IfVersion: uint64(f.IfVersion), Overwrite: f.Overwrite,
-		Unconditional: f.Unconditional, Reads: f.Reads, Run: f.Run, Reason: f.Reason,
+		Unconditional: f.Unconditional, IfChanged: f.IfChanged, Reads: f.Reads, Run: f.Run, Reason: f.Reason,
 	}
 	switch {
 	case op == recantpb.Op_OP_PATCH && f.Value != nil:

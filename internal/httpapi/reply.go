@@ -17,6 +17,7 @@ var statuses = map[recantpb.Code]int{
 	recantpb.Code_CODE_ACTOR_SUSPENDED:  http.StatusForbidden,
 	recantpb.Code_CODE_NOT_FOUND:        http.StatusNotFound,
 	recantpb.Code_CODE_EXISTS:           http.StatusConflict,
+	recantpb.Code_CODE_UNCHANGED:        http.StatusConflict,
 	recantpb.Code_CODE_VERSION_MISMATCH: http.StatusConflict,
 	recantpb.Code_CODE_TOO_LARGE:        http.StatusRequestEntityTooLarge,
 	recantpb.Code_CODE_OVERLOADED:       http.StatusTooManyRequests,

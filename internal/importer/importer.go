@@ -1,7 +1,7 @@
 // Package importer writes a file's rows to a cluster so that running it again adds no versions.
 //
-// It keeps no record of its progress. A row whose key already holds what the row would leave there is
-// not written, so the cluster is the record, whenever and wherever the import is run again. That
+// It keeps no record of its progress. A key's leader skips a row that would leave the key
+// as it is, so the cluster is the record, whenever and wherever the import is run again. That
 // needs each key to come only once, so a second row for a key is refused.
 package importer
 

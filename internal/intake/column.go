@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/width"
@@ -47,8 +49,12 @@ func (c *column) infer(sample []tableRow, separator rune) error {
 			return nil
 		}
 		cells++
-		if _, ok := booleanOf(cell); ok {
-			booleans++
+		if first, _ := utf8.DecodeRuneInString(cell); unicode.IsLetter(first) {
+			if _, ok := booleanOf(cell); ok {
+				booleans++
+			}
+			odd = cmp.Or(odd, row)
+			continue
 		}
 		_, readable := numberOf(cell, c.decimalComma)
 		if readable || looksNumeric(cell) {
@@ -58,10 +64,9 @@ func (c *column) infer(sample []tableRow, separator rune) error {
 			odd = cmp.Or(odd, row)
 		}
 		// Where cells are separated by semicolons, 1.234 is as likely to be a thousand as one.
-		if _, grouped := numberOf(cell, true); grouped && !pointIsDecimal && strings.Contains(cell, ".") {
-			doubtful = cmp.Or(doubtful, row)
-		} else if strings.Contains(cell, ".") && readable {
-			pointIsDecimal = true
+		if !pointIsDecimal && readable && strings.Contains(cell, ".") {
+			_, grouped := numberOf(cell, true)
+			doubtful, pointIsDecimal = cmp.Or(doubtful, row), !grouped
 		}
 	}
 	if !pointIsDecimal {
@@ -116,12 +121,21 @@ func booleanOf(cell string) (string, bool) {
 
 // isCode reports whether a cell is digits that would lose something as a number, as 01234 and +4420 would.
 func isCode(cell string) bool {
-	return len(cell) > 1 && (cell[0] == '0' || cell[0] == '+') && strings.Trim(cell[1:], "0123456789") == ""
+	return len(cell) > 1 && (cell[0] == '0' || cell[0] == '+') && allDigits(cell[1:])
 }
 
+// isPlainNumber reports whether a cell is a JSON number.
 func isPlainNumber(cell string) bool {
-	value := jsontext.Value(cell)
+	whole, fraction, point := strings.Cut(strings.TrimPrefix(cell, "-"), ".")
+	if allDigits(whole) && (!point || allDigits(fraction)) {
+		return whole[0] != '0' || len(whole) == 1
+	}
+	value := jsontext.Value(cell) // it may have an exponent
 	return value.Kind() == '0' && value.IsValid()
+}
+
+func allDigits(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return digitOnly(r) < 0 })
 }
 
 func looksNumeric(cell string) bool {

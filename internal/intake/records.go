@@ -127,7 +127,7 @@ func decodeWrite(text []byte, defaults client.Write) (client.Write, error) {
 	w := item.Write
 	write := client.Write{
 		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
-		Unconditional: w.Unconditional, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
+		Unconditional: w.Unconditional, IfChanged: w.IfChanged, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
 		Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
 	}
 	for _, read := range w.Reads {

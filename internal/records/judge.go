@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 
@@ -56,6 +57,9 @@ func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *
 	if rejection, err := j.checkSuspension(actor, via); rejection != nil || err != nil {
 		return 0, rejection, err
 	}
+	if write.IfChanged && j.leavesAsIs(write, head) {
+		return 0, recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version), nil
+	}
 	if rejection := checkCondition(write, head); rejection != nil {
 		return 0, rejection, nil
 	}
@@ -103,6 +107,14 @@ func (j *judge) checkSuspension(actor, via string) (*recantpb.Error, error) {
 	}
 	j.allowed = actor
 	return nil, nil
+}
+
+func (j *judge) leavesAsIs(write *recantpb.Write, head store.Record) bool {
+	if write.Op != recantpb.Op_OP_PATCH || head.Value == nil {
+		return head.Version != 0 && bytes.Equal(write.Value, head.Value) // a delete has no value, nor has a deleted record
+	}
+	content, err := j.content(write, head.Value)
+	return err == nil && bytes.Equal(content.Value, head.Value)
 }
 
 func createsOnly(write *recantpb.Write) bool {

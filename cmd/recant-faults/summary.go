@@ -19,6 +19,7 @@ type summary struct {
 	promises           []check.Result
 	failovers          map[string][]time.Duration
 	changes, rollbacks int
+	incidents          int
 	failedSeeds        []uint64
 }
 
@@ -30,6 +31,7 @@ func (s *summary) addRound(o suite.Options, r *suite.Result, err error) {
 			suite.Total(r.Faults), r.Took.Round(time.Second), r.Changes, r.Rollbacks, r.WorstStall.Round(time.Millisecond))
 		s.faults, s.aims = sum(s.faults, r.Faults), sum(s.aims, r.Aims)
 		s.changes, s.rollbacks = s.changes+r.Changes, s.rollbacks+r.Rollbacks
+		s.incidents += len(r.Incidents)
 		s.addReport(r.Report)
 		err = errors.Join(err, r.Err())
 	}
@@ -77,6 +79,9 @@ func (s *summary) print() error {
 	fmt.Fprintf(w, "\nPROMISE\tCASES\tVIOLATIONS\n")
 	for _, p := range s.promises {
 		fmt.Fprintf(w, "  %s\t%d\t%d\n", p.Promise, p.Checked, p.Violations)
+	}
+	if len(s.faults) > 0 {
+		fmt.Fprintf(w, "  no-crash-or-hang\t%d\t%d\n", suite.Total(s.faults), s.incidents)
 	}
 	if len(s.failovers) > 0 {
 		fmt.Fprintf(w, "\nWRITES RESUME AFTER\tCASES\tMEDIAN\tWORST\n")

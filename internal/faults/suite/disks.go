@@ -24,16 +24,48 @@ func emptyFolder(dir string) error {
 
 // restoreOldDisk puts back a copy of the victim's data, from a moment ago or from an earlier episode.
 func (e *episode) restoreOldDisk(victim string) error {
-	data, old := e.path(victim, "data"), e.path(victim, "old")
-	if _, err := os.Stat(old); err != nil || e.IntN(2) == 0 {
-		err := errors.Join(os.RemoveAll(old), e.Signal(victim, syscall.SIGSTOP))
-		time.Sleep(20 * time.Millisecond) // its threads finish the system calls that they are in
-		if err := errors.Join(err, os.CopyFS(old, os.DirFS(data)), e.Signal(victim, syscall.SIGCONT)); err != nil {
-			return errors.Join(errNothingToDo, err, os.RemoveAll(old))
+	if _, err := os.Stat(e.path(victim, "old")); err != nil || e.IntN(2) == 0 {
+		if err := e.copyDisk(victim); err != nil {
+			return err
 		}
 		time.Sleep(e.upTo(1500 * time.Millisecond))
 	}
-	return e.replaceData(victim, func() error { return errors.Join(emptyFolder(data), os.CopyFS(data, os.DirFS(old))) })
+	return e.putBackCopy(victim)
+}
+
+// temptOldDisk sets up the case that an old disk must not vote in. A bare majority acknowledges
+// writes, one of them forgets those, and it is left alone with the nodes that never had them.
+func (e *episode) temptOldDisk(victim string) error {
+	if err := e.copyDisk(victim); err != nil {
+		return err
+	}
+	behind := e.victims(victim, 1+len(e.layout.Groups[0])/2)[1:]
+	heal := e.net.cut(bothWays(behind, e.names))
+	time.Sleep(2 * time.Second)
+	witnesses := e.others(append(behind, victim)...)
+	e.onHeal(e.net.cut(bothWays(witnesses, e.others(witnesses...))))
+	err := e.kill(victim)
+	e.net.reset(bothWays(behind, e.names)) // or the writes would arrive late
+	heal()
+	err = errors.Join(err, e.putBackCopy(victim))
+	time.Sleep(2 * time.Second)
+	return err
+}
+
+// copyDisk takes a copy of a node's data as a crash would leave it.
+func (e *episode) copyDisk(name string) error {
+	old := e.path(name, "old")
+	err := errors.Join(os.RemoveAll(old), e.Signal(name, syscall.SIGSTOP))
+	time.Sleep(20 * time.Millisecond) // its threads finish the system calls that they are in
+	if err := errors.Join(err, os.CopyFS(old, os.DirFS(e.path(name, "data"))), e.Signal(name, syscall.SIGCONT)); err != nil {
+		return errors.Join(errNothingToDo, err, os.RemoveAll(old))
+	}
+	return nil
+}
+
+func (e *episode) putBackCopy(name string) error {
+	data := e.path(name, "data")
+	return e.replaceData(name, func() error { return errors.Join(emptyFolder(data), os.CopyFS(data, os.DirFS(e.path(name, "old")))) })
 }
 
 func (e *episode) emptyDisk(victim string) error {

@@ -68,6 +68,7 @@ func allFaults() []fault {
 		{"start with a wrong clock", clockFamily, nil, (*episode).startWithWrongClock, nil},
 
 		{"old disk", diskFamily, nil, (*episode).restoreOldDisk, nil},
+		{"old disk that could outvote", diskFamily, nil, (*episode).temptOldDisk, nil},
 		{"emptied disk", diskFamily, nil, (*episode).emptyDisk, nil},
 		{"damaged log", diskFamily, nil, damaging("log/*.log"), nil},
 		{"damaged history", diskFamily, nil, damaging("store/history/*/*.seg"), nil},

@@ -28,7 +28,7 @@ func TestShortForm(t *testing.T) {
 	mix.Staff, mix.JobBatch, mix.JobKeys, mix.StoryKeys, mix.ProbeEvery = 8, 200, 2000, 400, 100*time.Millisecond
 	o := suite.Options{Dir: t.TempDir(), Seed: 1, Mix: mix, Script: []string{
 		"clean stop", "kill", "pause", "isolation", "one-way cut, inward", "clock steps", "power loss",
-		"old disk", "damaged log", "emptied disk", "power loss of all", "damaged history",
+		"old disk that could outvote", "damaged log", "emptied disk", "power loss of all", "damaged history",
 	}}
 	result, err := suite.Run(t.Context(), o)
 	if err != nil {

@@ -1,0 +1,56 @@
+# The fault suite and its checker
+
+## The problem
+
+The promises had to be judged by someone who wrote none of the system, from outside, on real
+processes under load. The list in `docs/promises.md` was drawn up from the requirements and the
+manual. The server's code was read for its wire forms, its retry rules and where it keeps its files;
+none of it is called by the checker, and the JSON that the workload sends is encoded separately.
+
+## One ledger, and everything else held against it
+
+A general model of the whole store would have to search over every write whose outcome is unknown.
+Instead each write carries a unique `reason`, and a run ends with one audit of all its keys. That
+ledger is first held against the clients' own record: every acknowledged write is in it, every entry
+was sent by someone, once, with that value. After that it can serve as the truth for snapshots,
+scans, audits and rollbacks, which become plain comparisons.
+
+The ledger also settles the unknown writes for porcupine. One that is in the ledger happened at some
+time after it was sent; one that is not is dropped, and anyone who saw it then fails the check. No
+key's search has timed out. The search without the ledger was only reasoned about, not measured.
+
+A conflict or an "already undone" leaves no change behind, so the moment of its decision is not
+visible. The checker accepts such an outcome if it was right at any moment between the cut and the
+first conflict list. Reverts are judged exactly, against the version that they replaced.
+
+## Proxies, not a firewall, for partitions
+
+Each node dials each peer through a proxy of its own, so the short form needs no root, and one-way
+cuts and delay need no kernel support. A cut holds bytes instead of dropping them, so old messages
+arrive late when it heals. A stream cannot lose or repeat a packet, so those two faults use nftables
+in a network namespace. Each round is a process of its own, so that checking one does not stall the
+proxies of another; that was a precaution, not a measurement.
+
+## Planted bugs
+
+Three one-line bugs were built into the server and run with `--binary`.
+
+| Bug | Result |
+| --- | --- |
+| A leader reads without confirming its term | `linearizable-keys` failed within 9 isolations and pauses |
+| Some audits skip one group | `complete-audits` and `past-never-changes` failed in an 11 s round |
+| No disk is ever doubted | **Missed** by 8 faults drawn from old disks, kills and isolations |
+
+The miss was a wrong guess: that random combinations would soon leave an old disk alone with a replica
+that lags. They do not, because a disk fault starts from a whole cluster. The fault "old disk that
+could outvote" now builds that case on purpose. Two of them made the same bug lose 3,745 acknowledged writes.
+
+Acknowledging before fsync was not planted here, since a killed process keeps its page cache. Nor was
+a cursor saved apart from its reverts.
+
+## What it found
+
+A replica that needed a copy never rejoined while writes kept coming: one node fetched about 4,000
+copies in 60 s. It ended 9 of the first 18 rounds that ran to their end. It gave no wrong
+answer, and it cured itself once the load stopped, so the final checks all passed. It was seen only
+because the suite waits for every replica to catch up after each fault, with the load still on.

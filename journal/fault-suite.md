@@ -54,3 +54,6 @@ A replica that needed a copy never rejoined while writes kept coming: one node f
 copies in 60 s. It ended 9 of the first 18 rounds that ran to their end. It gave no wrong
 answer, and it cured itself once the load stopped, so the final checks all passed. It was seen only
 because the suite waits for every replica to catch up after each fault, with the load still on.
+
+With that fixed, the same seeds ran 505 faults with one violation: a failover of 2.147 s, when a node
+stopped receiving just after another had come back on an old disk. Its cause is not known.

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -23,14 +24,24 @@ type message interface {
 // an internal error and end the stream.
 type incoming struct {
 	message
-	size int
-	err  error
+	// ticket is charged before the message is decoded. Whoever serves the message releases it.
+	ticket admit.Ticket
+	conn   *admit.Conn
+	size   int64
+	err    error
 }
 
+// decodedItemBytes is about what an element of a list takes beyond its text.
+const decodedItemBytes = 64
+
 func (in *incoming) UnmarshalVT(data []byte) error {
-	in.size = len(data)
+	in.conn.Took(len(data))
 	itemsLeft := maxListItems
 	if in.err = inspect(data, in.ProtoReflect().Descriptor(), &itemsLeft); in.err == nil {
+		in.size = int64(len(data) + (maxListItems-itemsLeft)*decodedItemBytes)
+		in.err = in.ticket.Hold(in.size)
+	}
+	if in.err == nil {
 		in.err = in.message.UnmarshalVT(data)
 	}
 	if req, ok := in.message.(*recantpb.StreamRequest); ok && in.err != nil {

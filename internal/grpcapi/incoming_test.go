@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -18,7 +19,7 @@ func FuzzIncoming(f *testing.F) {
 	f.Add(append(seed, 0x78, 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		got, want := new(pb.StreamRequest), new(pb.StreamRequest)
-		in := incoming{message: got}
+		in := incoming{message: got, ticket: new(admit.Shares).Ticket("ann")}
 		if err := in.UnmarshalVT(data); err != nil {
 			t.Fatal(err)
 		}

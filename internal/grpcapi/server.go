@@ -41,6 +41,7 @@ func NewServer(s *service.Service, opts ...grpc.ServerOption) *Server {
 		grpc.ForceServerCodecV2(vtcodec.Codec{}),
 		experimental.BufferPool(vtcodec.Pool),
 		grpc.MaxRecvMsgSize(recantpb.MaxMessageBytes),
+		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConn),
 		grpc.StaticStreamWindowSize(streamWindowBytes),

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -21,7 +22,6 @@ const (
 	streamBudgetBytes   = 128 << 20
 	maxRequestsInFlight = 1024
 	minCostBytes        = streamBudgetBytes / maxRequestsInFlight
-	guessedRecordBytes  = 4 << 10
 
 	// maxUnsentBytes covers for a wrong guess: past it, values that the client is too slow to take
 	// are dropped, and their requests get the code "overloaded".
@@ -36,6 +36,7 @@ const (
 type stream struct {
 	service *service.Service
 	conn    grpc.ServerStream
+	socket  *admit.Conn
 
 	// Invariant: a request holds its cost from before it starts until its reply is sent.
 	budget *semaphore.Weighted
@@ -64,11 +65,18 @@ func (a *api) serveStream(_ any, conn grpc.ServerStream) error {
 	if err != nil {
 		return a.service.Refuse(err)
 	}
+	// An open stream counts as a request, even while it is idle.
+	socket := connOf(conn.Context())
+	ticket := a.service.Ticket(caller, socket)
+	defer ticket.Release()
+	if err := ticket.Hold(0); err != nil {
+		return a.service.Refuse(err)
+	}
 	if err := conn.SendHeader(nil); err != nil {
 		return err
 	}
 	s := &stream{
-		service: a.service, conn: conn,
+		service: a.service, conn: conn, socket: socket,
 		budget: semaphore.NewWeighted(streamBudgetBytes), sending: make(chan struct{}, 1),
 	}
 
@@ -91,17 +99,22 @@ func (s *stream) read(caller service.Caller) error {
 	defer close(idle)
 	for workers := 0; ; {
 		req := new(request)
-		req.incoming.message = &req.StreamRequest
-		if err := s.conn.RecvMsg(&req.incoming); errors.Is(err, io.EOF) {
+		in := &req.incoming
+		*in = incoming{message: &req.StreamRequest, ticket: s.service.Ticket(caller, s.socket), conn: s.socket}
+		if err := s.conn.RecvMsg(in); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		caller = s.service.Renew(caller)
 		req.caller = caller
-		guess := req.incoming.size + len(req.GetGet().GetKeys())*guessedRecordBytes
-		req.cost = int64(min(max(guess, minCostBytes), streamBudgetBytes))
+		guess := in.size + admit.GuessReply(req.GetGet())
+		if in.err == nil {
+			in.err = in.ticket.Hold(guess)
+		}
+		req.cost = min(max(guess, minCostBytes), streamBudgetBytes)
 		if err := s.budget.Acquire(s.conn.Context(), req.cost); err != nil {
+			in.ticket.Release()
 			return err
 		}
 		select {
@@ -125,21 +138,25 @@ func (s *stream) work(req *request, next <-chan *request) {
 
 func (s *stream) serve(req *request) {
 	defer s.budget.Release(req.cost)
+	defer req.incoming.ticket.Release()
 	resp := &recantpb.StreamResponse{Id: req.Id}
 	if err := s.call(req, resp); err != nil {
 		resp.Reply = &recantpb.StreamResponse_Error{Error: recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN)}
 	}
-	if size := valueBytes(resp.GetGet()); s.unsentBytes.Add(size) <= maxUnsentBytes || size == 0 {
+	size := valueBytes(resp.GetGet())
+	if size == 0 || s.unsentBytes.Add(size) <= maxUnsentBytes && req.incoming.ticket.Hold(size) == nil {
 		defer s.unsentBytes.Add(-size)
 	} else {
 		s.unsentBytes.Add(-size)
+		size = 0
 		resp.Reply = &recantpb.StreamResponse_Error{Error: &recantpb.Error{
-			Code: recantpb.Code_CODE_OVERLOADED, Message: "too many replies are waiting to be read from this stream", RetryAfterMs: 100,
+			Code: recantpb.Code_CODE_OVERLOADED, Message: "too many replies are waiting to be read", RetryAfterMs: 100,
 		}}
 	}
 	resp.After, resp.RoutesEpoch = uint64(s.service.After()), s.service.RoutesEpoch()
 
 	s.sending <- struct{}{}
+	s.socket.Owe(int(size))
 	// A failed send ends the stream, which the reader notices.
 	_ = s.conn.SendMsg(resp)
 	<-s.sending

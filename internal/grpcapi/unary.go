@@ -1,11 +1,14 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -60,14 +63,23 @@ func unary[Req any, PReq interface {
 			return nil, a.service.Refuse(err)
 		}
 		req := PReq(new(Req))
-		in := incoming{message: req}
+		conn := connOf(ctx)
+		in := incoming{message: req, ticket: a.service.Ticket(caller, conn), conn: conn}
+		defer in.ticket.Release()
+		if err := in.ticket.Hold(0); err != nil {
+			return nil, a.service.Refuse(err)
+		}
 		if err := decode(&in); err != nil {
 			return nil, err
 		}
-		if in.err != nil {
-			return nil, a.service.Refuse(in.err)
+		if err := cmp.Or(in.err, in.ticket.Hold(in.size+admit.GuessReply(req))); err != nil {
+			return nil, a.service.Refuse(err)
 		}
-		return call(ctx, caller, req)
+		resp, err := call(ctx, caller, req)
+		if err == nil && ctx.Err() == nil {
+			conn.Owe(any(resp).(message).SizeVT()) // gRPC queues the reply, and the call is over
+		}
+		return resp, err
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
 }
@@ -75,6 +87,11 @@ func unary[Req any, PReq interface {
 func (a *api) authenticate(ctx context.Context) (service.Caller, error) {
 	md, _ := metadata.FromIncomingContext(ctx)
 	return a.service.Authenticate(md.Get)
+}
+
+func connOf(ctx context.Context) *admit.Conn {
+	p, _ := peer.FromContext(ctx) // a server's calls always have one
+	return admit.ConnAt(p.LocalAddr)
 }
 
 func (a *api) replyHeader() metadata.MD {

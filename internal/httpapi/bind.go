@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/apijson"
 	"github.com/harbor-mutual/recant/internal/service"
 )
@@ -43,7 +44,7 @@ func (in *input) finish() error {
 	if err := in.query.finish(); err != nil || in.bodyTaken || in.body.r.ContentLength == 0 {
 		return err
 	}
-	_, err := decodeBody(in, freeBodyBytes, func(data []byte) (any, error) { return nil, apijson.Decode(data, &struct{}{}) })
+	_, err := decodeBody(in, maxEmptyBodyBytes, func(data []byte) (any, error) { return nil, apijson.Decode(data, &struct{}{}) })
 	return err
 }
 
@@ -58,10 +59,15 @@ func bind[Req, Resp any](
 			h.fail(w, h.service.Refuse(err))
 			return
 		}
-		in := &input{pathVars: vars, query: parseQuery(r.URL.RawQuery), body: body{h: h, w: w, r: r}}
-		defer in.body.release()
+		conn := admit.ConnAt(r.Context().Value(http.LocalAddrContextKey))
+		in := &input{pathVars: vars, query: parseQuery(r.URL.RawQuery), body: body{w: w, r: r, ticket: h.service.Ticket(caller, conn)}}
+		defer in.body.ticket.Release()
+		if err := in.body.ticket.Hold(0); err != nil {
+			h.fail(w, h.service.Refuse(err))
+			return
+		}
 		req, err := decode(in)
-		if err = cmp.Or(err, in.finish()); err != nil {
+		if err = cmp.Or(err, in.finish(), in.body.ticket.Hold(in.body.read+admit.GuessReply(req))); err != nil {
 			h.fail(w, h.service.Refuse(err))
 			return
 		}
@@ -70,6 +76,17 @@ func bind[Req, Resp any](
 			h.fail(w, err)
 			return
 		}
-		h.respond(w, resp)
+		h.respond(owing{w, conn}, resp)
 	}}
+}
+
+// owing tells the gate of a reply, which stays in memory for as long as the client leaves it unread.
+type owing struct {
+	http.ResponseWriter
+	conn *admit.Conn
+}
+
+func (o owing) Write(p []byte) (int, error) {
+	o.conn.Owe(len(p))
+	return o.ResponseWriter.Write(p)
 }

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -14,26 +16,20 @@ const (
 	maxBodyBytes      = 16 << 20
 	maxBatchBodyBytes = recantpb.MaxMessageBytes
 
-	// bodyBudgetBytes is for all of a node's requests together. The first freeBodyBytes of each are not
-	// counted, so that large batches cannot crowd out single edits.
-	bodyBudgetBytes = 4 * maxBatchBodyBytes
-	freeBodyBytes   = 64 << 10
+	// maxEmptyBodyBytes is for the calls that take no body.
+	maxEmptyBodyBytes = 64 << 10
 
-	// bodyTimeout frees the budget that a stalled upload holds.
+	// bodyTimeout frees the share that a stalled upload holds.
 	bodyTimeout = time.Minute
 )
 
-var errNoBodyBudget = &recantpb.Error{
-	Code: recantpb.Code_CODE_OVERLOADED, Message: "the node is receiving too many large requests", RetryAfterMs: 1000,
-}
-
-// body is a request's body, which draws on the budget as its bytes arrive.
+// body is a request's body, which draws on its caller's share as its bytes arrive.
 type body struct {
-	h          *handler
-	w          http.ResponseWriter
-	r          *http.Request
-	limited    io.Reader
-	read, held int64
+	w       http.ResponseWriter
+	r       *http.Request
+	ticket  admit.Ticket
+	limited io.Reader
+	read    int64
 }
 
 // readAll returns the body. It reads nothing if the declared length is over the limit, and
@@ -64,17 +60,5 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.limited.Read(p)
 	b.read += int64(n)
-	if more := b.read - freeBodyBytes - b.held; more > 0 {
-		if !b.h.bodyBudget.TryAcquire(more) {
-			return n, errNoBodyBudget
-		}
-		b.held += more
-	}
-	return n, err
-}
-
-func (b *body) release() {
-	if b.held > 0 {
-		b.h.bodyBudget.Release(b.held)
-	}
+	return n, cmp.Or(b.ticket.Hold(b.read), err)
 }

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -19,8 +17,6 @@ import (
 type handler struct {
 	service *service.Service
 	routes  []route
-	// bodyBudget bounds the request bodies in memory.
-	bodyBudget *semaphore.Weighted
 }
 
 // route is one method on one path.
@@ -35,7 +31,7 @@ type pathVars struct{ id, name string }
 
 // New returns the handler for a node's client port. It serves metrics at /metrics.
 func New(s *service.Service, metrics http.Handler) http.Handler {
-	h := &handler{service: s, bodyBudget: semaphore.NewWeighted(bodyBudgetBytes)}
+	h := &handler{service: s}
 	h.routes = append(h.calls(),
 		route{http.MethodGet, "/healthz", h.probe(func() error { return nil })},
 		route{http.MethodGet, "/readyz", h.probe(s.Ready)},

@@ -51,6 +51,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 	if err != nil {
 		return err
 	}
+	n.guard(&ports)
 	var options []grpc.ServerOption
 	if !cluster.Private(self.GRPC) {
 		options = append(options, grpc.Creds(credentials.NewTLS(config)))
@@ -64,7 +65,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: 64 << 10,
+		MaxHeaderBytes: 32 << 10,
 	}
 	for began := time.Now(); (!n.host.Clock.Known() || !n.signIn.Informed()) && time.Since(began) < clockPatience && ctx.Err() == nil; {
 		time.Sleep(10 * time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -52,6 +53,12 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 		}
 	}
 	return c, nil
+}
+
+// Ticket returns an empty part of the caller's share of this node, for one request on conn.
+func (s *Service) Ticket(c Caller, conn *admit.Conn) admit.Ticket {
+	conn.Claim(c.claims.Subject)
+	return s.shares.Ticket(c.claims.Subject)
 }
 
 // Renew returns the caller of a stream with the roles that its token has now, since a provider's

@@ -23,7 +23,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return &metrics{
 		requests: counter("recant_requests_total", "Requests served, by call and result.", "call", "code"),
 		items:    counter("recant_items_total", "Items of get and write requests, by call and result.", "call", "code"),
-		refusals: counter("recant_refusals_total", "Requests refused before they became a call: no valid token, or malformed.", "code"),
+		refusals: counter("recant_refusals_total", "Requests refused before they became a call: no valid token, malformed, or past the caller's share.", "code"),
 		latency: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "recant_request_seconds", Help: "Time from a decoded request to its reply, by call.",
 			Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -49,6 +50,7 @@ type Router interface {
 type Service struct {
 	deps    Deps
 	metrics *metrics
+	shares  admit.Shares
 }
 
 // New returns the service over d.

@@ -1,0 +1,119 @@
+package admit
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// Conn is a connection behind a Gate. The methods that handlers call do nothing on a nil one.
+type Conn struct {
+	net.Conn
+	gate       *Gate
+	readsAhead bool
+	number     int64
+	owner      atomic.Pointer[string]
+
+	mu sync.Mutex
+	// Invariant: neither is negative, and their sum is part of the gate's waiting bytes until closed.
+	// They are estimates: framing is allowed for generously, so a busy connection's drift toward zero.
+	unread, unsent int64
+	closed         bool
+}
+
+// localAddr carries a Conn to its handlers, past TLS and either server.
+type localAddr struct {
+	net.Addr
+	conn *Conn
+}
+
+// LocalAddr returns an address that ConnAt recognizes.
+func (c *Conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
+
+// ConnAt returns the connection with a local address, or nil if it is not behind a gate.
+func ConnAt(local any) *Conn {
+	addr, _ := local.(localAddr)
+	return addr.conn
+}
+
+// Claim says whose connection this is. The first claim stands.
+func (c *Conn) Claim(caller string) {
+	if c != nil && c.owner.Load() == nil {
+		c.owner.Store(new(caller))
+	}
+}
+
+func (c *Conn) caller() string {
+	if owner := c.owner.Load(); owner != nil {
+		return *owner
+	}
+	return ""
+}
+
+// Took says that a handler has received a message of size bytes.
+func (c *Conn) Took(size int) {
+	const headerBytes, framingShare = 512, 128
+	if c != nil {
+		c.add(&c.unread, -int64(size+size/framingShare+headerBytes))
+	}
+}
+
+// Owe says that size bytes are about to be queued for the client.
+func (c *Conn) Owe(size int) {
+	if c != nil {
+		c.add(&c.unsent, int64(size))
+	}
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.readsAhead {
+		c.add(&c.unread, int64(n))
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.add(&c.unsent, -int64(n))
+	return n, err
+}
+
+// CloseWrite lets the HTTP server get a refusal through to a client that is still sending.
+func (c *Conn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+func (c *Conn) add(counter *int64, n int64) {
+	g := c.gate
+	c.mu.Lock()
+	if n = max(n, -*counter); n != 0 && !c.closed {
+		*counter += n
+		g.waiting.Add(n)
+	}
+	c.mu.Unlock()
+	if n > 0 {
+		g.shedWhile("too many bytes are waiting", func() bool { return g.waiting.Load() > g.maxWaitingBytes }, 0, (*Conn).waiting)
+	}
+}
+
+func (c *Conn) waiting() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unread + c.unsent
+}
+
+// Close closes the connection, and frees its place.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	c.gate.waiting.Add(-c.unread - c.unsent)
+	c.unread, c.unsent, c.closed = 0, 0, true
+	c.mu.Unlock()
+	c.gate.mu.Lock()
+	delete(c.gate.conns, c)
+	c.gate.mu.Unlock()
+	return c.Conn.Close()
+}

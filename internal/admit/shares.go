@@ -1,0 +1,120 @@
+// Package admit bounds what callers can make a node hold, and shares it between them, so that the
+// one who takes most is the one who is refused. A caller is a token's subject.
+//
+// Shares covers the requests that are being served. Gate covers connections, and the bytes that
+// wait in them where no request can see.
+package admit
+
+import (
+	"sync"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// freeBytes of each request count only as the request, so that a caller's batches cannot crowd out
+// its own single edits.
+const freeBytes = 64 << 10
+
+// limit is how much of something one caller may hold, and all of them.
+type limit struct{ caller, node int64 }
+
+var (
+	requestLimit = limit{caller: 4096, node: 16384}
+	byteLimit    = limit{caller: 256 << 20, node: 2 << 30}
+)
+
+// allows keeps the second half of the node for small holders: none may have over a 32nd of that
+// half, and as it runs out, those who have least are the last to be refused.
+func (l limit) allows(more, caller, node int64) bool {
+	switch free := l.node - node - more; {
+	case more == 0:
+		return true
+	case free >= l.node/2:
+		return caller+more <= l.caller
+	default:
+		return free >= 0 && caller+more <= l.node/64 && caller <= free/4
+	}
+}
+
+// Shares is what each caller has in flight on a node. Its zero value is ready for use.
+type Shares struct {
+	mu    sync.Mutex
+	total holding
+	// callers has an entry for each caller with a request in flight.
+	callers map[string]holding
+}
+
+type holding struct{ requests, bytes int64 }
+
+// Ticket is one request's part of its caller's share. It is for one goroutine at a time.
+type Ticket struct {
+	shares *Shares
+	caller string
+	held   holding
+}
+
+// Ticket returns a ticket that holds nothing yet.
+func (s *Shares) Ticket(caller string) Ticket { return Ticket{shares: s, caller: caller} }
+
+// Hold counts the request, at no less than size bytes, or fails at once with the code "overloaded".
+func (t *Ticket) Hold(size int64) error {
+	more := holding{requests: 1 - t.held.requests, bytes: max(size-freeBytes-t.held.bytes, 0)}
+	if more == (holding{}) {
+		return nil
+	}
+	s := t.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	has := s.callers[t.caller]
+	if !requestLimit.allows(more.requests, has.requests, s.total.requests) || !byteLimit.allows(more.bytes, has.bytes, s.total.bytes) {
+		err := recantpb.Errorf(recantpb.Code_CODE_OVERLOADED,
+			"%q has its share of this node in flight: %d requests and %d MiB; send less at once", t.caller, has.requests, has.bytes>>20)
+		err.RetryAfterMs = 100
+		return err
+	}
+	if s.callers == nil {
+		s.callers = map[string]holding{}
+	}
+	s.callers[t.caller], s.total, t.held = has.plus(1, more), s.total.plus(1, more), t.held.plus(1, more)
+	return nil
+}
+
+// Release gives back whatever the ticket holds.
+func (t *Ticket) Release() {
+	if t.held.requests == 0 {
+		return
+	}
+	s := t.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if left := s.callers[t.caller].plus(-1, t.held); left.requests == 0 {
+		delete(s.callers, t.caller)
+	} else {
+		s.callers[t.caller] = left
+	}
+	s.total, t.held = s.total.plus(-1, t.held), holding{}
+}
+
+func (h holding) plus(sign int64, other holding) holding {
+	return holding{h.requests + sign*other.requests, h.bytes + sign*other.bytes}
+}
+
+// InFlight returns what all callers hold.
+func (s *Shares) InFlight() (requests, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.total.requests, s.total.bytes
+}
+
+const guessedRecordBytes = 4 << 10
+
+// GuessReply returns the likely size of the reply to a request for keys or for a page.
+func GuessReply(req any) int64 {
+	if page, ok := req.(interface{ GetLimit() uint32 }); ok {
+		return min(max(int64(page.GetLimit()), recantpb.DefaultPageRows)*guessedRecordBytes, recantpb.MaxPageBytes)
+	}
+	if read, ok := req.(interface{ GetKeys() []string }); ok {
+		return min(int64(len(read.GetKeys()))*guessedRecordBytes, recantpb.MaxBatchBytes)
+	}
+	return 0
+}

@@ -1,0 +1,18 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbor-mutual/recant/internal/admit"
+)
+
+// guard puts the client ports behind one gate.
+func (n *node) guard(ports *listeners) {
+	gate := admit.NewGate(n.Log)
+	ports.http, ports.grpc = gate.Listen(ports.http, false), gate.Listen(ports.grpc, true)
+	n.metrics.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_connections", Help: "Open client connections."},
+			func() float64 { return float64(gate.Conns()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "recant_connections_shed_total", Help: "Connections closed because their caller held too much."},
+			func() float64 { return float64(gate.Shed()) }))
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,6 +112,10 @@ func (n *node) markDown() {
 func (n *node) awaitReturn() {
 	c := n.client
 	for pause := firstRedial; c.sleep(c.ctx, pause); pause = min(2*pause, maxRedial) {
+		if !slices.Contains(c.routes.Load().all.nodes, n) { // it has left the cluster
+			n.down.Store(false)
+			return
+		}
 		conn, err := n.connect()
 		if err != nil {
 			continue

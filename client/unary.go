@@ -31,6 +31,9 @@ var mutating = map[string]bool{
 	recantpb.Recant_RetireKeys_FullMethodName:      true,
 	recantpb.Recant_SetProvider_FullMethodName:     true,
 	recantpb.Recant_Vouch_FullMethodName:           true,
+	recantpb.Recant_CreateJoinToken_FullMethodName: true,
+	recantpb.Recant_ChangeNode_FullMethodName:      true,
+	recantpb.Recant_Configure_FullMethodName:       true,
 }
 
 type idempotencyKey struct{}

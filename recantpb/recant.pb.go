@@ -652,6 +652,61 @@ func (SkipReason) EnumDescriptor() ([]byte, []int) {
 	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
 }
 
+type NodeAction int32
+
+const (
+	NodeAction_NODE_ACTION_UNSPECIFIED NodeAction = 0
+	// Move its replicas to other nodes.
+	NodeAction_NODE_ACTION_DRAIN NodeAction = 1
+	// Call off a drain, or a removal that has not finished.
+	NodeAction_NODE_ACTION_UNDRAIN NodeAction = 2
+	// Drain it, whether or not it is alive, and then shut it out for good.
+	NodeAction_NODE_ACTION_REMOVE NodeAction = 3
+)
+
+// Enum value maps for NodeAction.
+var (
+	NodeAction_name = map[int32]string{
+		0: "NODE_ACTION_UNSPECIFIED",
+		1: "NODE_ACTION_DRAIN",
+		2: "NODE_ACTION_UNDRAIN",
+		3: "NODE_ACTION_REMOVE",
+	}
+	NodeAction_value = map[string]int32{
+		"NODE_ACTION_UNSPECIFIED": 0,
+		"NODE_ACTION_DRAIN":       1,
+		"NODE_ACTION_UNDRAIN":     2,
+		"NODE_ACTION_REMOVE":      3,
+	}
+)
+
+func (x NodeAction) Enum() *NodeAction {
+	p := new(NodeAction)
+	*p = x
+	return p
+}
+
+func (x NodeAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[11].Descriptor()
+}
+
+func (NodeAction) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[11]
+}
+
+func (x NodeAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeAction.Descriptor instead.
+func (NodeAction) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{11}
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=recant.v1.Code" json:"code,omitempty"`
@@ -6557,9 +6612,16 @@ type NodeStatus struct {
 	DiskFreeBytes uint64  `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskFull      bool    `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// History, heads and indexes; not the replication log, which has a bounded size.
-	StoredBytes   uint64  `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	CpuS          float64 `protobuf:"fixed64,9,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
-	Elections     uint64  `protobuf:"varint,10,opt,name=elections,proto3" json:"elections,omitempty"`
+	StoredBytes uint64  `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	CpuS        float64 `protobuf:"fixed64,9,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
+	Elections   uint64  `protobuf:"varint,10,opt,name=elections,proto3" json:"elections,omitempty"`
+	Machine     string  `protobuf:"bytes,11,opt,name=machine,proto3" json:"machine,omitempty"`
+	// As in NodeProgress.
+	State      string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	Dead       bool   `protobuf:"varint,13,opt,name=dead,proto3" json:"dead,omitempty"`
+	ShardsHeld uint32 `protobuf:"varint,14,opt,name=shards_held,json=shardsHeld,proto3" json:"shards_held,omitempty"`
+	// The nodes that it exchanges heartbeats with.
+	Peers         uint32 `protobuf:"varint,15,opt,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6664,10 +6726,45 @@ func (x *NodeStatus) GetElections() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
+}
+
+func (x *NodeStatus) GetShardsHeld() uint32 {
+	if x != nil {
+		return x.ShardsHeld
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// leader, follower, candidate, doubtful, catching_up, repairing or down.
+	// leader, follower, candidate, doubtful, catching_up, repairing, joining, left or down.
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -6748,8 +6845,12 @@ type GroupStatus struct {
 	FirstShard uint32                 `protobuf:"varint,1,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	LastShard  uint32                 `protobuf:"varint,2,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`
 	// Empty while there is none.
-	Leader        string           `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Replicas      []*ReplicaStatus `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Leader   string           `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Replicas []*ReplicaStatus `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// A replica is on its way to another node.
+	Moving bool `protobuf:"varint,5,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Two of its replicas are on one machine.
+	SharesMachine bool `protobuf:"varint,6,opt,name=shares_machine,json=sharesMachine,proto3" json:"shares_machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6812,6 +6913,20 @@ func (x *GroupStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *GroupStatus) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
+func (x *GroupStatus) GetSharesMachine() bool {
+	if x != nil {
+		return x.SharesMachine
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -6820,8 +6935,12 @@ type StatusResponse struct {
 	ShardsAvailable uint32         `protobuf:"varint,3,opt,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
 	Nodes           []*NodeStatus  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Groups          []*GroupStatus `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The control group, which has no shards.
+	Control       *GroupStatus `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
+	LayoutVersion uint64       `protobuf:"varint,7,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	Settings      *Settings    `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -6885,6 +7004,27 @@ func (x *StatusResponse) GetNodes() []*NodeStatus {
 func (x *StatusResponse) GetGroups() []*GroupStatus {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetControl() *GroupStatus {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -6991,6 +7131,400 @@ func (x *VouchResponse) GetShards() uint32 {
 func (x *VouchResponse) GetRisk() string {
 	if x != nil {
 		return x.Risk
+	}
+	return ""
+}
+
+type CreateJoinTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means an hour.
+	TtlS          uint64 `protobuf:"varint,1,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateJoinTokenRequest) Reset() {
+	*x = CreateJoinTokenRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateJoinTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateJoinTokenRequest) ProtoMessage() {}
+
+func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
+func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *CreateJoinTokenRequest) GetTtlS() uint64 {
+	if x != nil {
+		return x.TtlS
+	}
+	return 0
+}
+
+func (x *CreateJoinTokenRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type JoinToken struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Token        string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Id           string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	ExpiresUnixS int64                  `protobuf:"varint,3,opt,name=expires_unix_s,json=expiresUnixS,proto3" json:"expires_unix_s,omitempty"`
+	// The peer addresses of some nodes. Any node's will do.
+	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinToken) Reset() {
+	*x = JoinToken{}
+	mi := &file_recantpb_recant_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinToken) ProtoMessage() {}
+
+func (x *JoinToken) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
+func (*JoinToken) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *JoinToken) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *JoinToken) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *JoinToken) GetExpiresUnixS() int64 {
+	if x != nil {
+		return x.ExpiresUnixS
+	}
+	return 0
+}
+
+func (x *JoinToken) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type ChangeNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Action        NodeAction             `protobuf:"varint,2,opt,name=action,proto3,enum=recant.v1.NodeAction" json:"action,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeNodeRequest) Reset() {
+	*x = ChangeNodeRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeNodeRequest) ProtoMessage() {}
+
+func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
+func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *ChangeNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ChangeNodeRequest) GetAction() NodeAction {
+	if x != nil {
+		return x.Action
+	}
+	return NodeAction_NODE_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeNodeRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type GetNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeRequest) Reset() {
+	*x = GetNodeRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeRequest) ProtoMessage() {}
+
+func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
+func (*GetNodeRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{93}
+}
+
+func (x *GetNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type NodeProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// active, draining, drained, removing or removed.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// It has been silent for replace_after_s.
+	Dead bool `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
+	// Shards that have a replica on it, or still count on one.
+	ShardsHeld    uint32 `protobuf:"varint,4,opt,name=shards_held,json=shardsHeld,proto3" json:"shards_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProgress) Reset() {
+	*x = NodeProgress{}
+	mi := &file_recantpb_recant_proto_msgTypes[94]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProgress) ProtoMessage() {}
+
+func (x *NodeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[94]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
+func (*NodeProgress) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{94}
+}
+
+func (x *NodeProgress) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodeProgress) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NodeProgress) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
+}
+
+func (x *NodeProgress) GetShardsHeld() uint32 {
+	if x != nil {
+		return x.ShardsHeld
+	}
+	return 0
+}
+
+type Settings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long a node may be silent before its replicas are rebuilt elsewhere.
+	ReplaceAfterS uint64 `protobuf:"varint,1,opt,name=replace_after_s,json=replaceAfterS,proto3" json:"replace_after_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_recantpb_recant_proto_msgTypes[95]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[95]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{95}
+}
+
+func (x *Settings) GetReplaceAfterS() uint64 {
+	if x != nil {
+		return x.ReplaceAfterS
+	}
+	return 0
+}
+
+type ConfigureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplaceAfterS uint64                 `protobuf:"varint,1,opt,name=replace_after_s,json=replaceAfterS,proto3" json:"replace_after_s,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureRequest) Reset() {
+	*x = ConfigureRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureRequest) ProtoMessage() {}
+
+func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *ConfigureRequest) GetReplaceAfterS() uint64 {
+	if x != nil {
+		return x.ReplaceAfterS
+	}
+	return 0
+}
+
+func (x *ConfigureRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -7461,7 +7995,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.recant.v1.NodeAddressR\x05nodes\x12-\n" +
 	"\x06groups\x18\x03 \x03(\v2\x15.recant.v1.GroupRouteR\x06groups\x12!\n" +
 	"\froutes_epoch\x18\x04 \x01(\x04R\vroutesEpoch\"\x0f\n" +
-	"\rStatusRequest\"\xa6\x02\n" +
+	"\rStatusRequest\"\xa1\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -7475,33 +8009,69 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\fstored_bytes\x18\b \x01(\x04R\vstoredBytes\x12\x13\n" +
 	"\x05cpu_s\x18\t \x01(\x01R\x04cpuS\x12\x1c\n" +
 	"\telections\x18\n" +
-	" \x01(\x04R\telections\"\x93\x01\n" +
+	" \x01(\x04R\telections\x12\x18\n" +
+	"\amachine\x18\v \x01(\tR\amachine\x12\x14\n" +
+	"\x05state\x18\f \x01(\tR\x05state\x12\x12\n" +
+	"\x04dead\x18\r \x01(\bR\x04dead\x12\x1f\n" +
+	"\vshards_held\x18\x0e \x01(\rR\n" +
+	"shardsHeld\x12\x14\n" +
+	"\x05peers\x18\x0f \x01(\rR\x05peers\"\x93\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\tR\n" +
-	"waitingFor\"\x9b\x01\n" +
+	"waitingFor\"\xda\x01\n" +
 	"\vGroupStatus\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1d\n" +
 	"\n" +
 	"last_shard\x18\x02 \x01(\rR\tlastShard\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x124\n" +
-	"\breplicas\x18\x04 \x03(\v2\x18.recant.v1.ReplicaStatusR\breplicas\"\xca\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x18.recant.v1.ReplicaStatusR\breplicas\x12\x16\n" +
+	"\x06moving\x18\x05 \x01(\bR\x06moving\x12%\n" +
+	"\x0eshares_machine\x18\x06 \x01(\bR\rsharesMachine\"\xd4\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12)\n" +
 	"\x10shards_available\x18\x03 \x01(\rR\x0fshardsAvailable\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.recant.v1.NodeStatusR\x05nodes\x12.\n" +
-	"\x06groups\x18\x05 \x03(\v2\x16.recant.v1.GroupStatusR\x06groups\":\n" +
+	"\x06groups\x18\x05 \x03(\v2\x16.recant.v1.GroupStatusR\x06groups\x120\n" +
+	"\acontrol\x18\x06 \x01(\v2\x16.recant.v1.GroupStatusR\acontrol\x12%\n" +
+	"\x0elayout_version\x18\a \x01(\x04R\rlayoutVersion\x12/\n" +
+	"\bsettings\x18\b \x01(\v2\x13.recant.v1.SettingsR\bsettings\":\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\";\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04risk\x18\x02 \x01(\tR\x04risk*\xa3\x02\n" +
+	"\x04risk\x18\x02 \x01(\tR\x04risk\"E\n" +
+	"\x16CreateJoinTokenRequest\x12\x13\n" +
+	"\x05ttl_s\x18\x01 \x01(\x04R\x04ttlS\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +
+	"\tJoinToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12$\n" +
+	"\x0eexpires_unix_s\x18\x03 \x01(\x03R\fexpiresUnixS\x12\x1c\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\"n\n" +
+	"\x11ChangeNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12-\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.recant.v1.NodeActionR\x06action\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"$\n" +
+	"\x0eGetNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"m\n" +
+	"\fNodeProgress\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
+	"\x04dead\x18\x03 \x01(\bR\x04dead\x12\x1f\n" +
+	"\vshards_held\x18\x04 \x01(\rR\n" +
+	"shardsHeld\"2\n" +
+	"\bSettings\x12&\n" +
+	"\x0freplace_after_s\x18\x01 \x01(\x04R\rreplaceAfterS\"R\n" +
+	"\x10ConfigureRequest\x12&\n" +
+	"\x0freplace_after_s\x18\x01 \x01(\x04R\rreplaceAfterS\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason*\xa3\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -7579,7 +8149,13 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"SkipReason\x12\x1b\n" +
 	"\x17SKIP_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13SKIP_REASON_CHANGED\x10\x01\x12\x1d\n" +
-	"\x19SKIP_REASON_NOT_MERGEABLE\x10\x022\x8e\x14\n" +
+	"\x19SKIP_REASON_NOT_MERGEABLE\x10\x02*q\n" +
+	"\n" +
+	"NodeAction\x12\x1b\n" +
+	"\x17NODE_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11NODE_ACTION_DRAIN\x10\x01\x12\x17\n" +
+	"\x13NODE_ACTION_UNDRAIN\x10\x02\x12\x16\n" +
+	"\x12NODE_ACTION_REMOVE\x10\x032\x9d\x16\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
@@ -7619,7 +8195,12 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\vSetProvider\x12\x1d.recant.v1.SetProviderRequest\x1a\x17.recant.v1.SignInChange\x12=\n" +
 	"\x06Routes\x12\x18.recant.v1.RoutesRequest\x1a\x19.recant.v1.RoutesResponse\x12=\n" +
 	"\x06Status\x12\x18.recant.v1.StatusRequest\x1a\x19.recant.v1.StatusResponse\x12:\n" +
-	"\x05Vouch\x12\x17.recant.v1.VouchRequest\x1a\x18.recant.v1.VouchResponseB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x05Vouch\x12\x17.recant.v1.VouchRequest\x1a\x18.recant.v1.VouchResponse\x12J\n" +
+	"\x0fCreateJoinToken\x12!.recant.v1.CreateJoinTokenRequest\x1a\x14.recant.v1.JoinToken\x12C\n" +
+	"\n" +
+	"ChangeNode\x12\x1c.recant.v1.ChangeNodeRequest\x1a\x17.recant.v1.NodeProgress\x12=\n" +
+	"\aGetNode\x12\x19.recant.v1.GetNodeRequest\x1a\x17.recant.v1.NodeProgress\x12=\n" +
+	"\tConfigure\x12\x1b.recant.v1.ConfigureRequest\x1a\x13.recant.v1.SettingsB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_recant_proto_rawDescOnce sync.Once
@@ -7633,8 +8214,8 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 	return file_recantpb_recant_proto_rawDescData
 }
 
-var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -7647,256 +8228,275 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(Facet)(0),                       // 8: recant.v1.Facet
 	(ResolveAction)(0),               // 9: recant.v1.ResolveAction
 	(SkipReason)(0),                  // 10: recant.v1.SkipReason
-	(*Error)(nil),                    // 11: recant.v1.Error
-	(*Ref)(nil),                      // 12: recant.v1.Ref
-	(*Record)(nil),                   // 13: recant.v1.Record
-	(*GetRequest)(nil),               // 14: recant.v1.GetRequest
-	(*GetResponse)(nil),              // 15: recant.v1.GetResponse
-	(*Write)(nil),                    // 16: recant.v1.Write
-	(*WriteRequest)(nil),             // 17: recant.v1.WriteRequest
-	(*WriteResult)(nil),              // 18: recant.v1.WriteResult
-	(*WriteResponse)(nil),            // 19: recant.v1.WriteResponse
-	(*StreamRequest)(nil),            // 20: recant.v1.StreamRequest
-	(*StreamResponse)(nil),           // 21: recant.v1.StreamResponse
-	(*ReadRequest)(nil),              // 22: recant.v1.ReadRequest
-	(*ReadResponse)(nil),             // 23: recant.v1.ReadResponse
-	(*ScanRequest)(nil),              // 24: recant.v1.ScanRequest
-	(*ScanResponse)(nil),             // 25: recant.v1.ScanResponse
-	(*Change)(nil),                   // 26: recant.v1.Change
-	(*FieldChange)(nil),              // 27: recant.v1.FieldChange
-	(*AuditRequest)(nil),             // 28: recant.v1.AuditRequest
-	(*AuditResponse)(nil),            // 29: recant.v1.AuditResponse
-	(*FeedRequest)(nil),              // 30: recant.v1.FeedRequest
-	(*SummarizeRequest)(nil),         // 31: recant.v1.SummarizeRequest
-	(*Count)(nil),                    // 32: recant.v1.Count
-	(*Breakdown)(nil),                // 33: recant.v1.Breakdown
-	(*Summary)(nil),                  // 34: recant.v1.Summary
-	(*Selector)(nil),                 // 35: recant.v1.Selector
-	(*CreateRollbackRequest)(nil),    // 36: recant.v1.CreateRollbackRequest
-	(*RollbackCounts)(nil),           // 37: recant.v1.RollbackCounts
-	(*Rollback)(nil),                 // 38: recant.v1.Rollback
-	(*GroupProgress)(nil),            // 39: recant.v1.GroupProgress
-	(*ControlRollbackRequest)(nil),   // 40: recant.v1.ControlRollbackRequest
-	(*GetRollbackRequest)(nil),       // 41: recant.v1.GetRollbackRequest
-	(*ListRollbacksRequest)(nil),     // 42: recant.v1.ListRollbacksRequest
-	(*ListRollbacksResponse)(nil),    // 43: recant.v1.ListRollbacksResponse
-	(*KeyOutcome)(nil),               // 44: recant.v1.KeyOutcome
-	(*ListRollbackKeysRequest)(nil),  // 45: recant.v1.ListRollbackKeysRequest
-	(*ListRollbackKeysResponse)(nil), // 46: recant.v1.ListRollbackKeysResponse
-	(*Conflict)(nil),                 // 47: recant.v1.Conflict
-	(*ListConflictsRequest)(nil),     // 48: recant.v1.ListConflictsRequest
-	(*ListConflictsResponse)(nil),    // 49: recant.v1.ListConflictsResponse
-	(*GetConflictRequest)(nil),       // 50: recant.v1.GetConflictRequest
-	(*ConflictDetail)(nil),           // 51: recant.v1.ConflictDetail
-	(*ConflictFilter)(nil),           // 52: recant.v1.ConflictFilter
-	(*GroupConflictsRequest)(nil),    // 53: recant.v1.GroupConflictsRequest
-	(*ConflictGroup)(nil),            // 54: recant.v1.ConflictGroup
-	(*GroupConflictsResponse)(nil),   // 55: recant.v1.GroupConflictsResponse
-	(*GetConflictPathRequest)(nil),   // 56: recant.v1.GetConflictPathRequest
-	(*PathStep)(nil),                 // 57: recant.v1.PathStep
-	(*ConflictPath)(nil),             // 58: recant.v1.ConflictPath
-	(*PreviewRollbackRequest)(nil),   // 59: recant.v1.PreviewRollbackRequest
-	(*Difference)(nil),               // 60: recant.v1.Difference
-	(*Sample)(nil),                   // 61: recant.v1.Sample
-	(*NameCount)(nil),                // 62: recant.v1.NameCount
-	(*Preview)(nil),                  // 63: recant.v1.Preview
-	(*ResolveRequest)(nil),           // 64: recant.v1.ResolveRequest
-	(*CreateResolutionRequest)(nil),  // 65: recant.v1.CreateResolutionRequest
-	(*ResolutionCounts)(nil),         // 66: recant.v1.ResolutionCounts
-	(*Resolution)(nil),               // 67: recant.v1.Resolution
-	(*ResolutionRequest)(nil),        // 68: recant.v1.ResolutionRequest
-	(*ListResolutionsRequest)(nil),   // 69: recant.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil),  // 70: recant.v1.ListResolutionsResponse
-	(*Skip)(nil),                     // 71: recant.v1.Skip
-	(*ListSkipsRequest)(nil),         // 72: recant.v1.ListSkipsRequest
-	(*ListSkipsResponse)(nil),        // 73: recant.v1.ListSkipsResponse
-	(*GetSecondOperatorRequest)(nil), // 74: recant.v1.GetSecondOperatorRequest
-	(*SetSecondOperatorRequest)(nil), // 75: recant.v1.SetSecondOperatorRequest
-	(*SecondOperator)(nil),           // 76: recant.v1.SecondOperator
-	(*SetSuspensionRequest)(nil),     // 77: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 78: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 79: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 80: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 81: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 82: recant.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),            // 83: recant.v1.RevokeRequest
-	(*RotateKeysRequest)(nil),        // 84: recant.v1.RotateKeysRequest
-	(*RetireKeysRequest)(nil),        // 85: recant.v1.RetireKeysRequest
-	(*SetProviderRequest)(nil),       // 86: recant.v1.SetProviderRequest
-	(*Provider)(nil),                 // 87: recant.v1.Provider
-	(*RoleRule)(nil),                 // 88: recant.v1.RoleRule
-	(*SignInChange)(nil),             // 89: recant.v1.SignInChange
-	(*RoutesRequest)(nil),            // 90: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 91: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 92: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 93: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 94: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 95: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 96: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 97: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 98: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 99: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 100: recant.v1.VouchResponse
+	(NodeAction)(0),                  // 11: recant.v1.NodeAction
+	(*Error)(nil),                    // 12: recant.v1.Error
+	(*Ref)(nil),                      // 13: recant.v1.Ref
+	(*Record)(nil),                   // 14: recant.v1.Record
+	(*GetRequest)(nil),               // 15: recant.v1.GetRequest
+	(*GetResponse)(nil),              // 16: recant.v1.GetResponse
+	(*Write)(nil),                    // 17: recant.v1.Write
+	(*WriteRequest)(nil),             // 18: recant.v1.WriteRequest
+	(*WriteResult)(nil),              // 19: recant.v1.WriteResult
+	(*WriteResponse)(nil),            // 20: recant.v1.WriteResponse
+	(*StreamRequest)(nil),            // 21: recant.v1.StreamRequest
+	(*StreamResponse)(nil),           // 22: recant.v1.StreamResponse
+	(*ReadRequest)(nil),              // 23: recant.v1.ReadRequest
+	(*ReadResponse)(nil),             // 24: recant.v1.ReadResponse
+	(*ScanRequest)(nil),              // 25: recant.v1.ScanRequest
+	(*ScanResponse)(nil),             // 26: recant.v1.ScanResponse
+	(*Change)(nil),                   // 27: recant.v1.Change
+	(*FieldChange)(nil),              // 28: recant.v1.FieldChange
+	(*AuditRequest)(nil),             // 29: recant.v1.AuditRequest
+	(*AuditResponse)(nil),            // 30: recant.v1.AuditResponse
+	(*FeedRequest)(nil),              // 31: recant.v1.FeedRequest
+	(*SummarizeRequest)(nil),         // 32: recant.v1.SummarizeRequest
+	(*Count)(nil),                    // 33: recant.v1.Count
+	(*Breakdown)(nil),                // 34: recant.v1.Breakdown
+	(*Summary)(nil),                  // 35: recant.v1.Summary
+	(*Selector)(nil),                 // 36: recant.v1.Selector
+	(*CreateRollbackRequest)(nil),    // 37: recant.v1.CreateRollbackRequest
+	(*RollbackCounts)(nil),           // 38: recant.v1.RollbackCounts
+	(*Rollback)(nil),                 // 39: recant.v1.Rollback
+	(*GroupProgress)(nil),            // 40: recant.v1.GroupProgress
+	(*ControlRollbackRequest)(nil),   // 41: recant.v1.ControlRollbackRequest
+	(*GetRollbackRequest)(nil),       // 42: recant.v1.GetRollbackRequest
+	(*ListRollbacksRequest)(nil),     // 43: recant.v1.ListRollbacksRequest
+	(*ListRollbacksResponse)(nil),    // 44: recant.v1.ListRollbacksResponse
+	(*KeyOutcome)(nil),               // 45: recant.v1.KeyOutcome
+	(*ListRollbackKeysRequest)(nil),  // 46: recant.v1.ListRollbackKeysRequest
+	(*ListRollbackKeysResponse)(nil), // 47: recant.v1.ListRollbackKeysResponse
+	(*Conflict)(nil),                 // 48: recant.v1.Conflict
+	(*ListConflictsRequest)(nil),     // 49: recant.v1.ListConflictsRequest
+	(*ListConflictsResponse)(nil),    // 50: recant.v1.ListConflictsResponse
+	(*GetConflictRequest)(nil),       // 51: recant.v1.GetConflictRequest
+	(*ConflictDetail)(nil),           // 52: recant.v1.ConflictDetail
+	(*ConflictFilter)(nil),           // 53: recant.v1.ConflictFilter
+	(*GroupConflictsRequest)(nil),    // 54: recant.v1.GroupConflictsRequest
+	(*ConflictGroup)(nil),            // 55: recant.v1.ConflictGroup
+	(*GroupConflictsResponse)(nil),   // 56: recant.v1.GroupConflictsResponse
+	(*GetConflictPathRequest)(nil),   // 57: recant.v1.GetConflictPathRequest
+	(*PathStep)(nil),                 // 58: recant.v1.PathStep
+	(*ConflictPath)(nil),             // 59: recant.v1.ConflictPath
+	(*PreviewRollbackRequest)(nil),   // 60: recant.v1.PreviewRollbackRequest
+	(*Difference)(nil),               // 61: recant.v1.Difference
+	(*Sample)(nil),                   // 62: recant.v1.Sample
+	(*NameCount)(nil),                // 63: recant.v1.NameCount
+	(*Preview)(nil),                  // 64: recant.v1.Preview
+	(*ResolveRequest)(nil),           // 65: recant.v1.ResolveRequest
+	(*CreateResolutionRequest)(nil),  // 66: recant.v1.CreateResolutionRequest
+	(*ResolutionCounts)(nil),         // 67: recant.v1.ResolutionCounts
+	(*Resolution)(nil),               // 68: recant.v1.Resolution
+	(*ResolutionRequest)(nil),        // 69: recant.v1.ResolutionRequest
+	(*ListResolutionsRequest)(nil),   // 70: recant.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),  // 71: recant.v1.ListResolutionsResponse
+	(*Skip)(nil),                     // 72: recant.v1.Skip
+	(*ListSkipsRequest)(nil),         // 73: recant.v1.ListSkipsRequest
+	(*ListSkipsResponse)(nil),        // 74: recant.v1.ListSkipsResponse
+	(*GetSecondOperatorRequest)(nil), // 75: recant.v1.GetSecondOperatorRequest
+	(*SetSecondOperatorRequest)(nil), // 76: recant.v1.SetSecondOperatorRequest
+	(*SecondOperator)(nil),           // 77: recant.v1.SecondOperator
+	(*SetSuspensionRequest)(nil),     // 78: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 79: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 80: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 81: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 82: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 83: recant.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),            // 84: recant.v1.RevokeRequest
+	(*RotateKeysRequest)(nil),        // 85: recant.v1.RotateKeysRequest
+	(*RetireKeysRequest)(nil),        // 86: recant.v1.RetireKeysRequest
+	(*SetProviderRequest)(nil),       // 87: recant.v1.SetProviderRequest
+	(*Provider)(nil),                 // 88: recant.v1.Provider
+	(*RoleRule)(nil),                 // 89: recant.v1.RoleRule
+	(*SignInChange)(nil),             // 90: recant.v1.SignInChange
+	(*RoutesRequest)(nil),            // 91: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 92: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 93: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 94: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 95: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 96: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 97: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 98: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 99: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 100: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 101: recant.v1.VouchResponse
+	(*CreateJoinTokenRequest)(nil),   // 102: recant.v1.CreateJoinTokenRequest
+	(*JoinToken)(nil),                // 103: recant.v1.JoinToken
+	(*ChangeNodeRequest)(nil),        // 104: recant.v1.ChangeNodeRequest
+	(*GetNodeRequest)(nil),           // 105: recant.v1.GetNodeRequest
+	(*NodeProgress)(nil),             // 106: recant.v1.NodeProgress
+	(*Settings)(nil),                 // 107: recant.v1.Settings
+	(*ConfigureRequest)(nil),         // 108: recant.v1.ConfigureRequest
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
-	11,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
-	13,  // 2: recant.v1.GetResponse.records:type_name -> recant.v1.Record
+	12,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
+	14,  // 2: recant.v1.GetResponse.records:type_name -> recant.v1.Record
 	1,   // 3: recant.v1.Write.op:type_name -> recant.v1.Op
-	12,  // 4: recant.v1.Write.reads:type_name -> recant.v1.Ref
-	16,  // 5: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
-	11,  // 6: recant.v1.WriteResult.error:type_name -> recant.v1.Error
-	18,  // 7: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
-	14,  // 8: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
-	17,  // 9: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
-	15,  // 10: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
-	19,  // 11: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
-	11,  // 12: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
-	13,  // 13: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
-	13,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
+	13,  // 4: recant.v1.Write.reads:type_name -> recant.v1.Ref
+	17,  // 5: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
+	12,  // 6: recant.v1.WriteResult.error:type_name -> recant.v1.Error
+	19,  // 7: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
+	15,  // 8: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
+	18,  // 9: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
+	16,  // 10: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
+	20,  // 11: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
+	12,  // 12: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
+	14,  // 13: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
+	14,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
 	1,   // 15: recant.v1.Change.op:type_name -> recant.v1.Op
-	12,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
-	27,  // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
-	26,  // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
-	28,  // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
-	28,  // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
-	32,  // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
-	33,  // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
-	12,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
-	35,  // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
+	13,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
+	28,  // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
+	27,  // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
+	29,  // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
+	29,  // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
+	33,  // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
+	34,  // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
+	13,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
+	36,  // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
 	2,   // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
-	35,  // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
-	37,  // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
-	39,  // 28: recant.v1.Rollback.groups:type_name -> recant.v1.GroupProgress
+	36,  // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
+	38,  // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
+	40,  // 28: recant.v1.Rollback.groups:type_name -> recant.v1.GroupProgress
 	3,   // 29: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
-	38,  // 30: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
+	39,  // 30: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
 	4,   // 31: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
 	4,   // 32: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
-	44,  // 33: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
+	45,  // 33: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
 	5,   // 34: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
 	6,   // 35: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
-	12,  // 36: recant.v1.Conflict.because:type_name -> recant.v1.Ref
+	13,  // 36: recant.v1.Conflict.because:type_name -> recant.v1.Ref
 	5,   // 37: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
 	6,   // 38: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
 	7,   // 39: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
-	47,  // 40: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	47,  // 41: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
-	26,  // 42: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
-	13,  // 43: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
-	13,  // 44: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
-	13,  // 45: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
+	48,  // 40: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
+	48,  // 41: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
+	27,  // 42: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
+	14,  // 43: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
+	14,  // 44: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
+	14,  // 45: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
 	5,   // 46: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
 	6,   // 47: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
 	7,   // 48: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
-	52,  // 49: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
+	53,  // 49: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
 	8,   // 50: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
 	5,   // 51: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
 	6,   // 52: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
-	54,  // 53: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
+	55,  // 53: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
 	1,   // 54: recant.v1.PathStep.op:type_name -> recant.v1.Op
-	57,  // 55: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
+	58,  // 55: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
 	4,   // 56: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
-	60,  // 57: recant.v1.Sample.differences:type_name -> recant.v1.Difference
-	38,  // 58: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
-	61,  // 59: recant.v1.Preview.samples:type_name -> recant.v1.Sample
-	62,  // 60: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
-	62,  // 61: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
-	62,  // 62: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
+	61,  // 57: recant.v1.Sample.differences:type_name -> recant.v1.Difference
+	39,  // 58: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
+	62,  // 59: recant.v1.Preview.samples:type_name -> recant.v1.Sample
+	63,  // 60: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
+	63,  // 61: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
+	63,  // 62: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
 	9,   // 63: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
-	52,  // 64: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
+	53,  // 64: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
 	9,   // 65: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
 	2,   // 66: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
-	52,  // 67: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
+	53,  // 67: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
 	9,   // 68: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
-	66,  // 69: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
-	67,  // 70: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
+	67,  // 69: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
+	68,  // 70: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
 	10,  // 71: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
-	71,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
-	78,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	87,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
-	88,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
-	91,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	92,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	96,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	95,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	97,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	14,  // 81: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	17,  // 82: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	20,  // 83: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	22,  // 84: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	24,  // 85: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	28,  // 86: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	30,  // 87: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
-	31,  // 88: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
-	36,  // 89: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	40,  // 90: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	41,  // 91: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	42,  // 92: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	45,  // 93: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	48,  // 94: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	50,  // 95: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	53,  // 96: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
-	56,  // 97: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
-	59,  // 98: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
-	64,  // 99: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
-	65,  // 100: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
-	68,  // 101: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
-	68,  // 102: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
-	69,  // 103: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
-	72,  // 104: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
-	74,  // 105: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
-	75,  // 106: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
-	77,  // 107: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	79,  // 108: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	81,  // 109: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	83,  // 110: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
-	84,  // 111: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
-	85,  // 112: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
-	86,  // 113: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
-	90,  // 114: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	94,  // 115: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	99,  // 116: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	15,  // 117: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	19,  // 118: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	21,  // 119: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	23,  // 120: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	25,  // 121: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	29,  // 122: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	29,  // 123: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
-	34,  // 124: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
-	38,  // 125: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	38,  // 126: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	38,  // 127: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	43,  // 128: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	46,  // 129: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	49,  // 130: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	51,  // 131: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	55,  // 132: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
-	58,  // 133: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
-	63,  // 134: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
-	12,  // 135: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
-	67,  // 136: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
-	67,  // 137: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
-	67,  // 138: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
-	70,  // 139: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
-	73,  // 140: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
-	76,  // 141: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
-	76,  // 142: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
-	78,  // 143: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	80,  // 144: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	82,  // 145: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	89,  // 146: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
-	89,  // 147: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
-	89,  // 148: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
-	89,  // 149: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
-	93,  // 150: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	98,  // 151: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	100, // 152: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	117, // [117:153] is the sub-list for method output_type
-	81,  // [81:117] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	72,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
+	79,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	88,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
+	89,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
+	92,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	93,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	97,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	96,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	98,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	98,  // 81: recant.v1.StatusResponse.control:type_name -> recant.v1.GroupStatus
+	107, // 82: recant.v1.StatusResponse.settings:type_name -> recant.v1.Settings
+	11,  // 83: recant.v1.ChangeNodeRequest.action:type_name -> recant.v1.NodeAction
+	15,  // 84: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	18,  // 85: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	21,  // 86: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	23,  // 87: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	25,  // 88: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	29,  // 89: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	31,  // 90: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	32,  // 91: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	37,  // 92: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	41,  // 93: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	42,  // 94: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	43,  // 95: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	46,  // 96: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	49,  // 97: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	51,  // 98: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	54,  // 99: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
+	57,  // 100: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
+	60,  // 101: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
+	65,  // 102: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
+	66,  // 103: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
+	69,  // 104: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
+	69,  // 105: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
+	70,  // 106: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	73,  // 107: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	75,  // 108: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	76,  // 109: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	78,  // 110: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	80,  // 111: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	82,  // 112: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	84,  // 113: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
+	85,  // 114: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
+	86,  // 115: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
+	87,  // 116: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
+	91,  // 117: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	95,  // 118: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	100, // 119: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	102, // 120: recant.v1.Recant.CreateJoinToken:input_type -> recant.v1.CreateJoinTokenRequest
+	104, // 121: recant.v1.Recant.ChangeNode:input_type -> recant.v1.ChangeNodeRequest
+	105, // 122: recant.v1.Recant.GetNode:input_type -> recant.v1.GetNodeRequest
+	108, // 123: recant.v1.Recant.Configure:input_type -> recant.v1.ConfigureRequest
+	16,  // 124: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	20,  // 125: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	22,  // 126: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	24,  // 127: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	26,  // 128: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	30,  // 129: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	30,  // 130: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	35,  // 131: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	39,  // 132: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	39,  // 133: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	39,  // 134: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	44,  // 135: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	47,  // 136: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	50,  // 137: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	52,  // 138: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	56,  // 139: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
+	59,  // 140: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
+	64,  // 141: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
+	13,  // 142: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
+	68,  // 143: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
+	68,  // 144: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
+	68,  // 145: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
+	71,  // 146: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	74,  // 147: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	77,  // 148: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	77,  // 149: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	79,  // 150: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	81,  // 151: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	83,  // 152: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	90,  // 153: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
+	90,  // 154: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
+	90,  // 155: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
+	90,  // 156: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
+	94,  // 157: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	99,  // 158: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	101, // 159: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	103, // 160: recant.v1.Recant.CreateJoinToken:output_type -> recant.v1.JoinToken
+	106, // 161: recant.v1.Recant.ChangeNode:output_type -> recant.v1.NodeProgress
+	106, // 162: recant.v1.Recant.GetNode:output_type -> recant.v1.NodeProgress
+	107, // 163: recant.v1.Recant.Configure:output_type -> recant.v1.Settings
+	124, // [124:164] is the sub-list for method output_type
+	84,  // [84:124] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -7921,8 +8521,8 @@ func file_recantpb_recant_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
-			NumEnums:      11,
-			NumMessages:   90,
+			NumEnums:      12,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -55,6 +55,10 @@ const (
 	Recant_Routes_FullMethodName            = "/recant.v1.Recant/Routes"
 	Recant_Status_FullMethodName            = "/recant.v1.Recant/Status"
 	Recant_Vouch_FullMethodName             = "/recant.v1.Recant/Vouch"
+	Recant_CreateJoinToken_FullMethodName   = "/recant.v1.Recant/CreateJoinToken"
+	Recant_ChangeNode_FullMethodName        = "/recant.v1.Recant/ChangeNode"
+	Recant_GetNode_FullMethodName           = "/recant.v1.Recant/GetNode"
+	Recant_Configure_FullMethodName         = "/recant.v1.Recant/Configure"
 )
 
 // RecantClient is the client API for Recant service.
@@ -117,6 +121,11 @@ type RecantClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
+	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*JoinToken, error)
+	// ChangeNode starts or calls off a drain or a removal, and GetNode follows it.
+	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
+	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
+	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
 }
 
 type recantClient struct {
@@ -490,6 +499,46 @@ func (c *recantClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *recantClient) CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*JoinToken, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JoinToken)
+	err := c.cc.Invoke(ctx, Recant_CreateJoinToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeProgress)
+	err := c.cc.Invoke(ctx, Recant_ChangeNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeProgress)
+	err := c.cc.Invoke(ctx, Recant_GetNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Settings)
+	err := c.cc.Invoke(ctx, Recant_Configure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecantServer is the server API for Recant service.
 // All implementations must embed UnimplementedRecantServer
 // for forward compatibility.
@@ -550,6 +599,11 @@ type RecantServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*JoinToken, error)
+	// ChangeNode starts or calls off a drain or a removal, and GetNode follows it.
+	ChangeNode(context.Context, *ChangeNodeRequest) (*NodeProgress, error)
+	GetNode(context.Context, *GetNodeRequest) (*NodeProgress, error)
+	Configure(context.Context, *ConfigureRequest) (*Settings, error)
 	mustEmbedUnimplementedRecantServer()
 }
 
@@ -667,6 +721,18 @@ func (UnimplementedRecantServer) Status(context.Context, *StatusRequest) (*Statu
 }
 func (UnimplementedRecantServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedRecantServer) CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*JoinToken, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateJoinToken not implemented")
+}
+func (UnimplementedRecantServer) ChangeNode(context.Context, *ChangeNodeRequest) (*NodeProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeNode not implemented")
+}
+func (UnimplementedRecantServer) GetNode(context.Context, *GetNodeRequest) (*NodeProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNode not implemented")
+}
+func (UnimplementedRecantServer) Configure(context.Context, *ConfigureRequest) (*Settings, error) {
+	return nil, status.Error(codes.Unimplemented, "method Configure not implemented")
 }
 func (UnimplementedRecantServer) mustEmbedUnimplementedRecantServer() {}
 func (UnimplementedRecantServer) testEmbeddedByValue()                {}
@@ -1326,6 +1392,78 @@ func _Recant_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_CreateJoinToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateJoinTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).CreateJoinToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_CreateJoinToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).CreateJoinToken(ctx, req.(*CreateJoinTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ChangeNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ChangeNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ChangeNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ChangeNode(ctx, req.(*ChangeNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_GetNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GetNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GetNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GetNode(ctx, req.(*GetNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Configure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfigureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Configure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Configure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Configure(ctx, req.(*ConfigureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Recant_ServiceDesc is the grpc.ServiceDesc for Recant service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1472,6 +1610,22 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Recant_Vouch_Handler,
+		},
+		{
+			MethodName: "CreateJoinToken",
+			Handler:    _Recant_CreateJoinToken_Handler,
+		},
+		{
+			MethodName: "ChangeNode",
+			Handler:    _Recant_ChangeNode_Handler,
+		},
+		{
+			MethodName: "GetNode",
+			Handler:    _Recant_GetNode_Handler,
+		},
+		{
+			MethodName: "Configure",
+			Handler:    _Recant_Configure_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -63,12 +63,30 @@ func routesForm(r *recantpb.RoutesResponse) any {
 
 func statusForm(r *recantpb.StatusResponse) any {
 	return struct {
-		Cluster         string `json:"cluster"`
-		Shards          uint32 `json:"shards"`
-		ShardsAvailable uint32 `json:"shards_available"`
-		Nodes           []any  `json:"nodes"`
-		Groups          []any  `json:"groups"`
-	}{r.Cluster, r.Shards, r.ShardsAvailable, mapped(r.Nodes, nodeStatusForm), mapped(r.Groups, groupStatusForm)}
+		Cluster         string             `json:"cluster"`
+		Shards          uint32             `json:"shards"`
+		ShardsAvailable uint32             `json:"shards_available"`
+		Nodes           []any              `json:"nodes"`
+		Groups          []any              `json:"groups"`
+		Control         any                `json:"control,omitzero"`
+		LayoutVersion   uint64             `json:"layout_version,omitzero"`
+		Settings        *recantpb.Settings `json:"settings,omitzero"`
+	}{
+		r.Cluster, r.Shards, r.ShardsAvailable, mapped(r.Nodes, nodeStatusForm), mapped(r.Groups, groupStatusForm),
+		controlStatusForm(r.Control), r.LayoutVersion, r.Settings,
+	}
+}
+
+func controlStatusForm(g *recantpb.GroupStatus) any {
+	if g == nil {
+		return nil
+	}
+	return struct {
+		Leader        string `json:"leader,omitzero"`
+		Replicas      []any  `json:"replicas"`
+		Moving        bool   `json:"moving,omitzero"`
+		SharesMachine bool   `json:"shares_machine,omitzero"`
+	}{g.Leader, mapped(g.Replicas, replicaStatusForm), g.Moving, g.SharesMachine}
 }
 
 func nodeStatusForm(n *recantpb.NodeStatus) any {
@@ -83,16 +101,26 @@ func nodeStatusForm(n *recantpb.NodeStatus) any {
 		StoredBytes   uint64  `json:"stored_bytes"`
 		CPUS          float64 `json:"cpu_s"`
 		Elections     uint64  `json:"elections"`
-	}{n.Name, n.Zone, n.Up, n.ClockOffsetMs, n.ShardsLed, n.DiskFreeBytes, n.DiskFull, n.StoredBytes, n.CpuS, n.Elections}
+		Machine       string  `json:"machine,omitzero"`
+		State         string  `json:"state,omitzero"`
+		Dead          bool    `json:"dead,omitzero"`
+		ShardsHeld    uint32  `json:"shards_held"`
+		Peers         uint32  `json:"peers"`
+	}{
+		n.Name, n.Zone, n.Up, n.ClockOffsetMs, n.ShardsLed, n.DiskFreeBytes, n.DiskFull, n.StoredBytes, n.CpuS, n.Elections,
+		n.Machine, n.State, n.Dead, n.ShardsHeld, n.Peers,
+	}
 }
 
 func groupStatusForm(g *recantpb.GroupStatus) any {
 	return struct {
-		FirstShard uint32 `json:"first_shard"`
-		LastShard  uint32 `json:"last_shard"`
-		Leader     string `json:"leader,omitzero"`
-		Replicas   []any  `json:"replicas"`
-	}{g.FirstShard, g.LastShard, g.Leader, mapped(g.Replicas, replicaStatusForm)}
+		FirstShard    uint32 `json:"first_shard"`
+		LastShard     uint32 `json:"last_shard"`
+		Leader        string `json:"leader,omitzero"`
+		Replicas      []any  `json:"replicas"`
+		Moving        bool   `json:"moving,omitzero"`
+		SharesMachine bool   `json:"shares_machine,omitzero"`
+	}{g.FirstShard, g.LastShard, g.Leader, mapped(g.Replicas, replicaStatusForm), g.Moving, g.SharesMachine}
 }
 
 func replicaStatusForm(r *recantpb.ReplicaStatus) any {

@@ -28,7 +28,11 @@ func (a *app) initCommand() *cobra.Command {
 %s, a token with every role.
 
 A node serves HTTP on PORT (default %d), gRPC on PORT+1 and its peers on PORT+2, with TLS unless HOST
-is loopback. A shard's replicas go to different zones; a node with no zone is its own.`, adminTokenFile, defaultPort),
+is loopback. A shard's replicas go to different machines and zones. A node with no zone is its own, and
+its machine is its HOST unless named.
+
+The number of groups cannot change, and a cluster stops gaining from more nodes at about that number.
+If it will grow to more than four times its size, set --groups to the most nodes that you expect.`, adminTokenFile, defaultPort),
 		Example: `  recant init --dir harbor --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
   scp -rp harbor/n1 db1.example.com:/var/lib/recant/
   ssh db1.example.com recant node --dir /var/lib/recant/n1`,
@@ -43,7 +47,7 @@ is loopback. A shard's replicas go to different zones; a node with no zone is it
 }
 
 func memberFlag(flags *pflag.FlagSet, members *[]cluster.Node) {
-	flags.Func("node", "a member, as `NAME=HOST[:PORT][@ZONE]` (repeatable)", func(text string) error {
+	flags.Func("node", "a member, as `NAME=HOST[:PORT][@ZONE[/MACHINE]]` (repeatable)", func(text string) error {
 		member, err := parseMember(text)
 		*members = append(*members, member)
 		return err
@@ -68,17 +72,25 @@ func countFlag(flags *pflag.FlagSet, into *int, name, usage string) {
 
 func parseMember(text string) (cluster.Node, error) {
 	name, rest, _ := strings.Cut(text, "=")
-	addr, zone, _ := strings.Cut(rest, "@")
+	addr, place, _ := strings.Cut(rest, "@")
+	member, ok := memberAt(addr)
+	if name == "" || !ok {
+		return member, errors.New("it must be NAME=HOST[:PORT][@ZONE[/MACHINE]], such as n1=10.0.0.1:7400@east")
+	}
+	member.Name = name
+	member.Zone, member.Machine, _ = strings.Cut(place, "/")
+	return member, nil
+}
+
+// memberAt returns a node with the three addresses that start at HOST[:PORT].
+func memberAt(addr string) (cluster.Node, bool) {
 	host, portText, err := net.SplitHostPort(addr)
 	if err != nil {
 		host, portText = strings.Trim(addr, "[]"), strconv.Itoa(defaultPort)
 	}
 	port, err := strconv.Atoi(portText)
-	if name == "" || host == "" || err != nil || port < 1 || port > math.MaxUint16-2 {
-		return cluster.Node{}, errors.New("it must be NAME=HOST[:PORT][@ZONE], such as n1=10.0.0.1:7400@east")
-	}
 	at := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
-	return cluster.Node{Name: name, Zone: zone, HTTP: at(0), GRPC: at(1), Peer: at(2)}, nil
+	return cluster.Node{HTTP: at(0), GRPC: at(1), Peer: at(2)}, host != "" && err == nil && port >= 1 && port <= math.MaxUint16-2
 }
 
 func (a *app) initCluster(create node.InitFunc, o node.InitOptions) error {

@@ -28,8 +28,15 @@ func (a *app) localCommand() *cobra.Command {
 	down := &cobra.Command{
 		Use: "down", Short: "Stop every node; the data stays", Args: takes(0, 0), Example: "  recant local down --dir /tmp/recant",
 	}
+	add := &cobra.Command{
+		Use: "add", Short: "Start new nodes and have them join; shards then move to them", Args: takes(0, 0),
+		Example: "  recant local add --dir /tmp/recant --nodes 3",
+	}
+	var count int
+	countFlag(add.Flags(), &count, "nodes", "the `number` of nodes to add (default 1)")
 	cmd := parent("local", "Run a cluster of separate processes on this machine",
 		a.upCommand(),
+		a.managing(add, func(ctx context.Context, c *local.Cluster, _ []string) error { return c.Add(ctx, max(count, 1)) }),
 		a.managing(start, func(ctx context.Context, c *local.Cluster, args []string) error {
 			return c.Start(ctx, args[0], *offset)
 		}),
@@ -73,6 +80,7 @@ cluster.json in the folder lists the nodes, and has a token with every role.`,
 	flags := cmd.Flags()
 	countFlag(flags, &o.Nodes, "nodes", fmt.Sprintf("the `number` of nodes, up to %d (default %d)", local.MaxNodes, local.DefaultNodes))
 	shapeFlags(flags, &o.Shards, &o.Replicas, &o.Groups)
+	countFlag(flags, &o.Zones, "zones", "deal the nodes into this `number` of zones (default: each is its own)")
 	flags.IntVar(&o.BasePort, "base-port", defaultPort, "the first `port` of a new cluster, which uses three a node; 0 picks free ones")
 	flags.StringVar(&o.Cores, "cores", "", "confine all the nodes to these `cores`, such as 0-5 (Linux)")
 	flags.StringArrayVar(&o.NodeArgs, "node-arg", nil, "an `argument` for each \"recant node\", such as --cache=1GiB (repeatable)")

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,11 @@ func (a *app) nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "node", Short: "Run one node until it is told to stop", Args: takes(0, 0),
 		Long: `Run one node from the folder that "recant init" made for it. It logs to standard error, as JSON with
---json. On SIGTERM or an interrupt it hands its shards to other nodes and exits.`,
-		Example: "  recant node --dir /var/lib/recant/n1 --cache 8GiB",
+--json. On SIGTERM or an interrupt it hands its shards to other nodes and exits.
+
+With --join it first becomes a member of a running cluster, unless the folder is a member's already.`,
+		Example: "  recant node --dir /var/lib/recant/n1 --cache 8GiB\n" +
+			"  recant node --dir /var/lib/recant/n4 --join db1.example.com --token TOKEN --name n4 --host db4.example.com --zone east",
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "the node's `folder`")
@@ -29,6 +33,8 @@ func (a *app) nodeCommand() *cobra.Command {
 		o.CacheBytes, err = parseBytes(text)
 		return err
 	})
+	var joining joinFlags
+	joining.bind(cmd)
 	offset := clockOffsetFlag(cmd)
 	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -43,6 +49,10 @@ func (a *app) nodeCommand() *cobra.Command {
 				return err
 			}
 			defer server.Close()
+		}
+		syscall.Umask(0o077) // the folder holds keys, and may have been made by someone else
+		if err := joining.join(cmd.Context(), o); err != nil {
+			return err
 		}
 		return node.Run(cmd.Context(), o)
 	}

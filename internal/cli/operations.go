@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -90,69 +87,6 @@ func (a *app) listSuspensions(ctx context.Context, c *client.Client, _ []string)
 			a.printTable(rows)
 		}
 	})
-}
-
-func (a *app) clusterCommand() *cobra.Command {
-	return parent("cluster", "Look after a running cluster", a.clusterStatusCommand(), a.vouchCommand())
-}
-
-func (a *app) clusterStatusCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "status", Short: "Show the nodes, and the shards that need attention", Args: takes(0, 0),
-		Example: "  recant cluster status --all",
-	}
-	all := cmd.Flags().Bool("all", false, "show the healthy shards too")
-	return a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		status, err := c.Service().Status(ctx, &recantpb.StatusRequest{})
-		if err != nil {
-			return err
-		}
-		return a.result(status, func() {
-			a.printf("Cluster %s: %d of %d shards have a leader\n\n", status.Cluster, status.ShardsAvailable, status.Shards)
-			a.printTable(nodeTable(status.Nodes))
-			if rows := groupTable(status.Groups, *all); len(rows) > 1 {
-				a.printf("\n")
-				a.printTable(rows)
-			}
-		})
-	})
-}
-
-func nodeTable(nodes []*recantpb.NodeStatus) [][]string {
-	rows := [][]string{heading("node", "zone", "state", "shards_led", "clock", "stored", "disk_free")}
-	for _, n := range nodes {
-		state := "up"
-		if n.DiskFull {
-			state = "disk full"
-		}
-		if !n.Up {
-			rows = append(rows, []string{n.Name, n.Zone, "down", "-", "-", "-", "-"})
-			continue
-		}
-		rows = append(rows, []string{
-			n.Name, n.Zone, state, fmt.Sprint(n.ShardsLed), fmt.Sprintf("%+.1f ms", n.ClockOffsetMs), bytesText(n.StoredBytes), bytesText(n.DiskFreeBytes),
-		})
-	}
-	return rows
-}
-
-func groupTable(groups []*recantpb.GroupStatus, all bool) [][]string {
-	rows := [][]string{heading("shards", "leader", "replicas")}
-	for _, g := range groups {
-		healthy, replicas := g.Leader != "", []string(nil)
-		for _, r := range g.Replicas {
-			healthy = healthy && (r.State == "leader" || r.State == "follower")
-			text := r.Node + " " + r.State
-			if len(r.WaitingFor) > 0 {
-				text += " (waiting for " + strings.Join(r.WaitingFor, ", ") + ")"
-			}
-			replicas = append(replicas, text)
-		}
-		if all || !healthy {
-			rows = append(rows, []string{fmt.Sprint(g.FirstShard, "-", g.LastShard), cmp.Or(g.Leader, "none"), strings.Join(replicas, ", ")})
-		}
-	}
-	return rows
 }
 
 func (a *app) vouchCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -20,49 +21,80 @@ const certificateYears = 30
 
 // Identity is everything that a node needs to be a member. It is secret.
 type Identity struct {
-	Self   NodeID  `json:"self"`
+	Self NodeID `json:"self"`
+	// Layout is the one in which the node first appears.
 	Layout *Layout `json:"layout"`
-	// Authority, Certificate and Key are PEM.
-	Authority   string `json:"authority"`
-	Certificate string `json:"certificate"`
-	Key         string `json:"key"`
+	// These four are PEM. Every node has the authority's key, so that any of them can let another join.
+	Authority    string `json:"authority"`
+	AuthorityKey string `json:"authority_key"`
+	Certificate  string `json:"certificate"`
+	Key          string `json:"key"`
 	// TokenKey signs callers' tokens. Every node has the same one.
 	TokenKey ed25519.PrivateKey `json:"token_key"`
 }
 
 // NewIdentities creates a certificate authority and returns an identity for each node, in order.
-// The authority's key is then forgotten.
-func NewIdentities(l *Layout) ([]Identity, error) {
+func NewIdentities(l *Layout) ([]*Identity, error) {
 	_, tokenKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	authority := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Recant cluster " + l.ID},
-		IsCA:    true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
-	}
-	signer, err := sign(authority, nil)
+	key, keyText, err := NewKey()
 	if err != nil {
 		return nil, err
 	}
-	identities := make([]Identity, len(l.Nodes))
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Recant cluster " + l.ID},
+		IsCA:    true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	founder := &Identity{AuthorityKey: keyText, TokenKey: tokenKey}
+	if founder.Authority, err = sign(template, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key}); err != nil {
+		return nil, err
+	}
+	identities := make([]*Identity, len(l.Nodes))
 	for i, n := range l.Nodes {
-		signed, err := sign(nodeTemplate(n), signer)
+		key, keyText, err := NewKey()
 		if err != nil {
 			return nil, err
 		}
-		key, err := x509.MarshalPKCS8PrivateKey(signed.PrivateKey)
-		if err != nil {
+		if identities[i], err = founder.Certify(l, n.ID, key.Public()); err != nil {
 			return nil, err
 		}
-		identities[i] = Identity{
-			Self: n.ID, Layout: l, TokenKey: tokenKey,
-			Authority:   toPEM("CERTIFICATE", signer.Leaf.Raw),
-			Certificate: toPEM("CERTIFICATE", signed.Leaf.Raw),
-			Key:         toPEM("PRIVATE KEY", key),
-		}
+		identities[i].Key = keyText
 	}
 	return identities, nil
+}
+
+// NewKey returns a new private key, and its PEM.
+func NewKey() (crypto.Signer, string, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, "", err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return key, toPEM("PRIVATE KEY", der), err
+}
+
+// ParseKey reads the PEM that NewKey returned.
+func ParseKey(text []byte) (crypto.Signer, error) {
+	if block, _ := pem.Decode(text); block != nil {
+		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if signer, ok := key.(crypto.Signer); ok {
+			return signer, nil
+		}
+	}
+	return nil, errors.New("the node's key is damaged")
+}
+
+// Certify returns another node's identity, but for the private key, which only that node has.
+func (id *Identity) Certify(l *Layout, node NodeID, key crypto.PublicKey) (*Identity, error) {
+	authority, err := tls.X509KeyPair([]byte(id.Authority), []byte(id.AuthorityKey))
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's authority: %w", err)
+	}
+	other := &Identity{Self: node, Layout: l, Authority: id.Authority, AuthorityKey: id.AuthorityKey, TokenKey: id.TokenKey}
+	other.Certificate, err = sign(nodeTemplate(l.Node(node)), key, authority)
+	return other, err
 }
 
 // TLSName is the name by which peers check a node's certificate, whatever its address.
@@ -76,7 +108,7 @@ func nodeTemplate(n Node) *x509.Certificate {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	for _, address := range []string{n.HTTP, n.GRPC} {
-		host, _, _ := net.SplitHostPort(address) // checked by NewLayout
+		host, _, _ := net.SplitHostPort(address) // checked by Add
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else {
@@ -86,23 +118,11 @@ func nodeTemplate(n Node) *x509.Certificate {
 	return template
 }
 
-// sign gives a template a new key and a signature: signer's, or with none, its own.
-func sign(template *x509.Certificate, signer *tls.Certificate) (*tls.Certificate, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	if signer == nil {
-		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
+func sign(template *x509.Certificate, key crypto.PublicKey, signer tls.Certificate) (string, error) {
 	template.NotBefore = time.Now().AddDate(-certificateYears, 0, 0)
 	template.NotAfter = time.Now().AddDate(certificateYears, 0, 0)
-	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
-	if err != nil {
-		return nil, err
-	}
-	leaf, err := x509.ParseCertificate(der)
-	return &tls.Certificate{Leaf: leaf, PrivateKey: key}, err
+	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key, signer.PrivateKey)
+	return toPEM("CERTIFICATE", der), err
 }
 
 func toPEM(kind string, der []byte) string {

@@ -5,6 +5,8 @@ package cluster
 import (
 	"fmt"
 	"net"
+	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -16,29 +18,117 @@ type NodeID uint32
 // and one history, and so live on the same nodes.
 type GroupID uint32
 
-// Node is a member of the cluster.
+// ControlGroup keeps the layout. It has no shards, and its number is above every other group's.
+const ControlGroup GroupID = MaxShards
+
+// State is what an operator wants of a node.
+type State string
+
+// The states. Only an active node is given replicas.
+const (
+	Active   State = ""
+	Draining State = "draining"
+	// Removing turns into Removed, for good, once no group needs the node.
+	Removing State = "removing"
+	Removed  State = "removed"
+)
+
+// Node is a member of the cluster, or a former one.
 type Node struct {
 	ID   NodeID `json:"id"`
 	Name string `json:"name"`
-	Zone string `json:"zone"`
+	// Nodes in one zone, and even more so on one machine, may fail together.
+	Zone    string `json:"zone"`
+	Machine string `json:"machine"`
 	// The addresses, as host:port, at which others reach the node.
 	HTTP string `json:"http"`
 	GRPC string `json:"grpc"`
 	Peer string `json:"peer"`
+
+	State State `json:"state,omitempty"`
+	// Dead says that the node has been silent for the layout's ReplaceAfter.
+	Dead bool `json:"dead,omitempty"`
+	// Key is the fingerprint of the key with which it joined, and JoinToken the ID of its token. Founders have neither.
+	Key       string `json:"key,omitempty"`
+	JoinToken string `json:"join_token,omitempty"`
+	// Changed is the version of the layout that last changed the node, or zero for the first.
+	Changed uint64 `json:"changed,omitempty"`
 }
 
-// Layout is a cluster's membership and placement.
+// Usable reports whether the node should hold replicas.
+func (n Node) Usable() bool { return n.State == Active && !n.Dead }
+
+// Layout is one version of a cluster's membership and placement. It never changes; Amend makes the next.
+//
+// It says where replicas are wanted. Who votes is decided in each group's own log, which follows
+// it. But every member of a group is among the group's Holders in the newest layout.
 type Layout struct {
-	ID     string `json:"id"`
-	Shards uint32 `json:"shards"`
+	ID      string `json:"id"`
+	Version uint64 `json:"version"`
+	Shards  uint32 `json:"shards"`
+	// ReplaceAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
+	ReplaceAfter time.Duration `json:"replace_after_ns"`
 	// Nodes[i] has the ID i+1.
 	Nodes []Node `json:"nodes"`
-	// Groups lists each group's replicas, the preferred leader first.
-	Groups [][]NodeID `json:"groups"`
+	// Groups lists each group's wanted replicas, the preferred leader first, and Control the control group's.
+	Groups  [][]NodeID `json:"groups"`
+	Control []NodeID   `json:"control"`
+	// Placed has the version that last changed each group's list, unless that was the first.
+	Placed map[GroupID]uint64 `json:"placed,omitempty"`
+	// Moves has the groups whose members are not yet known to be the wanted ones.
+	Moves map[GroupID]Move `json:"moves,omitempty"`
 }
 
-// Node returns the member with the given ID.
-func (l *Layout) Node(id NodeID) Node { return l.Nodes[id-1] }
+// Move is a change of a group's replicas that is under way.
+type Move struct {
+	// Since is the version that last changed which replicas are wanted.
+	Since   uint64   `json:"since"`
+	Joining []NodeID `json:"joining,omitempty"`
+	Leaving []NodeID `json:"leaving,omitempty"`
+}
+
+// Node returns the node with the given ID. One that joined after this version has only a name.
+func (l *Layout) Node(id NodeID) Node {
+	if !l.Has(id) {
+		return Node{ID: id, Name: fmt.Sprint("#", id)}
+	}
+	return l.Nodes[id-1]
+}
+
+// Has reports whether a node had joined by this version.
+func (l *Layout) Has(id NodeID) bool { return id > 0 && int(id) <= len(l.Nodes) }
+
+// Named returns the node with the given name. Names are never reused.
+func (l *Layout) Named(name string) (Node, error) {
+	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return l.Nodes[i], nil
+	}
+	return Node{}, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no node named %.100q", name)
+}
+
+// Members returns the nodes that have not been removed.
+func (l *Layout) Members() []Node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Replicas returns how many replicas each shard should have.
+func (l *Layout) Replicas() int { return len(l.Groups[0]) }
+
+// Wanted returns the nodes that should hold a group, the preferred leader first.
+func (l *Layout) Wanted(g GroupID) []NodeID {
+	if g == ControlGroup {
+		return l.Control
+	}
+	return l.Groups[g]
+}
+
+// Holders returns the nodes that keep a replica of a group: the wanted ones, and then those that are leaving.
+func (l *Layout) Holders(g GroupID) []NodeID {
+	return append(slices.Clip(l.Wanted(g)), l.Moves[g].Leaving...)
+}
+
+// Established returns the holders that had the group before the move that is under way, if any.
+func (l *Layout) Established(g GroupID) []NodeID { return Without(l.Holders(g), l.Moves[g].Joining...) }
 
 // GroupOf returns the group that holds key.
 func (l *Layout) GroupOf(key string) GroupID {
@@ -54,12 +144,18 @@ func (l *Layout) ShardRange(g GroupID) (first, last uint32) {
 
 // ShardCount returns how many shards a group holds.
 func (l *Layout) ShardCount(g GroupID) uint32 {
+	if g == ControlGroup {
+		return 0
+	}
 	first, last := l.ShardRange(g)
 	return last - first + 1
 }
 
 // Describe names a group as users know it, such as "shards 43-85".
 func (l *Layout) Describe(g GroupID) string {
+	if g == ControlGroup {
+		return "the control group"
+	}
 	first, last := l.ShardRange(g)
 	if first == last {
 		return fmt.Sprintf("shard %d", first)
@@ -67,7 +163,7 @@ func (l *Layout) Describe(g GroupID) string {
 	return fmt.Sprintf("shards %d-%d", first, last)
 }
 
-// AllGroups returns every group's ID, in order.
+// AllGroups returns the ID of every group that has shards, in order.
 func (l *Layout) AllGroups() []GroupID {
 	ids := make([]GroupID, len(l.Groups))
 	for i := range ids {
@@ -75,6 +171,9 @@ func (l *Layout) AllGroups() []GroupID {
 	}
 	return ids
 }
+
+// WithControl returns the control group's ID and then AllGroups.
+func (l *Layout) WithControl() []GroupID { return append([]GroupID{ControlGroup}, l.AllGroups()...) }
 
 // Private reports whether an address is on loopback, where callers need no TLS.
 func Private(address string) bool {

@@ -37,7 +37,7 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 	for _, g := range layout.AllGroups() {
 		groups.Go(func() error {
 			var replicas sync.WaitGroup
-			for _, id := range layout.Groups[g] {
+			for _, id := range layout.Established(g) {
 				check := &replicaCheck{notary: n, caller: by.Subject, group: g, node: id}
 				checks[g] = append(checks[g], check)
 				replicas.Go(func() { check.err = check.run(ctx, checkpoint.Groups[g]) })

@@ -121,7 +121,7 @@ func (w *Watch) Run(ctx context.Context) {
 }
 
 func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Timestamp) {
-	members := w.router.Layout().Groups[r.ID()]
+	members := r.Voters()
 	chains := w.ask(ctx, r.ID(), members, stamp)
 	var listed []string
 	for id, chain := range chains {
@@ -172,16 +172,16 @@ func placeOf(p *evidencepb.Place) store.Place {
 
 // majorityChain returns the chain that most of a group's replicas keep at a stamp.
 func (w *Watch) majorityChain(ctx context.Context, g cluster.GroupID, stamp hlc.Timestamp) (store.Hash, error) {
-	layout := w.router.Layout()
 	for range replicaAttempts {
-		if chain, ok := majority(w.ask(ctx, g, layout.Groups[g], stamp), len(layout.Groups[g])); ok {
+		members := w.router.Layout().Established(g)
+		if chain, ok := majority(w.ask(ctx, g, members, stamp), len(members)); ok {
 			return chain, nil
 		}
 		if !sleep(ctx, replicaPause) {
 			break
 		}
 	}
-	return store.Hash{}, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no majority of the replicas of %s answers with one hash chain", layout.Describe(g))
+	return store.Hash{}, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no majority of the replicas of %s answers with one hash chain", w.router.Layout().Describe(g))
 }
 
 // sleep reports whether ctx outlasted d.

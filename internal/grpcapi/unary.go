@@ -46,6 +46,10 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "Routes", s.Routes),
 			unary(a, "Status", s.Status),
 			unary(a, "Vouch", s.Vouch),
+			unary(a, "CreateJoinToken", s.CreateJoinToken),
+			unary(a, "ChangeNode", s.ChangeNode),
+			unary(a, "GetNode", s.GetNode),
+			unary(a, "Configure", s.Configure),
 		},
 	}
 }

@@ -41,10 +41,11 @@ type Agreement struct {
 	clock *Clock
 	wall  func() time.Time
 	start uint64
-	zone  string
-	zones int // among this node and its peers
+	home  string
 
 	mu      sync.Mutex
+	zone    string // the one that this node's clock counts for
+	zones   int    // among this node and its peers
 	peers   map[string]*peerClock
 	medians []time.Duration
 }
@@ -71,26 +72,42 @@ func (t trip) estimate(clock, believed time.Duration) time.Duration {
 
 // NewAgreement returns an agreement between this node and its peers, given as zones by name.
 func NewAgreement(clock *Clock, wall func() time.Time, zone string, peerZones map[string]string) *Agreement {
-	a := &Agreement{clock: clock, wall: wall, start: rand.Uint64(), zone: zone, peers: map[string]*peerClock{}}
-	zones := map[string]bool{zone: true}
+	a := &Agreement{clock: clock, wall: wall, start: rand.Uint64(), home: zone}
+	a.SetPeers(peerZones)
+	return a
+}
+
+// SetPeers replaces the peers. What is known of those that stay is kept.
+func (a *Agreement) SetPeers(peerZones map[string]string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	peers, zones := map[string]*peerClock{}, map[string]bool{a.home: true}
 	for name, zone := range peerZones {
-		a.peers[name], zones[zone] = &peerClock{zone: zone}, true
+		peers[name] = a.peer(name)
+		peers[name].zone, zones[zone] = zone, true
 	}
-	a.zones = len(zones)
+	a.peers, a.zone, a.zones = peers, a.home, len(zones)
 	if a.zones < 3 { // too few to outvote one, so each node counts for itself
 		a.zone, a.zones = "", len(peerZones)+1
 		for name, peer := range a.peers {
 			peer.zone = name
 		}
 	}
-	return a
+}
+
+// peer returns a blank that counts for nothing if the name is not a peer's.
+func (a *Agreement) peer(name string) *peerClock {
+	if p := a.peers[name]; p != nil {
+		return p
+	}
+	return &peerClock{}
 }
 
 // ReadingFor returns the reading to send to a peer now.
 func (a *Agreement) ReadingFor(peer string) Reading {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	p, now := a.peers[peer], a.clock.monotonic()
+	p, now := a.peer(peer), a.clock.monotonic()
 	return Reading{
 		Start: a.start, Sent: now, Wall: a.ownWall(), Agreed: time.Duration(a.clock.offset.Load()),
 		EchoStart: p.last.Start, EchoSent: p.last.Sent, Held: now - p.received,
@@ -102,7 +119,7 @@ func (a *Agreement) ReadingFor(peer string) Reading {
 func (a *Agreement) Receive(peer string, r Reading) (echoAge time.Duration, echoed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	p, now := a.peers[peer], a.clock.monotonic()
+	p, now := a.peer(peer), a.clock.monotonic()
 	if r.Start != p.last.Start {
 		p.trips = nil
 	}

@@ -61,6 +61,12 @@ func (h *handler) calls() []route {
 		bind(h, get, "/v1/status", noInput[recantpb.StatusRequest], s.Status),
 		bind(h, get, "/v1/routes", noInput[recantpb.RoutesRequest], s.Routes),
 		bind(h, post, "/v1/nodes/{id}/vouch", vouchRequest, s.Vouch),
+		bind(h, post, "/v1/nodes/{id}/drain", nodeRequest(recantpb.NodeAction_NODE_ACTION_DRAIN), s.ChangeNode),
+		bind(h, post, "/v1/nodes/{id}/undrain", nodeRequest(recantpb.NodeAction_NODE_ACTION_UNDRAIN), s.ChangeNode),
+		bind(h, post, "/v1/nodes/{id}/remove", nodeRequest(recantpb.NodeAction_NODE_ACTION_REMOVE), s.ChangeNode),
+		bind(h, get, "/v1/nodes/{id}", fromURL(getNodeRequest), s.GetNode),
+		bind(h, post, "/v1/join-tokens", fromBody(maxBodyBytes, apijson.DecodeCreateJoinToken), s.CreateJoinToken),
+		bind(h, put, "/v1/settings", fromBody(maxBodyBytes, apijson.DecodeConfigure), s.Configure),
 	}
 }
 

@@ -64,3 +64,12 @@ func vouchRequest(in *input) (*recantpb.VouchRequest, error) {
 	reason, err := decodeBody(in, maxBodyBytes, apijson.DecodeReason)
 	return &recantpb.VouchRequest{Node: in.id, Reason: reason}, err
 }
+
+func nodeRequest(action recantpb.NodeAction) func(*input) (*recantpb.ChangeNodeRequest, error) {
+	return func(in *input) (*recantpb.ChangeNodeRequest, error) {
+		reason, err := decodeBody(in, maxBodyBytes, apijson.DecodeReason)
+		return &recantpb.ChangeNodeRequest{Node: in.id, Action: action, Reason: reason}, err
+	}
+}
+
+func getNodeRequest(in *input) *recantpb.GetNodeRequest { return &recantpb.GetNodeRequest{Node: in.id} }

@@ -45,7 +45,7 @@ type Node struct {
 }
 
 // Cluster is a local cluster. Its JSON form is cluster.json. Its methods may be called
-// concurrently for different nodes; Start changes that node's PID, and nothing else changes.
+// concurrently for different nodes; Start changes that node's PID, and only Add changes more.
 type Cluster struct {
 	// Token has every role.
 	Token string `json:"token"`
@@ -61,9 +61,11 @@ type Cluster struct {
 // launch is what every start of a node needs to know.
 type launch struct {
 	Shards   int      `json:"shards"`
+	BasePort int      `json:"base_port,omitempty"`
+	Zones    int      `json:"zones,omitempty"`
 	Cores    string   `json:"cores,omitempty"`
 	NodeArgs []string `json:"node_args,omitempty"`
-	// Addrs has, for each node, every address that it listens on.
+	// Addrs has, for each node that it ever had, every address that it listens on.
 	Addrs map[string][]string `json:"addrs"`
 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// DefaultNodes is the smallest cluster that survives the loss of a node.
 	DefaultNodes = 3
-	// MaxNodes keeps a cluster within the 100 ports from its base port.
-	MaxNodes = 100 / portsPerNode
+	// MaxNodes is about what a large machine can run. Up to 33 stay within 100 ports.
+	MaxNodes = 1000
 
 	portsPerNode = 3 // HTTP, gRPC and peers, in that order
 )
@@ -30,6 +30,8 @@ type Options struct {
 	// Binary is the program that nodes run. Empty means this one.
 	Binary                          string
 	Nodes, Shards, Replicas, Groups int
+	// Zones deals the nodes into that many zones. Zero makes each its own.
+	Zones int
 	// BasePort is the first of the ports that a new cluster uses. Zero means any free ones.
 	BasePort int
 	// Cores, such as "0-5,8", are shared by all the nodes. Empty means no limit.
@@ -103,13 +105,11 @@ func (c *Cluster) create(o Options) error {
 	if err != nil {
 		return err
 	}
-	c.launch = launch{Cores: o.Cores, NodeArgs: o.NodeArgs, Addrs: map[string][]string{}}
+	c.launch = launch{BasePort: o.BasePort, Zones: o.Zones, Cores: o.Cores, NodeArgs: o.NodeArgs, Addrs: map[string][]string{}}
 	var members []cluster.Node
 	for ; len(addrs) > 0; addrs = addrs[portsPerNode:] {
-		name := fmt.Sprint("n", len(members)+1)
-		members = append(members, cluster.Node{Name: name, HTTP: addrs[0], GRPC: addrs[1], Peer: addrs[2]})
-		c.Nodes = append(c.Nodes, Node{Name: name, HTTP: "http://" + addrs[0], GRPC: addrs[1], Data: c.dataDir(name)})
-		c.launch.Addrs[name] = addrs[:portsPerNode]
+		member := c.launch.nextMember(addrs)
+		members, c.Nodes = append(members, member), append(c.Nodes, c.nodeOf(member))
 	}
 	if o.Init == nil {
 		o.Init = node.Init
@@ -125,10 +125,13 @@ func (c *Cluster) create(o Options) error {
 	return c.write(clusterFile, c)
 }
 
-// adjust applies options to a cluster that exists. Its size cannot change.
+// adjust applies options to a cluster that exists. They cannot change its size.
 func (c *Cluster) adjust(o Options) error {
+	if err := c.forgetRemoved(); err != nil {
+		return err
+	}
 	if o.Nodes != 0 && o.Nodes != len(c.Nodes) || o.Shards != 0 && o.Shards != c.launch.Shards {
-		return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards; use another folder for a different one",
+		return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards; use another folder for a different one, or `recant local add`",
 			c.Dir, len(c.Nodes), c.launch.Shards)
 	}
 	c.launch.Cores = cmp.Or(o.Cores, c.launch.Cores)

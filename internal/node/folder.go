@@ -13,15 +13,20 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // A node's folder holds its identity and its data. The data can be lost; the identity cannot.
 const (
 	identityFile = "node.json"
-	dataDir      = "data"
-	storeDir     = dataDir + "/store"
-	logDir       = dataDir + "/log"
+	// layoutFile has the newest layout that the node has heard of. It can be lost too.
+	layoutFile = "layout"
+	// joinKeyFile has a new node's key until it has an identity.
+	joinKeyFile = "join.key"
+	dataDir     = "data"
+	storeDir    = dataDir + "/store"
+	logDir      = dataDir + "/log"
 	// damagedDir keeps a store with damaged rows until its replacement is whole.
 	damagedDir = dataDir + "/store.damaged"
 	// divergedDir keeps, until an operator deletes it, each history that differed from the other replicas'.
@@ -73,27 +78,37 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	return layout, token, err
 }
 
-func createFolder(fs vfs.FS, dir string, id cluster.Identity) error {
-	text, err := json.MarshalIndent(id, "", "  ")
-	if err != nil {
-		return err
-	}
+func createFolder(fs vfs.FS, dir string, id *cluster.Identity) error {
 	if err := fs.MkdirAll(dir, 0o700); err != nil { // the mode keeps the keys private
 		return err
 	}
-	if err := store.Seed(fs, fs.PathJoin(dir, storeDir), id.Layout.GroupsOn(id.Self)); err != nil {
+	members := func(g cluster.GroupID) []byte { return replica.FirstMembers(id.Layout, g) }
+	if err := store.Seed(fs, fs.PathJoin(dir, storeDir), id.Layout.GroupsOn(id.Self), members); err != nil {
+		return err
+	}
+	return writeIdentity(fs, dir, id)
+}
+
+func writeIdentity(fs vfs.FS, dir string, id *cluster.Identity) error {
+	text, err := json.MarshalIndent(id, "", "  ")
+	if err != nil {
 		return err
 	}
 	return writeSynced(fs, dir, identityFile, text)
 }
 
+// writeSynced replaces a file atomically and durably.
 func writeSynced(fs vfs.FS, dir, name string, data []byte) error {
-	f, err := fs.Create(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	draft := fs.PathJoin(dir, name+".new")
+	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(data)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(draft, fs.PathJoin(dir, name)); err != nil {
 		return err
 	}
 	folder, err := fs.OpenDir(dir)
@@ -117,13 +132,13 @@ func ReadIdentity(fs vfs.FS, dir string) (*cluster.Identity, error) {
 	path := fs.PathJoin(dir, identityFile)
 	text, err := readFile(fs, path)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a node's folder, as `recant init` makes them: %w", dir, err)
+		return nil, fmt.Errorf("%s is not a node's folder, as `recant init` and `recant node --join` make them: %w", dir, err)
 	}
 	id := &cluster.Identity{}
 	if err := json.Unmarshal(text, id); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if id.Layout == nil || id.Self == 0 || int(id.Self) > len(id.Layout.Nodes) {
+	if id.Layout == nil || !id.Layout.Has(id.Self) {
 		return nil, fmt.Errorf("%s names no node of its cluster", path)
 	}
 	return id, nil

@@ -18,7 +18,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 		gauge(name, help, func() (n float64) {
 			for _, r := range h.Replicas() {
 				if counts(r) {
-					n += float64(h.Layout.ShardCount(r.ID()))
+					n += float64(h.Layout().ShardCount(r.ID()))
 				}
 			}
 			return n
@@ -27,6 +27,9 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	shards("shards_led", "Shards that this node leads.", func(r *replica.Replica) bool { return r.Leader() == h.Self })
 	shards("shards_leaderless", "Shards here for which this node knows no leader.", func(r *replica.Replica) bool { return !r.Following() })
 	shards("shards_damaged", "Shards here that await repair.", func(r *replica.Replica) bool { return r.Store().Damaged() })
+	gauge("layout_version", "The newest layout that this node knows.", func() float64 { return float64(h.Layout().Version) })
+	gauge("groups_moving", "Groups in the cluster that are changing replicas.", func() float64 { return float64(len(h.Layout().Moves)) })
+	gauge("peers", "Nodes that this one exchanges heartbeats with.", func() float64 { return float64(h.Peers.Links()) })
 	gauge("clock_offset_seconds", "This node's wall clock less the agreed time.", func() float64 { return h.Peers.WallOffset().Seconds() })
 	gauge("stored_bytes", "History, heads and indexes on this node.", func() float64 { return float64(h.Store.StoredBytes()) })
 	gauge("disk_free_bytes", "Free space on the data disk.", func() float64 { free, _ := h.DiskSpace(); return float64(free) })

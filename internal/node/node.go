@@ -16,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/backup/source"
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/peer"
@@ -39,6 +40,8 @@ const (
 type node struct {
 	Options
 	identity *cluster.Identity
+	view     *cluster.View
+	control  *control.Control
 	wall     *skewedClock
 	host     *replica.Host
 	router   *route.Router
@@ -49,7 +52,7 @@ type node struct {
 	metrics  *prometheus.Registry
 }
 
-// Run serves until ctx ends, and then hands its leadership over. It returns an error if the disk fails.
+// Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
 func Run(ctx context.Context, o Options) error {
 	o = o.withDefaults()
 	identity, err := ReadIdentity(o.FS, o.Dir)
@@ -57,9 +60,13 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	o.Log = o.Log.With("node", identity.Layout.Node(identity.Self).Name)
+	view := cluster.NewView(loadLayout(o, identity))
+	if err := checkMember(view.Layout(), identity.Self); err != nil {
+		return err
+	}
 	for {
-		err := runOnce(ctx, o, identity)
-		if !errors.Is(err, store.ErrDamaged) || len(identity.Layout.Groups[0]) == 1 || ctx.Err() != nil {
+		err := runOnce(ctx, o, identity, view)
+		if !errors.Is(err, store.ErrDamaged) || identity.Layout.Replicas() == 1 || ctx.Err() != nil {
 			return err
 		}
 		o.Log.Error("the store is damaged, and will be rebuilt from the other replicas", "error", err)
@@ -69,8 +76,8 @@ func Run(ctx context.Context, o Options) error {
 	}
 }
 
-func runOnce(ctx context.Context, o Options, identity *cluster.Identity) (err error) {
-	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), identity.Layout.GroupsOn(identity.Self), o.Store)
+func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *cluster.View) (err error) {
+	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().GroupsOn(identity.Self), o.Store)
 	if err != nil {
 		return err
 	}
@@ -80,7 +87,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity) (err er
 		return err
 	}
 	defer ports.close()
-	n := &node{Options: o, identity: identity, wall: &skewedClock{Options: o}}
+	n := &node{Options: o, identity: identity, view: view, wall: &skewedClock{Options: o}}
 	if err := n.assemble(st); err != nil {
 		return err
 	}
@@ -92,12 +99,12 @@ func (n *node) assemble(st *store.Store) error {
 	layout, self := n.identity.Layout, n.identity.Self
 	clock, background := hlc.NewClock(), budget.New()
 	n.wall.reload()
-	peers, err := peer.New(peer.Config{Identity: n.identity, Clock: clock, Wall: n.wall.now, Dial: n.Dial, Log: n.Log})
+	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, Dial: n.Dial, Log: n.Log})
 	if err != nil {
 		return err
 	}
 	n.host, err = replica.Open(replica.Config{
-		Self: self, Layout: layout, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log, RetainBytes: n.RetainBytes,
+		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log, RetainBytes: n.RetainBytes,
 		WAL: wal.Options{
 			FS: n.FS, Dir: n.FS.PathJoin(n.Dir, logDir), FileBytes: n.LogFileBytes,
 			MarkFS: n.MarkFS, MarkPath: n.MarkFS.PathJoin(n.MarkDir, fmt.Sprintf("recant-%s-%d.mark", layout.ID, self)),
@@ -120,12 +127,13 @@ func (n *node) assemble(st *store.Store) error {
 	if n.signIn, err = signin.New(tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
 		return err
 	}
+	n.control = control.New(n.router, n.host, n.identity, recs)
 	n.service = service.New(service.Deps{
 		Signer: tokens,
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
-		Cluster:   overseer{n.host}, Registry: n.metrics,
+		Cluster:   overseer{n.host}, Membership: n.control, Registry: n.metrics,
 	})
 	return nil
 }
@@ -134,7 +142,12 @@ func (n *node) assemble(st *store.Store) error {
 func (n *node) run(ctx context.Context, ports listeners) error {
 	inner, stop := context.WithCancel(context.Background())
 	defer stop()
+	ctx, removed := context.WithCancel(ctx)
+	defer removed()
 	tasks, inner := errgroup.WithContext(inner)
+	first := n.view.Layout()
+	tasks.Go(func() error { n.keepLayout(inner, first, removed); return nil })
+	tasks.Go(func() error { n.control.Run(inner); return nil })
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,13 +11,18 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // reportTimeout is how long a node has to describe itself before the status calls it down.
-const reportTimeout = time.Second
+// Each node adds to it, for the handshakes.
+const (
+	reportTimeout        = time.Second
+	reportTimeoutPerNode = 4 * time.Millisecond
+)
 
 const vouchRisk = "If this node's disk is not the one that it last ran on, or has lost writes, then any write that only " +
 	"the missing nodes still hold may now be lost, although it was acknowledged."
@@ -28,7 +34,7 @@ type reporter struct {
 }
 
 // Report implements wire.NodesServer.
-func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
+func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.NodeReport, error) {
 	h := s.host
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
@@ -37,15 +43,16 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*recan
 	status := &recantpb.NodeStatus{
 		Up: true, ClockOffsetMs: h.Peers.WallOffset().Seconds() * 1000, StoredBytes: h.Store.StoredBytes(),
 		CpuS: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), Elections: h.Elections(),
+		Peers: uint32(h.Peers.Links()),
 	}
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()
-	report := &recantpb.StatusResponse{Nodes: []*recantpb.NodeStatus{status}}
+	report := &wire.NodeReport{Node: status, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)
 		if err != nil {
 			return nil, err
 		}
-		report.Groups = append(report.Groups, &recantpb.GroupStatus{Replicas: []*recantpb.ReplicaStatus{replicaStatus}})
+		report.Replicas[uint32(r.ID())] = replicaStatus
 	}
 	return report, nil
 }
@@ -55,8 +62,8 @@ func (s reporter) Vouch(ctx context.Context, _ *recantpb.VouchRequest) (*recantp
 	groups, err := s.host.Vouch(ctx)
 	resp := &recantpb.VouchResponse{Risk: vouchRisk}
 	for _, g := range groups {
-		s.host.Log.Warn("an operator vouched for this disk", "shards", s.host.Layout.Describe(g))
-		resp.Shards += s.host.Layout.ShardCount(g)
+		s.host.Log.Warn("an operator vouched for this disk", "shards", s.host.Layout().Describe(g))
+		resp.Shards += s.host.Layout().ShardCount(g)
 	}
 	return resp, err
 }
@@ -72,16 +79,16 @@ func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.
 
 // Status asks every node about itself.
 func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) {
-	layout := o.host.Layout
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	layout := o.host.Layout()
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(layout.Nodes))*reportTimeoutPerNode)
 	defer cancel()
-	reports := make([]*recantpb.StatusResponse, len(layout.Nodes))
+	reports := make([]*wire.NodeReport, len(layout.Nodes))
 	var wg sync.WaitGroup
-	for i, n := range layout.Nodes {
+	for _, n := range layout.Members() {
 		wg.Go(func() {
 			// A node that fails to report is shown as down.
 			_ = o.ask(ctx, n.ID, func(ctx context.Context, nodes wire.NodesClient) (err error) {
-				reports[i], err = nodes.Report(ctx, &recantpb.StatusRequest{})
+				reports[n.ID-1], err = nodes.Report(ctx, &recantpb.StatusRequest{})
 				return err
 			})
 		})
@@ -90,48 +97,65 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 	return combine(layout, reports), nil
 }
 
-// combine makes one status from the nodes' reports, in which groups are in the order of their IDs.
-func combine(layout *cluster.Layout, reports []*recantpb.StatusResponse) *recantpb.StatusResponse {
-	status := &recantpb.StatusResponse{Cluster: layout.ID, Shards: layout.Shards}
-	for i, n := range layout.Nodes {
-		node := &recantpb.NodeStatus{}
-		if reports[i] != nil {
-			node = reports[i].Nodes[0]
-		}
-		node.Name, node.Zone = n.Name, n.Zone
-		status.Nodes = append(status.Nodes, node)
+// combine makes one status from the reports, which are by node, and nil for those that are down.
+func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.StatusResponse {
+	status := &recantpb.StatusResponse{
+		Cluster: layout.ID, Shards: layout.Shards, LayoutVersion: layout.Version,
+		Settings: &recantpb.Settings{ReplaceAfterS: uint64(layout.ReplaceAfter / time.Second)},
 	}
-	for _, g := range layout.AllGroups() {
-		group := &recantpb.GroupStatus{}
+	held, led := map[cluster.NodeID][]cluster.GroupID{}, map[string]uint32{}
+	for _, g := range layout.WithControl() {
+		for _, id := range layout.Holders(g) {
+			held[id] = append(held[id], g)
+		}
+		group := groupStatus(layout, g, reports)
+		if g == cluster.ControlGroup {
+			status.Control = group
+			continue
+		}
 		group.FirstShard, group.LastShard = layout.ShardRange(g)
-		var leader cluster.NodeID
-		var leaderTerm uint64
-		for _, id := range layout.Groups[g] {
-			r := &recantpb.ReplicaStatus{Node: layout.Node(id).Name, State: "down"}
-			if report := reports[id-1]; report != nil {
-				r, report.Groups = report.Groups[0].Replicas[0], report.Groups[1:]
-			}
-			if r.State == "leader" && r.Term > leaderTerm {
-				leader, leaderTerm, group.Leader = id, r.Term, r.Node
-			}
-			group.Replicas = append(group.Replicas, r)
-		}
-		if leader != 0 {
-			status.ShardsAvailable += layout.ShardCount(g)
-			status.Nodes[leader-1].ShardsLed += layout.ShardCount(g)
-		}
+		led[group.Leader] += layout.ShardCount(g)
 		status.Groups = append(status.Groups, group)
+	}
+	status.ShardsAvailable = layout.Shards - led[""]
+	for _, n := range layout.Members() {
+		node, progress := cmp.Or(reports[n.ID-1].GetNode(), &recantpb.NodeStatus{}), control.Progress(layout, n, held[n.ID])
+		node.Name, node.Zone, node.Machine, node.ShardsLed = n.Name, n.Zone, n.Machine, led[n.Name]
+		node.State, node.Dead, node.ShardsHeld = progress.State, progress.Dead, progress.ShardsHeld
+		status.Nodes = append(status.Nodes, node)
 	}
 	return status
 }
 
+func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.NodeReport) *recantpb.GroupStatus {
+	group := &recantpb.GroupStatus{SharesMachine: layout.Crowding(layout.Wanted(g)).SharesMachine()}
+	_, group.Moving = layout.Moves[g]
+	var leaderTerm uint64
+	for _, id := range layout.Holders(g) {
+		r := reports[id-1].GetReplicas()[uint32(g)]
+		if r == nil {
+			r = &recantpb.ReplicaStatus{Node: layout.Node(id).Name, State: "left"}
+			if reports[id-1] == nil {
+				r.State = "down"
+			} else if slices.Contains(layout.Wanted(g), id) {
+				r.State = "joining"
+			}
+		}
+		if r.State == "leader" && r.Term > leaderTerm {
+			leaderTerm, group.Leader = r.Term, r.Node
+		}
+		group.Replicas = append(group.Replicas, r)
+	}
+	return group
+}
+
 // Vouch has a node's doubtful replicas stop waiting.
 func (o overseer) Vouch(ctx context.Context, name string) (resp *recantpb.VouchResponse, err error) {
-	i := slices.IndexFunc(o.host.Layout.Nodes, func(n cluster.Node) bool { return n.Name == name })
-	if i < 0 {
-		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no node named %q", name)
+	n, err := o.host.Layout().Named(name)
+	if err != nil {
+		return nil, err
 	}
-	err = o.ask(ctx, o.host.Layout.Nodes[i].ID, func(ctx context.Context, nodes wire.NodesClient) error {
+	err = o.ask(ctx, n.ID, func(ctx context.Context, nodes wire.NodesClient) error {
 		resp, err = nodes.Vouch(ctx, &recantpb.VouchRequest{})
 		return err
 	})
@@ -149,7 +173,12 @@ func (o overseer) Ready() error {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned the time from its peers")
 	}
 	tooLong := time.After(handoverPatience)
+	layout := o.host.Layout()
 	for _, r := range o.host.Replicas() {
+		// Callers do without the control group, and without a replica that is on its way in or out.
+		if r.ID() == cluster.ControlGroup || !slices.Contains(cluster.Without(layout.Wanted(r.ID()), layout.Moves[r.ID()].Joining...), o.host.Self) {
+			continue
+		}
 		for changed := r.Changed(); !r.Following(); changed = r.Changed() {
 			select {
 			case <-changed:

@@ -4,11 +4,20 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/pem"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -17,10 +26,26 @@ const (
 	inboundSilence = 10 * time.Second
 )
 
+// serverTLS asks for a certificate unless the caller has come to join. That caller is shown the authority too.
+func (t *Transport) serverTLS() *tls.Config {
+	members, joiners := t.tls.Clone(), t.tls.Clone()
+	members.ClientAuth, members.NextProtos = tls.RequireAndVerifyClientCert, []string{linkProtocol, callProtocol}
+	members.SessionTicketsDisabled = true                    // nobody reads them on a link
+	authority, _ := pem.Decode([]byte(t.Identity.Authority)) // Identity.TLS has parsed it
+	own := t.tls.Certificates[0]
+	own.Certificate = append(slices.Clip(own.Certificate), authority.Bytes)
+	joiners.Certificates, joiners.NextProtos, joiners.SessionTicketsDisabled = []tls.Certificate{own}, []string{joinProtocol}, true
+	members.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, joinProtocol) {
+			return joiners, nil
+		}
+		return nil, nil
+	}
+	return members
+}
+
 func (t *Transport) accept(ctx context.Context, listener net.Listener, calls *handoverListener, receiver Receiver) {
-	config := t.tls.Clone()
-	config.ClientAuth, config.NextProtos = tls.RequireAndVerifyClientCert, []string{linkProtocol, callProtocol}
-	config.SessionTicketsDisabled = true // nobody reads them on a link
+	config := t.serverTLS()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for ctx.Err() == nil {
@@ -43,24 +68,79 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 		return
 	}
 	defer conn.NetConn().Close()
-	if err != nil || state.NegotiatedProtocol != linkProtocol {
-		t.Log.Debug("refused a peer connection", "from", conn.RemoteAddr(), "error", err)
-		return
-	}
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
-	for _, l := range t.links {
-		if l.node.Name != state.PeerCertificates[0].Subject.CommonName {
-			continue
-		}
-		generation := l.inbound.Add(1)
-		l.nudge()
-		err := t.receive(conn, l, receiver)
-		if ctx.Err() == nil && l.inbound.Load() == generation {
-			t.Log.Info("lost a peer", "peer", l.node.Name, "error", err)
-			l.heard.Store(nil)
-			receiver.Disconnected(l.node.ID)
-		}
+	switch {
+	case err != nil:
+	case state.NegotiatedProtocol == joinProtocol:
+		err = t.serveJoin(ctx, conn)
+	case state.NegotiatedProtocol == linkProtocol:
+		err = t.serveLink(ctx, conn, receiver)
 	}
+	if err != nil {
+		t.Log.Debug("refused a peer connection", "from", conn.RemoteAddr(), "error", err)
+	}
+}
+
+func nameOn(conn *tls.Conn) string {
+	return conn.ConnectionState().PeerCertificates[0].Subject.CommonName
+}
+
+func errRemoved(name string) error {
+	return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "node %s has been removed from the cluster", name)
+}
+
+// serveLink answers any member's link with one of its own, as their layouts may differ for a while.
+func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn, receiver Receiver) error {
+	node, err := t.View.Layout().Named(nameOn(conn))
+	if err != nil {
+		return err
+	}
+	if node.State == cluster.Removed {
+		return errRemoved(node.Name)
+	}
+	l := t.ensureLink(ctx, node)
+	defer context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })()
+	generation := l.inbound.Add(1)
+	l.nudge()
+	err = t.receive(conn, l, receiver)
+	if l.ctx.Err() == nil && l.inbound.Load() == generation {
+		if l.needed.Load() {
+			t.Log.Info("lost a peer", "peer", l.node.Name, "error", err)
+			t.View.Consult(l.node.ID) // this is how it would treat a node that has been removed
+		}
+		l.heard.Store(nil)
+		receiver.Disconnected(l.node.ID)
+	}
+	return nil
+}
+
+// namedConn passes the name in a caller's certificate through gRPC, as part of its address.
+type namedConn struct {
+	net.Conn
+	caller *caller
+}
+
+type caller struct {
+	net.Addr
+	name string
+	id   atomic.Uint32 // once it is known
+}
+
+func (c namedConn) RemoteAddr() net.Addr { return c.caller }
+
+// admitCall lets a removed node do nothing but learn that it was removed. A node that joined after
+// this one's layout has the authority's word for it.
+func (t *Transport) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	from, _ := grpcpeer.FromContext(ctx)
+	c, layout := from.Addr.(*caller), t.View.Layout()
+	if c.id.Load() == 0 {
+		node, _ := layout.Named(c.name)
+		c.id.Store(uint32(node.ID))
+	}
+	if id := cluster.NodeID(c.id.Load()); id != 0 && layout.Node(id).State == cluster.Removed && call.FullMethodName != wire.Layouts_Since_FullMethodName {
+		return nil, errRemoved(c.name)
+	}
+	return ctx, nil
 }
 
 func (t *Transport) receive(conn net.Conn, l *link, receiver Receiver) error {
@@ -104,7 +184,7 @@ func newHandoverListener(addr net.Addr) *handoverListener {
 
 func (l *handoverListener) hand(conn *tls.Conn) {
 	select {
-	case l.conns <- conn:
+	case l.conns <- namedConn{conn, &caller{Addr: conn.RemoteAddr(), name: nameOn(conn)}}:
 	case <-l.closed.Done():
 		conn.NetConn().Close()
 	}

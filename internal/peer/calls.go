@@ -20,6 +20,8 @@ const (
 	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
 	lateAfter   = 300 * time.Millisecond
 	pingTimeout = 700 * time.Millisecond
+	// idleAfter closes the connections that one audit or status opened to every node.
+	idleAfter = 2 * time.Minute
 )
 
 // UnreachableError says that a call was certainly not sent.
@@ -32,7 +34,7 @@ func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be
 func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
 	conn, err := t.conn(to)
 	if err != nil || !awaitReady(ctx, conn) {
-		return UnreachableError{t.layout.Node(to).Name}
+		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -78,7 +80,10 @@ func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
 	if conn := t.conns[to]; conn != nil {
 		return conn, nil
 	}
-	node := t.layout.Node(to)
+	node := t.View.Layout().Node(to)
+	if node.Peer == "" || node.State == cluster.Removed {
+		return nil, UnreachableError{node.Name}
+	}
 	conn, err := grpc.NewClient("passthrough:///"+node.Peer,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.dial(ctx, node, callProtocol) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer has done TLS already
@@ -86,6 +91,7 @@ func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
 			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 1, MaxDelay: redialAfter},
 			MinConnectTimeout: 2 * dialTimeout,
 		}),
+		grpc.WithIdleTimeout(idleAfter),
 		grpc.WithStaticStreamWindowSize(callWindowBytes), grpc.WithStaticConnWindowSize(4*callWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
 	if err == nil {

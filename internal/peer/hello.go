@@ -18,9 +18,18 @@ const (
 
 // greet sends every peer a heartbeat with this node's clocks, and keeps the agreed time, until ctx ends.
 func (t *Transport) greet(ctx context.Context) {
-	for ctx.Err() == nil {
+	for followed := (*cluster.Layout)(nil); ctx.Err() == nil; {
+		if layout := t.View.Layout(); layout != followed {
+			t.follow(ctx, layout)
+			followed = layout
+		}
 		t.agreement.Settle()
-		for _, l := range t.links {
+		for _, l := range *t.links.Load() {
+			if l.needed.Load() {
+				l.keep()
+			} else if time.Since(*l.lastNeeded.Load()) > spareFor {
+				t.endLink(l)
+			}
 			t.sendHello(l)
 			l.redialIfUnheard(unheardAfter)
 		}
@@ -37,6 +46,7 @@ func (t *Transport) sendHello(l *link) {
 	t.Send(l.node.ID, hello, Encode(&wire.Hello{
 		Start: r.Start, SentNs: int64(r.Sent), WallNs: int64(r.Wall), AgreedNs: int64(r.Agreed),
 		EchoStart: r.EchoStart, EchoSentNs: int64(r.EchoSent), HeldNs: int64(r.Held),
+		LayoutVersion: t.View.Layout().Version, Needed: l.needed.Load(),
 	}))
 }
 
@@ -47,6 +57,10 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 	}
 	now := time.Now()
 	l.heard.Store(&now)
+	if h.Needed {
+		l.keep()
+	}
+	t.View.Heard(l.node.ID, h.LayoutVersion)
 	age, echoed := t.agreement.Receive(l.node.Name, hlc.Reading{
 		Start: h.Start, Sent: time.Duration(h.SentNs), Wall: time.Duration(h.WallNs), Agreed: time.Duration(h.AgreedNs),
 		EchoStart: h.EchoStart, EchoSent: time.Duration(h.EchoSentNs), Held: time.Duration(h.HeldNs),
@@ -59,7 +73,7 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 
 // Silent reports whether a node that should be sending this one heartbeats has stopped.
 func (t *Transport) Silent(id cluster.NodeID) bool {
-	l := t.links[id]
+	l := t.linkTo(id)
 	if l == nil {
 		return false
 	}

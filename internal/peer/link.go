@@ -25,6 +25,11 @@ type link struct {
 	node      cluster.Node
 	wake      chan struct{}
 	linger    *time.Timer
+	ctx       context.Context
+	end       context.CancelFunc
+	// needed says that this node's layout calls for the link. lastNeeded is when either end's last did.
+	needed     atomic.Bool
+	lastNeeded atomic.Pointer[time.Time]
 	// inbound counts the peer's connections, so that an old one's end is not taken for news.
 	inbound atomic.Uint64
 	// heard is when the peer's last hello arrived, and echoed when the last one that it heard was sent.
@@ -42,9 +47,9 @@ func newLink(t *Transport, node cluster.Node) *link {
 	return l
 }
 
-// Send queues a frame for a peer that shares a group with this node. It never blocks, and the frame may be lost.
+// Send queues a frame for a peer. It never blocks, and the frame may be lost, as it is if there is no link.
 func (t *Transport) Send(to cluster.NodeID, kind Kind, encode Encoder) {
-	l := t.links[to]
+	l := t.linkTo(to)
 	if queued, _ := l.enqueue(kind, encode); queued {
 		l.nudge()
 	}
@@ -52,13 +57,16 @@ func (t *Transport) Send(to cluster.NodeID, kind Kind, encode Encoder) {
 
 // SendSoon is Send for a frame that can wait a moment to share another's system calls.
 func (t *Transport) SendSoon(to cluster.NodeID, kind Kind, encode Encoder) {
-	l := t.links[to]
+	l := t.linkTo(to)
 	if _, first := l.enqueue(kind, encode); first {
 		l.linger.Reset(lingerFor)
 	}
 }
 
 func (l *link) enqueue(kind Kind, encode Encoder) (queued, first bool) {
+	if l == nil {
+		return false, false
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.conn == nil || len(l.queue) > maxQueuedBytes {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,8 @@ import (
 const (
 	linkProtocol = "recant-link/1"
 	callProtocol = "recant-call/1"
+	// joinProtocol is for nodes that have no certificate yet.
+	joinProtocol = "recant-join/1"
 )
 
 const (
@@ -39,6 +42,7 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 // Config is what a Transport needs.
 type Config struct {
 	Identity *cluster.Identity
+	View     *cluster.View
 	Clock    *hlc.Clock
 	// Wall reads the machine's wall clock, which may be wrong.
 	Wall func() time.Time
@@ -57,10 +61,11 @@ type Receiver interface {
 // Transport is a node's end of all its peer connections.
 type Transport struct {
 	Config
-	layout    *cluster.Layout
 	tls       *tls.Config
 	agreement *hlc.Agreement
-	links     map[cluster.NodeID]*link
+	links     atomic.Pointer[linkSet] // replaced under mu
+	running   sync.WaitGroup
+	onJoin    JoinHandler
 	server    *grpc.Server
 
 	mu    sync.Mutex
@@ -73,20 +78,13 @@ func New(c Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{
-		Config: c, layout: c.Identity.Layout, tls: config,
-		links: map[cluster.NodeID]*link{}, conns: map[cluster.NodeID]*grpc.ClientConn{},
-		server: grpc.NewServer(
-			grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
-			grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes)),
-	}
+	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*grpc.ClientConn{}}
+	t.server = grpc.NewServer(
+		grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
+		grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes), grpc.InTapHandle(t.admitCall))
 	grpc_health_v1.RegisterHealthServer(t.server, health.NewServer())
-	zones := map[string]string{}
-	for _, id := range t.layout.PeersOf(c.Identity.Self) {
-		node := t.layout.Node(id)
-		t.links[id], zones[node.Name] = newLink(t, node), node.Zone
-	}
-	t.agreement = hlc.NewAgreement(c.Clock, c.Wall, t.layout.Node(c.Identity.Self).Zone, zones)
+	t.links.Store(&linkSet{})
+	t.agreement = hlc.NewAgreement(c.Clock, c.Wall, c.View.Layout().Node(c.Identity.Self).Zone, nil)
 	return t, nil
 }
 
@@ -102,15 +100,13 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 	calls := newHandoverListener(listener.Addr())
 	wg.Go(func() { _ = t.server.Serve(calls) }) // it fails only once it is stopped
 	wg.Go(func() { t.accept(ctx, listener, calls, receiver) })
-	for _, l := range t.links {
-		wg.Go(func() { l.run(ctx) })
-	}
 	t.greet(ctx)
 
 	listener.Close()
 	t.closeConns()
 	t.server.Stop()
 	wg.Wait()
+	t.running.Wait()
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, protocol string) (*tls.Conn, error) {

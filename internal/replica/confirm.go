@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 // probeGap is the least time between probes on a busy node, where waking up for each read would
 // cost more than the reads.
 const probeGap = time.Millisecond
+
+// readWork is a read's weight in a replica's load, in bytes of log.
+const readWork = 256
 
 // probes lets a leader check that it still leads. One numbered probe to each peer covers all the
 // groups that this node leads and all the reads that are waiting. Peers answer outside their loop.
@@ -43,6 +47,7 @@ func (r *Replica) Confirm(ctx context.Context) (hlc.Timestamp, error) {
 	}
 	commit, probe := r.commit.Load(), r.host.probes.sent.Load()+1
 	nudge(r.host.probes.wanted)
+	r.work.Add(readWork)
 	if !l.await(ctx, &l.confirmed, func() bool { return l.confirms(probe) }) ||
 		!l.await(ctx, &r.changed, func() bool { return r.store.Applied().Index >= commit }) {
 		return 0, ErrNotLeader
@@ -68,14 +73,26 @@ func (l *leadership) await(ctx context.Context, s *signal, done func() bool) boo
 	return l.ctx.Err() == nil
 }
 
+// roster is the voters of one membership, and the last probe in which each confirmed the leader's term.
+type roster struct {
+	voters   []cluster.NodeID
+	answered []atomic.Uint64
+}
+
+func newRoster(m members) *roster {
+	return &roster{m.voters(), make([]atomic.Uint64, len(m.GetVoters()))}
+}
+
+// confirms counts by the applied membership. The first leader of any later term was elected by
+// that one or one next to it, and majorities of neighbouring memberships overlap.
 func (l *leadership) confirms(probe uint64) bool {
-	count := 1
-	for i := range l.answered {
-		if l.answered[i].Load() >= probe {
+	roster, count := l.roster.Load(), 0
+	for i, id := range roster.voters {
+		if id == l.replica.host.Self || roster.answered[i].Load() >= probe {
 			count++
 		}
 	}
-	return count >= l.replica.quorum()
+	return count > len(roster.voters)/2
 }
 
 func (h *Host) sendProbes(ctx context.Context) error {
@@ -86,12 +103,18 @@ func (h *Host) sendProbes(ctx context.Context) error {
 			return nil
 		}
 		nonce, probes := h.probes.sent.Add(1), termsByNode{}
-		for _, r := range h.replicas {
+		for _, r := range h.Replicas() {
 			l := r.lead.Load()
-			for _, id := range r.members {
-				if l != nil && id != h.Self {
+			if l == nil {
+				continue
+			}
+			for _, id := range l.roster.Load().voters {
+				if id != h.Self {
 					probes.add(id, r.id, l.term)
 				}
+			}
+			for _, learner := range r.members().GetLearners() { // only for news of its disk
+				probes.add(cluster.NodeID(learner.Node), r.id, l.term)
 			}
 		}
 		probes.send(h, peer.Probe, nonce)
@@ -104,7 +127,7 @@ func (h *Host) sendProbes(ctx context.Context) error {
 func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
 	answer := &wire.Terms{Nonce: probe.Nonce, DiskFull: h.disk.full()}
 	for _, g := range probe.Groups {
-		if h.byID[cluster.GroupID(g.Group)].term.Load() == g.Term {
+		if r := h.Replica(cluster.GroupID(g.Group)); r != nil && r.term.Load() == g.Term {
 			answer.Groups = append(answer.Groups, g)
 		}
 	}
@@ -118,9 +141,13 @@ func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
 		h.probes.fullPeers.Delete(from)
 	}
 	for _, g := range answer.Groups {
-		r := h.byID[cluster.GroupID(g.Group)]
-		if l := r.lead.Load(); l != nil && l.term == g.Term {
-			l.answered[r.rankOf(from)].Store(answer.Nonce)
+		l := h.leadershipIn(g)
+		if l == nil {
+			continue
+		}
+		roster := l.roster.Load()
+		if i := slices.Index(roster.voters, from); i >= 0 {
+			roster.answered[i].Store(answer.Nonce)
 			l.confirmed.fire()
 		}
 	}

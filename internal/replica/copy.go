@@ -26,6 +26,7 @@ type fetchState struct {
 	notBefore int
 	attempts  int
 	waited    int
+	cancel    context.CancelFunc
 }
 
 func (r *Replica) wantsRepair() bool {
@@ -44,7 +45,7 @@ func (r *Replica) repairIfDamaged() {
 // nextSource takes the live peers in turn, since any one of them may have the same damage. It returns zero if there is none.
 func (r *Replica) nextSource() cluster.NodeID {
 	h := r.host
-	peers := slices.DeleteFunc(slices.Clone(r.members), func(id cluster.NodeID) bool { return id == h.Self || h.Peers.Silent(id) })
+	peers := slices.DeleteFunc(cluster.Without(r.voter.known.voters(), h.Self), h.Peers.Silent)
 	if len(peers) == 0 {
 		return 0
 	}
@@ -56,15 +57,23 @@ func (r *Replica) nextSource() cluster.NodeID {
 func (r *Replica) startFetch(source cluster.NodeID) {
 	h := r.host
 	r.stopRaft()
+	ctx, cancel := context.WithCancel(h.ctx)
+	r.fetch.cancel = cancel
+	r.fetching.Add(1)
 	h.tasks.Go(func() error {
-		err := r.fetchCopy(h.ctx, source)
+		defer r.fetching.Done()
+		defer cancel()
+		err := r.fetchCopy(ctx, source)
 		if err != nil {
 			h.Log.Warn("could not fetch a copy", "shards", r, "error", err)
 			sleep(h.ctx, heartbeatTicks*tickEvery)
 		} else {
-			h.Log.Info("fetched a copy", "shards", r, "from", h.Layout.Node(source).Name)
+			h.Log.Info("fetched a copy", "shards", r, "from", h.Layout().Node(source).Name)
 		}
 		h.inbox.put(func() {
+			if r.Dropped() {
+				return
+			}
 			r.fetch = fetchState{attempts: r.fetch.attempts + 1}
 			if err != nil {
 				r.fetch.notBefore = h.ticks + refetchTicks
@@ -118,7 +127,7 @@ type copyServer struct {
 
 // Fetch implements wire.CopiesServer.
 func (s copyServer) Fetch(req *wire.FetchRequest, stream grpc.ServerStreamingServer[wire.Chunk]) error {
-	r := s.host.byID[cluster.GroupID(req.Group)]
+	r := s.host.Replica(cluster.GroupID(req.Group))
 	if r == nil {
 		return recantpb.Invalidf("group %d is not on this node", req.Group)
 	}

@@ -61,7 +61,8 @@ func (r *Replica) tendLeadership() {
 	h, e := r.host, &r.election
 	l := r.lead.Load()
 	if l == nil {
-		if leader := r.Leader(); h.Peers.Silent(leader) {
+		// Raft's timers do not run out on a replica that has lost its seat.
+		if leader := r.Leader(); h.Peers.Silent(leader) || leader != h.Self && h.ticks > r.ledTick+2*electionTicks {
 			r.suspect(leader)
 		}
 		r.campaignInTurn()
@@ -85,6 +86,9 @@ func (r *Replica) tendLeadership() {
 	case h.stopping.Load() || e.slowFor > slowTicks || h.disk.full() || r.wantsRepair():
 		r.handOver(r.bestHeir())
 	}
+	if e.heir == 0 {
+		r.reconcile(l)
+	}
 }
 
 // yieldIfDeaf tells the peers that a leader cannot hear, one after another, to replace it. If they
@@ -94,8 +98,9 @@ func (r *Replica) yieldIfDeaf(term uint64) {
 	if h.ticks%heartbeatTicks != 0 {
 		return
 	}
-	silent := slices.DeleteFunc(r.others(), func(id cluster.NodeID) bool { return !h.Peers.Silent(id) })
-	if len(r.members)-len(silent) < r.quorum() {
+	m := r.members()
+	silent := slices.DeleteFunc(m.voters(), func(id cluster.NodeID) bool { return !h.Peers.Silent(id) })
+	if len(m.Voters)-len(silent) < m.quorum() {
 		heir := silent[h.ticks/heartbeatTicks%len(silent)]
 		r.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(heir)), Term: &term}, true)
 	}
@@ -106,13 +111,13 @@ func (r *Replica) campaignInTurn() {
 	if h.ticks > e.hurryUntil || r.Following() || !r.mayLead() || r.raft.BasicStatus().RaftState == raft.StateCandidate {
 		return
 	}
-	live := slices.DeleteFunc(slices.Clone(r.members), h.Peers.Silent)
-	if (h.ticks-e.hurryFrom)%(2*len(live)) == 2*slices.Index(live, h.Self) {
+	live := r.liveVoters()
+	if turn := slices.Index(live, h.Self); turn >= 0 && (h.ticks-e.hurryFrom)%(2*len(live)) == 2*turn {
 		_ = r.raft.Campaign()
 	}
 }
 
-// keepsUp reports whether a follower could take over at once.
+// keepsUp reports whether a follower or learner has all that was committed a tick ago.
 func (r *Replica) keepsUp(node cluster.NodeID) (ok bool) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == uint64(node) {
@@ -123,7 +128,7 @@ func (r *Replica) keepsUp(node cluster.NodeID) (ok bool) {
 }
 
 func (r *Replica) bestHeir() cluster.NodeID {
-	for _, id := range r.members {
+	for _, id := range r.liveVoters() {
 		if id != r.host.Self && id != r.lead.Load().refusedBy && r.keepsUp(id) {
 			return id
 		}
@@ -160,8 +165,8 @@ func (h *Host) askForLeadership() {
 		return
 	}
 	asks := termsByNode{}
-	for _, r := range h.replicas {
-		if r.members[0] != h.Self || r.raft == nil {
+	for _, r := range h.Replicas() {
+		if h.Layout().Wanted(r.id)[0] != h.Self || r.raft == nil || !r.members().isVoter(h.Self) {
 			continue
 		}
 		caughtUp := r.store.Applied().Index >= r.election.lastCommit
@@ -177,8 +182,12 @@ func (h *Host) askForLeadership() {
 
 func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {
 	for _, g := range ask.Groups {
-		r := h.byID[cluster.GroupID(g.Group)]
-		if l := r.lead.Load(); l != nil && l.term == g.Term && r.election.heir == 0 && r.keepsUp(to) {
+		l := h.leadershipIn(g)
+		if l == nil {
+			continue
+		}
+		// Two nodes whose layouts differ would otherwise pass the group to and fro.
+		if r := l.replica; r.election.heir == 0 && h.Layout().Wanted(r.id)[0] == to && r.members().isVoter(to) && r.keepsUp(to) {
 			r.handOver(to)
 		}
 	}
@@ -189,8 +198,8 @@ func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {
 func (h *Host) Resign(ctx context.Context) {
 	h.stopping.Store(true)
 	for leading := true; leading && sleep(ctx, tickEvery/5); {
-		leading = slices.ContainsFunc(h.replicas, func(r *Replica) bool {
-			live := slices.DeleteFunc(slices.Clone(r.members), h.Peers.Silent)
+		leading = slices.ContainsFunc(h.Replicas(), func(r *Replica) bool {
+			live := r.liveVoters()
 			return r.Leader() == h.Self && len(live) > 1
 		})
 	}

@@ -30,7 +30,7 @@ import (
 // Config is what a Host needs.
 type Config struct {
 	Self   cluster.NodeID
-	Layout *cluster.Layout
+	View   *cluster.View
 	Clock  *hlc.Clock
 	Peers  *peer.Transport
 	Store  *store.Store
@@ -46,9 +46,8 @@ type Config struct {
 // Host runs all of a node's replicas.
 type Host struct {
 	Config
-	replicas []*Replica
-	byID     map[cluster.GroupID]*Replica
-	onLead   []func(context.Context, *Replica)
+	holding               atomic.Pointer[holding]
+	onLead, onLeadControl []func(context.Context, *Replica)
 
 	// tasks and ctx belong to Run. The first task to fail stops the node.
 	tasks *errgroup.Group
@@ -72,47 +71,48 @@ type Host struct {
 	touched      []*Replica
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int
-	pollNonce      uint64
+	// tombstones has what each replica that was dropped last knew.
+	tombstones map[cluster.GroupID]voter
 }
 
 // Open recovers the replicas from the log and the store.
 func Open(c Config) (*Host, error) {
-	c.WAL.Groups = c.Layout.GroupsOn(c.Self)
 	log, logged, err := wal.Open(c.WAL)
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: c, byID: map[cluster.GroupID]*Replica{}, inbox: newMailbox[func()]()}
+	h := &Host{Config: c, tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
 	h.journal, h.probes = newJournal(h, log), newProbes()
-	for _, id := range c.WAL.Groups {
-		r := newReplica(h, id, logged[id])
-		h.replicas, h.byID[id] = append(h.replicas, r), r
+	if err := h.recover(logged); err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	return h, nil
 }
 
-// Replica returns this node's replica of a group, or nil.
-func (h *Host) Replica(id cluster.GroupID) *Replica { return h.byID[id] }
-
-// Replicas returns all of this node's replicas.
-func (h *Host) Replicas() []*Replica { return h.replicas }
+// Layout returns the newest layout that this node knows.
+func (h *Host) Layout() *cluster.Layout { return h.View.Layout() }
 
 // Epoch changes whenever a replica here learns of another leader.
 func (h *Host) Epoch() uint64 { return h.epoch.Load() }
 
-// Elections counts the elections that this node has won.
+// Elections counts the elections that this node has won, the control group's aside.
 func (h *Host) Elections() uint64 { return h.elections.Load() }
 
-// OnLead has run called in a goroutine for each term in which this node leads a group, with a
+// OnLead has run called in a goroutine for each term in which this node leads some shards, with a
 // context that ends with the term. Call it before Run.
 func (h *Host) OnLead(run func(ctx context.Context, r *Replica)) { h.onLead = append(h.onLead, run) }
+
+// OnLeadControl is OnLead for the control group.
+func (h *Host) OnLeadControl(run func(ctx context.Context, r *Replica)) {
+	h.onLeadControl = append(h.onLeadControl, run)
+}
 
 // Run drives the replicas until ctx ends or the disk fails. After a failed write or sync nothing
 // more is acknowledged: the kernel may have dropped the pages, and a second sync would not say so.
 func (h *Host) Run(ctx context.Context) error {
 	h.tasks, h.ctx = errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.sendProbes, h.checkpoints, h.watchDisk, h.scrub} {
+	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.sendProbes, h.checkpoints, h.watchDisk, h.scrub, h.followLayout} {
 		h.tasks.Go(func() error { return task(h.ctx) })
 	}
 	return errors.Join(h.tasks.Wait(), h.journal.log.Close())

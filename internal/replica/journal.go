@@ -63,7 +63,12 @@ func (j *journal) write(items []journalItem) error {
 	for _, item := range items {
 		item.then()
 	}
-	return j.log.Release(func(id cluster.GroupID) uint64 { return j.host.byID[id].store.Durable().Index })
+	return j.log.Release(func(id cluster.GroupID) uint64 {
+		if r := j.host.Replica(id); r != nil {
+			return r.store.Durable().Index
+		}
+		return 0
+	})
 }
 
 // persist logs a record, if there is one, with the voter's state. Raft's responses are delivered

@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -26,8 +27,7 @@ type leadership struct {
 	writing, bulkTurn chan struct{}
 	writer            *store.Writer
 
-	// answered holds, by rank, the last probe in which each member confirmed this term.
-	answered  []atomic.Uint64
+	roster    atomic.Pointer[roster]
 	confirmed signal
 
 	mu       sync.Mutex
@@ -36,23 +36,43 @@ type leadership struct {
 	proposals []*Proposal
 	sent      int
 
-	refusedBy cluster.NodeID // belongs to the loop
+	// The rest belongs to the loop.
+	refusedBy cluster.NodeID
+	// changing says that a change of members is proposed and not yet applied.
+	changing bool
+	// applicants has the nonce of each doubtful replica that does not vote.
+	applicants map[cluster.NodeID]uint64
 }
 
 func (r *Replica) beginLeadership(term uint64) {
 	h := r.host
 	l := &leadership{
-		replica: r, term: term, writer: r.store.NewWriter(), answered: make([]atomic.Uint64, len(r.members)),
+		replica: r, term: term, writer: r.store.NewWriter(), applicants: map[cluster.NodeID]uint64{},
 		writing: make(chan struct{}, 1), bulkTurn: make(chan struct{}, 1),
 	}
 	l.ctx, l.end = context.WithCancel(h.ctx)
 	r.election = election{}
+	l.roster.Store(newRoster(r.members()))
 	r.lead.Store(l)
-	h.elections.Add(1)
+	hooks := h.onLeadControl
+	if r.id != cluster.ControlGroup {
+		hooks = h.onLead
+		h.elections.Add(1)
+	}
 	h.Log.Debug("leading", "shards", r, "term", term)
-	for _, run := range h.onLead {
+	for _, run := range hooks {
 		h.tasks.Go(func() error { run(l.ctx, r); return nil })
 	}
+}
+
+// leadershipIn returns this node's leadership of a group in a term, or nil.
+func (h *Host) leadershipIn(g *wire.GroupTerm) *leadership {
+	if r := h.Replica(cluster.GroupID(g.Group)); r != nil {
+		if l := r.lead.Load(); l != nil && l.term == g.Term {
+			return l
+		}
+	}
+	return nil
 }
 
 func (r *Replica) endLeadership() {

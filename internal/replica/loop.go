@@ -12,7 +12,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/peer"
-	"github.com/harbor-mutual/recant/internal/wire"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 func (h *Host) loop(ctx context.Context) error {
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	for _, r := range h.replicas {
+	for _, r := range h.Replicas() {
 		r.start()
 	}
 	var events []func()
@@ -35,7 +34,7 @@ func (h *Host) loop(ctx context.Context) error {
 		case <-ticker.C:
 			h.inbox.put(h.tick) // behind the messages that are waiting, which may be the heartbeats that it would miss
 		case <-ctx.Done():
-			for _, r := range h.replicas {
+			for _, r := range h.Replicas() {
 				r.stopRaft()
 			}
 			return nil
@@ -59,7 +58,7 @@ func (h *Host) tick() {
 	h.ticks++
 	h.busy.Store(h.appliedBytes > busyBytes)
 	h.appliedBytes = 0
-	for _, r := range h.replicas {
+	for _, r := range h.Replicas() {
 		r.tick()
 	}
 	if h.ticks%heartbeatTicks == 0 {
@@ -73,59 +72,55 @@ func (h *Host) tick() {
 
 // Receive implements peer.Receiver.
 func (h *Host) Receive(from cluster.NodeID, kind peer.Kind, payload []byte) error {
-	if kind == peer.Raft {
+	switch kind {
+	case peer.Raft:
 		return h.receiveRaft(from, payload)
+	case peer.Probe:
+		return deliver(from, payload, h.answerProbe)
+	case peer.ProbeAnswer:
+		return deliver(from, payload, h.takeProbeAnswer)
+	case peer.Poll:
+		return deliver(from, payload, viaLoop(h, h.answerPoll))
+	case peer.PollAnswer:
+		return deliver(from, payload, viaLoop(h, h.takePollAnswer))
+	case peer.WantLead:
+		return deliver(from, payload, viaLoop(h, h.yieldLeadership))
 	}
-	terms := &wire.Terms{}
-	if err := terms.UnmarshalVT(payload); err != nil {
+	return fmt.Errorf("a frame of the unknown kind %d", kind)
+}
+
+func deliver[T any, M interface {
+	*T
+	UnmarshalVT(data []byte) error
+}](from cluster.NodeID, payload []byte, take func(cluster.NodeID, M)) error {
+	m := M(new(T))
+	if err := m.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	for _, g := range terms.Groups {
-		if _, err := h.sharedReplica(from, g.Group); err != nil {
-			return err
-		}
-	}
-	switch kind {
-	case peer.Probe:
-		h.answerProbe(from, terms)
-	case peer.ProbeAnswer:
-		h.takeProbeAnswer(from, terms)
-	case peer.Poll:
-		h.inbox.put(func() { h.answerPoll(from, terms) })
-	case peer.PollAnswer:
-		h.inbox.put(func() { h.takePollAnswer(from, terms) })
-	case peer.WantLead:
-		h.inbox.put(func() { h.yieldLeadership(from, terms) })
-	default:
-		return fmt.Errorf("a frame of the unknown kind %d", kind)
-	}
+	take(from, m)
 	return nil
+}
+
+func viaLoop[M any](h *Host, take func(cluster.NodeID, M)) func(cluster.NodeID, M) {
+	return func(from cluster.NodeID, m M) { h.inbox.put(func() { take(from, m) }) }
 }
 
 // Disconnected implements peer.Receiver.
 func (h *Host) Disconnected(from cluster.NodeID) {
 	h.inbox.put(func() {
-		for _, r := range h.replicas {
+		for _, r := range h.Replicas() {
 			r.suspect(from)
 		}
 	})
-}
-
-func (h *Host) sharedReplica(with cluster.NodeID, group uint32) (*Replica, error) {
-	r := h.byID[cluster.GroupID(group)]
-	if r == nil || r.rankOf(with) < 0 {
-		return nil, fmt.Errorf("a message for group %d, which the two nodes do not share", group)
-	}
-	return r, nil
 }
 
 func (h *Host) receiveRaft(from cluster.NodeID, payload []byte) error {
 	if len(payload) < 4 {
 		return errors.New("a Raft frame with no group")
 	}
-	r, err := h.sharedReplica(from, binary.BigEndian.Uint32(payload))
-	if err != nil {
-		return err
+	r := h.Replica(cluster.GroupID(binary.BigEndian.Uint32(payload)))
+	if r == nil { // it has yet to come, or has gone
+		return nil
 	}
 	m := &raftpb.Message{}
 	if err := proto.Unmarshal(payload[4:], m); err != nil {

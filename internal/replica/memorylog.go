@@ -35,6 +35,8 @@ type memoryLog struct {
 	base    entryID
 	entries []*raftpb.Entry
 	bytes   int
+	// changes are the entries that change the members.
+	changes []*raftpb.Entry
 }
 
 func newMemoryLog(r *Replica, logged *wal.Group) memoryLog {
@@ -50,7 +52,11 @@ func newMemoryLog(r *Replica, logged *wal.Group) memoryLog {
 		l.base, entries = entryID{entries[0].Term, entries[0].Index}, entries[1:]
 	}
 	for _, e := range entries {
-		l.append([]*raftpb.Entry{{Term: &e.Term, Index: &e.Index, Data: e.Data}})
+		entry := &raftpb.Entry{Term: &e.Term, Index: &e.Index, Data: e.Data}
+		if e.ChangesMembers {
+			entry.Type = raftpb.EntryConfChange.Enum()
+		}
+		l.append([]*raftpb.Entry{entry})
 	}
 	return l
 }
@@ -67,15 +73,29 @@ func (l *memoryLog) holds(id entryID) bool {
 	return err == nil && term == id.term
 }
 
-func (l *memoryLog) reset(base entryID) { l.base, l.entries, l.bytes = base, nil, 0 }
+func (l *memoryLog) reset(base entryID) { *l = memoryLog{replica: l.replica, base: base} }
 
 func (l *memoryLog) append(entries []*raftpb.Entry) {
 	if kept := int(entries[0].GetIndex() - l.base.index - 1); kept != len(l.entries) {
 		l.bytes -= bytesOf(l.entries[kept:])
 		l.entries = slices.Clip(l.entries[:kept]) // messages may still hold the old ones
+		l.changes = l.changes[:len(l.changes)-len(l.changesAfter(l.base.index+uint64(kept)))]
 	}
 	l.entries = append(l.entries, entries...)
 	l.bytes += bytesOf(entries)
+	for _, e := range entries {
+		if changesMembers(e) {
+			l.changes = append(l.changes, e)
+		}
+	}
+}
+
+func (l *memoryLog) changesAfter(index uint64) []*raftpb.Entry {
+	changes := l.changes
+	for len(changes) > 0 && changes[0].GetIndex() <= index {
+		changes = changes[1:]
+	}
+	return changes
 }
 
 // trim drops the oldest entries, none above index, until at most maxBytes are left.
@@ -85,6 +105,7 @@ func (l *memoryLog) trim(index uint64, maxBytes int) {
 		l.bytes -= bytesOf(l.entries[:1])
 		l.entries[0], l.entries = nil, l.entries[1:]
 	}
+	l.changes = l.changesAfter(l.base.index)
 }
 
 func bytesOf(entries []*raftpb.Entry) (n int) {
@@ -94,18 +115,10 @@ func bytesOf(entries []*raftpb.Entry) (n int) {
 	return n
 }
 
-// InitialState leaves the commit index to be learned again from the leader, so it needs no write of its own.
+// InitialState leaves most of the commit index to be learned again from the leader, so it needs no write of its own.
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	r := l.replica
-	return &raftpb.HardState{Term: new(r.voter.term), Vote: new(r.voter.vote), Commit: new(r.store.Applied().Index)}, l.confState(), nil
-}
-
-func (l *memoryLog) confState() *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	for _, id := range l.replica.members {
-		state.Voters = append(state.Voters, uint64(id))
-	}
-	return raftpb.EnsureConfState(state)
+	return &raftpb.HardState{Term: new(r.voter.term), Vote: new(r.voter.vote), Commit: new(r.knownCommit())}, r.members().confState(), nil
 }
 
 func (l *memoryLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -144,5 +157,5 @@ func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil 
 // Snapshot carries no data. It tells a follower to fetch a copy, unless it has reached the start of
 // this log. Naming the store's position instead would keep a follower fetching for as long as writes go on.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.base.index), Term: new(l.base.term), ConfState: l.confState()}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.base.index), Term: new(l.base.term), ConfState: l.replica.members().confState()}}, nil
 }

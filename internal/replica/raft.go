@@ -37,6 +37,13 @@ var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 // when the node starts, when doubt is settled and after a copy.
 func (r *Replica) start() {
 	applied := r.store.Applied()
+	m, err := decodeMembers(r.store.Members())
+	if err != nil {
+		r.host.fail(r, err)
+		return
+	}
+	r.membership.Store(m.Membership)
+	r.remember(m)
 	if last := (entryID{applied.Term, applied.Index}); !r.log.holds(last) {
 		// A log that ends before the store, or differs from it, was overtaken by a copy, and holds
 		// nothing committed that the store lacks. One that begins after it means that the store is old.
@@ -55,7 +62,7 @@ func (r *Replica) start() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.host.Self), Storage: &r.log, Applied: applied.Index, Logger: raftLogger,
 		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
-		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, AsyncStorageWrites: true,
+		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, AsyncStorageWrites: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMsgs, MaxInflightBytes: maxInflightBytes,
 		MaxCommittedSizePerReady: maxApplyBytes,
 	})
@@ -66,6 +73,7 @@ func (r *Replica) start() {
 	r.raft, r.election = node, election{}
 	r.term.Store(r.voter.term)
 	r.hurry()
+	r.touch()
 }
 
 // stopRaft has the replica take no part until start. What Raft had not yet handed over is forgotten, as in a crash.
@@ -91,7 +99,9 @@ func (r *Replica) touch() {
 }
 
 func (r *Replica) tick() {
-	r.repairIfDamaged()
+	if r.repairIfDamaged(); r.raft != nil {
+		r.catchUpWithMembers()
+	}
 	if r.raft == nil {
 		return
 	}
@@ -102,7 +112,7 @@ func (r *Replica) tick() {
 	r.tendLeadership()
 
 	h := r.host
-	keep := h.RetainBytes / len(h.replicas)
+	keep := h.RetainBytes / len(h.Replicas())
 	if r.copying.Load() > 0 {
 		r.copiedTick = h.ticks
 	}
@@ -116,6 +126,9 @@ func (r *Replica) tick() {
 func (r *Replica) receive(m *raftpb.Message) {
 	if r.raft == nil {
 		return
+	}
+	if t := m.GetType(); (t == raftpb.MsgHeartbeat || t == raftpb.MsgApp) && m.GetTerm() >= r.voter.term {
+		r.ledTick = r.host.ticks
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -219,6 +232,9 @@ func (r *Replica) publish() {
 }
 
 func (r *Replica) sendFromLoop(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
+		m.Commit = new(r.members().GetIndex()) // Raft does not use it here. It tells a new voter from a former one.
+	}
 	// An append with no entries only passes on the commit index, which can share the next frame.
 	r.send(m, m.GetType() != raftpb.MsgApp || len(m.Entries) > 0)
 	if m.GetType() == raftpb.MsgSnap {
@@ -238,7 +254,7 @@ func (r *Replica) appendToLog(m *raftpb.Message) {
 	}
 	record := &wire.LogRecord{Entries: make([]*wire.LogEntry, len(m.Entries))}
 	for i, e := range m.Entries {
-		record.Entries[i] = &wire.LogEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+		record.Entries[i] = &wire.LogEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data, ChangesMembers: changesMembers(e)}
 	}
 	if len(m.Entries) > 0 {
 		r.log.append(m.Entries)
@@ -253,10 +269,17 @@ func (r *Replica) appendToLog(m *raftpb.Message) {
 func (r *Replica) apply(entries []*raftpb.Entry) error {
 	defer r.changed.fire()
 	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
-	r.host.appliedBytes += bytesOf(entries)
+	bytes := bytesOf(entries)
+	r.host.appliedBytes += bytes
+	r.work.Add(uint64(bytes))
 	for _, e := range entries {
-		r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
-		err := r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
+		var err error
+		if changesMembers(e) {
+			err = r.applyChange(e)
+		} else {
+			r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
+			err = r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
+		}
 		if errors.Is(err, store.ErrDamaged) {
 			r.startFetch(r.nextSource())
 			return nil

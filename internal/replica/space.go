@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -48,7 +49,7 @@ func (h *Host) watchDisk(ctx context.Context) error {
 
 func (h *Host) errDiskFull() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disk of node %s is nearly full (%d MiB free); writes resume when there is room",
-		h.Layout.Node(h.Self).Name, h.disk.free.Load()>>20)
+		h.Layout().Node(h.Self).Name, h.disk.free.Load()>>20)
 }
 
 // checkSpace refuses a write that no majority with this leader in it has room for.
@@ -57,13 +58,13 @@ func (r *Replica) checkSpace() error {
 	if h.disk.full() {
 		return h.errDiskFull()
 	}
-	roomy := 0
-	for _, id := range r.members {
-		if !h.probes.diskFull(id) {
+	m, roomy := r.members(), 0
+	for _, id := range m.GetVoters() {
+		if !h.probes.diskFull(cluster.NodeID(id)) {
 			roomy++
 		}
 	}
-	if roomy < r.quorum() {
+	if roomy < m.quorum() {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
 	}
 	return nil

@@ -43,9 +43,12 @@ func (h *Host) checkpoints(ctx context.Context) error {
 func (h *Host) scrub(ctx context.Context) error {
 	job := h.Budget.Start(budget.Upkeep, "scrub")
 	for pause := firstScrubAfter; sleep(ctx, pause); pause = scrubEvery {
-		for _, r := range h.replicas {
+		for _, r := range h.Replicas() {
 			err := r.store.Scrub(func() error { return job.Step(ctx) })
 			job.Pause()
+			if r.Dropped() {
+				continue
+			}
 			if errors.Is(err, store.ErrDamaged) {
 				h.Log.Warn("the scrub found damage", "shards", r, "error", err)
 			} else if err != nil && ctx.Err() == nil {

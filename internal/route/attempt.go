@@ -16,6 +16,14 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+func (m *Method[Req, Resp]) attempt(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) {
+	if node == m.router.host.Self {
+		m.runHere(ctx, tasks)
+	} else {
+		m.runOn(ctx, node, tasks)
+	}
+}
+
 func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp]) {
 	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
@@ -26,7 +34,8 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 		} else if t.err = r.Store().Disowned(); t.err == nil {
 			t.resp, t.err = m.handler(ctx, r, t.req)
 		}
-		t.elsewhere = errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) || errors.Is(t.err, store.ErrDamaged)
+		t.elsewhere = errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) || errors.Is(t.err, store.ErrDamaged) ||
+			t.err != nil && r.Dropped() && recantpb.CodeOf(t.err) != recantpb.Code_CODE_OUTCOME_UNKNOWN
 	})
 }
 
@@ -71,11 +80,14 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, node cluster.NodeID, task
 		for _, t := range tasks {
 			t.err = recantpb.Errorf(code, "node %s did not answer for %s: %v", rt.Layout().Node(node).Name, rt.Layout().Describe(t.group), err)
 			t.elsewhere = code == recantpb.Code_CODE_UNAVAILABLE
-			rt.hint(t.group, 0)
+			if ctx.Err() == nil {
+				rt.hint(t.group, 0)
+			}
 		}
 		return
 	}
 	rt.Clock().Observe(hlc.Timestamp(reply.Clock))
+	rt.host.View.Heard(node, reply.LayoutVersion)
 	for i, part := range reply.Parts {
 		t := tasks[i]
 		rt.hint(t.group, cluster.NodeID(part.Leader))

@@ -52,6 +52,8 @@ func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp
 		}
 		select {
 		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
 		case <-giveUp:
 			return errBehind
 		}

@@ -19,7 +19,8 @@ type Mode uint8
 const (
 	// Leader runs the handler on the group's leader.
 	Leader Mode = 0
-	// AnyReplica runs it on this node if that has a replica, and otherwise on a follower.
+	// AnyReplica runs it on this node if that has a replica, and otherwise on a follower. If that is
+	// slow, it runs on a second one too.
 	AnyReplica Mode = 1 << iota
 	// Writes says that a lost reply leaves the outcome unknown. The call is repeated all the same.
 	Writes
@@ -50,6 +51,7 @@ type Method[Req, Resp Message] struct {
 	name    string
 	mode    Mode
 	handler func(context.Context, *replica.Replica, Req) (Resp, error)
+	pace    pace
 }
 
 // Result is one group's answer. Err is a *recantpb.Error.
@@ -60,7 +62,7 @@ type Result[Resp any] struct {
 
 // Register defines a method. A local call is not serialized, so the handler must not change its request.
 func Register[Req, Resp Message](rt *Router, name string, mode Mode, handler func(context.Context, *replica.Replica, Req) (Resp, error)) *Method[Req, Resp] {
-	m := &Method[Req, Resp]{rt, name, mode, handler}
+	m := &Method[Req, Resp]{router: rt, name: name, mode: mode, handler: handler}
 	rt.methods[name] = m.serve
 	return m
 }
@@ -139,17 +141,13 @@ func describe(err error) string {
 
 // drive attempts the tasks until each has a result. One node's trouble does not delay the others' retries.
 func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp], giveUp time.Time) {
-	byNode := map[cluster.NodeID][]*task[Req, Resp]{}
-	for _, t := range tasks {
-		node := m.choose(t)
-		byNode[node] = append(byNode[node], t)
-	}
+	byNode := m.assign(tasks)
 	inParallel(slices.Collect(maps.Keys(byNode)), func(node cluster.NodeID) {
 		tasks := byNode[node]
-		if node == m.router.host.Self {
-			m.runHere(ctx, tasks)
+		if m.mode == AnyReplica {
+			m.attemptHedged(ctx, node, tasks)
 		} else {
-			m.runOn(ctx, node, tasks)
+			m.attempt(ctx, node, tasks)
 		}
 		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, node) }); len(tasks) == 0 {
 			return
@@ -165,12 +163,21 @@ func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp],
 	})
 }
 
+func (m *Method[Req, Resp]) assign(tasks []*task[Req, Resp]) map[cluster.NodeID][]*task[Req, Resp] {
+	byNode := map[cluster.NodeID][]*task[Req, Resp]{}
+	for _, t := range tasks {
+		node := m.choose(t)
+		byNode[node] = append(byNode[node], t)
+	}
+	return byNode
+}
+
 func (m *Method[Req, Resp]) choose(t *task[Req, Resp]) cluster.NodeID {
 	rt := m.router
 	if leader := rt.leaderOf(t.group); m.mode&AnyReplica == 0 && leader != 0 && !rt.host.Peers.Silent(leader) && t.attempts%4 != 3 {
 		return leader
 	}
-	candidates := rt.candidates(t.group, m.mode)
+	candidates := rt.candidates(rt.Layout(), t.group, m.mode)
 	for _, id := range candidates {
 		if !slices.Contains(t.refused, id) && !rt.host.Peers.Silent(id) {
 			return id

@@ -23,6 +23,7 @@ type Router struct {
 	// hints are the leaders last heard of, by group, for the groups that this node does not follow.
 	hints     []atomic.Uint32
 	hintEpoch atomic.Uint64
+	slow      slowNodes
 
 	stamp, barrier *Method[*wire.Stamp, *wire.Stamp]
 }
@@ -30,7 +31,7 @@ type Router struct {
 // New returns a router and offers its methods to peers. All methods are registered before the node runs.
 func New(host *replica.Host) *Router {
 	rt := &Router{
-		host: host, hints: make([]atomic.Uint32, len(host.Layout.Groups)),
+		host: host, hints: make([]atomic.Uint32, cluster.ControlGroup+1),
 		methods: map[string]func(context.Context, *wire.Bundle) *wire.Bundle{},
 	}
 	rt.stamp = Register(rt, "route.Stamp", Leader, confirmStamp)
@@ -39,27 +40,29 @@ func New(host *replica.Host) *Router {
 	return rt
 }
 
-// Layout returns the cluster's layout.
-func (rt *Router) Layout() *cluster.Layout { return rt.host.Layout }
+// Layout returns the newest layout that this node knows. It is a snapshot, and its shards and groups never change.
+func (rt *Router) Layout() *cluster.Layout { return rt.host.Layout() }
 
 // Clock returns the node's clock.
 func (rt *Router) Clock() *hlc.Clock { return rt.host.Clock }
 
 // Epoch changes whenever Routes may have.
-func (rt *Router) Epoch() uint64 { return rt.host.Epoch() + rt.hintEpoch.Load() }
+func (rt *Router) Epoch() uint64 { return rt.host.Epoch() + rt.hintEpoch.Load() + rt.Layout().Version }
 
 // Routes tells a client where to send each shard's calls.
 func (rt *Router) Routes() *recantpb.RoutesResponse {
-	layout := rt.Layout()
-	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: rt.Epoch()}
-	for _, n := range layout.Nodes {
+	epoch, layout := rt.Epoch(), rt.Layout()
+	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: epoch}
+	index := make([]uint32, len(layout.Nodes)+1)
+	for i, n := range layout.Members() {
+		index[n.ID] = uint32(i)
 		routes.Nodes = append(routes.Nodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL()})
 	}
 	for _, g := range layout.AllGroups() {
 		route := &recantpb.GroupRoute{}
 		route.FirstShard, _ = layout.ShardRange(g)
-		for _, id := range rt.candidates(g, Leader) {
-			route.Replicas = append(route.Replicas, uint32(id-1))
+		for _, id := range rt.candidates(layout, g, Leader) {
+			route.Replicas = append(route.Replicas, index[id])
 		}
 		routes.Groups = append(routes.Groups, route)
 	}
@@ -75,27 +78,30 @@ func (rt *Router) leaderOf(g cluster.GroupID) cluster.NodeID {
 }
 
 func (rt *Router) hint(g cluster.GroupID, leader cluster.NodeID) {
-	if (leader == 0 || slices.Contains(rt.Layout().Groups[g], leader)) && rt.hints[g].Swap(uint32(leader)) != uint32(leader) {
+	if (leader == 0 || rt.Layout().Has(leader)) && rt.hints[g].Swap(uint32(leader)) != uint32(leader) {
 		rt.hintEpoch.Add(1)
 	}
 }
 
 // candidates returns a group's replicas, the best for the mode first and silent ones last.
-func (rt *Router) candidates(g cluster.GroupID, mode Mode) []cluster.NodeID {
-	leader, local := rt.leaderOf(g), rt.host.Replica(g)
+func (rt *Router) candidates(layout *cluster.Layout, g cluster.GroupID, mode Mode) []cluster.NodeID {
+	leader, local, joining := rt.leaderOf(g), rt.host.Replica(g), layout.Moves[g].Joining
 	cost := func(id cluster.NodeID) int {
 		switch {
 		case rt.host.Peers.Silent(id):
+			return 4
+		case mode&AnyReplica == 0 && id == leader:
+			return 0
+		case slices.Contains(joining, id), layout.Node(id).Dead, mode&AnyReplica != 0 && rt.slow.has(id):
 			return 3
-		case mode&AnyReplica == 0 && id == leader,
-			mode&AnyReplica != 0 && id == rt.host.Self && local.Following():
+		case mode&AnyReplica != 0 && id == rt.host.Self && local != nil && local.Following():
 			return 0
 		case mode&AnyReplica != 0 && (id == leader || id == rt.host.Self):
 			return 2
 		}
 		return 1
 	}
-	nodes := slices.Clone(rt.Layout().Groups[g])
+	nodes := slices.Clone(layout.Holders(g))
 	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cost(a) - cost(b) })
 	return nodes
 }
@@ -113,6 +119,6 @@ func (s server) Call(ctx context.Context, call *wire.Bundle) (*wire.Bundle, erro
 	}
 	s.router.Clock().Observe(hlc.Timestamp(call.Clock))
 	reply := serve(ctx, call)
-	reply.Clock = uint64(s.router.Clock().Latest())
+	reply.Clock, reply.LayoutVersion = uint64(s.router.Clock().Latest()), s.router.Layout().Version
 	return reply, nil
 }

@@ -71,6 +71,10 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{"operator", "", "POST /v1/signin/rotate", &pb.RotateKeysRequest{}},
 		{"operator", "", "POST /v1/signin/retire", &pb.RetireKeysRequest{}},
 		{"operator", "", "DELETE /v1/signin/provider", &pb.SetProviderRequest{}},
+		{"operator", "", "POST /v1/join-tokens", &pb.CreateJoinTokenRequest{}},
+		{"operator", "", "POST /v1/nodes/n3/undrain", &pb.ChangeNodeRequest{Node: "n3", Action: pb.NodeAction_NODE_ACTION_UNDRAIN}},
+		{"operator", "", `PUT /v1/settings {"replace_after_s":600}`, &pb.ConfigureRequest{ReplaceAfterS: 600}},
+		{anyRole, "any", "GET /v1/nodes/n3", &pb.GetNodeRequest{Node: "n3"}},
 		{anyRole, "any", "GET /v1/status", &pb.StatusRequest{}},
 		{anyRole, "any", "GET /v1/routes", &pb.RoutesRequest{}},
 	}

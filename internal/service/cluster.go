@@ -34,16 +34,13 @@ func (s *Service) Status(ctx context.Context, c Caller, _ *recantpb.StatusReques
 const (
 	vouchKeyPrefix = recantpb.SystemPrefix + "vouch/"
 
-	// How long a vouch tries to be recorded before it acts, and after.
+	// How long an operation tries to be recorded before it acts, and after.
 	recordBeforeFor = 2 * time.Second
 	recordAfterFor  = 20 * time.Second
 	recordRetryGap  = 200 * time.Millisecond
 )
 
 // Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
-//
-// It is recorded first if it can be. But the shard that would hold the record may be one of those
-// that wait for this very vouch. Then it acts first, and reports success only once it is recorded.
 func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchRequest) (*recantpb.VouchResponse, error) {
 	return serve(ctx, s, c, rule{name: "vouch", anyOf: operators, changes: true}, func() (*recantpb.VouchResponse, error) {
 		if err := cmp.Or(c.checkUnlimited("vouching for a node"), checkReason(req.Reason), s.checkNode(req.Node)); err != nil {
@@ -53,21 +50,29 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		if err != nil {
 			return nil, err
 		}
-		unrecorded := s.recordWithin(ctx, c, w, recordBeforeFor)
-		if unrecorded != nil && !isTransient(unrecorded) {
-			return nil, unrecorded
-		}
-		resp, err := s.deps.Cluster.Vouch(ctx, req.Node)
-		if err != nil || unrecorded == nil {
-			return resp, err
-		}
-		// The operator hanging up must not keep it out of history.
-		if err := s.recordWithin(context.WithoutCancel(ctx), c, w, recordAfterFor); err != nil {
-			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
-				"the vouch for %s took effect, but is not yet in history; send it again to record it (%v)", req.Node, err)
-		}
-		return resp, nil
+		return recorded(ctx, s, c, w, "the vouch for "+req.Node, func() (*recantpb.VouchResponse, error) {
+			return s.deps.Cluster.Vouch(ctx, req.Node)
+		})
 	})
+}
+
+// recorded writes w and then acts. But the shard that would hold the record may be waiting for this
+// very act. Then it acts first, and reports success only once that is recorded.
+func recorded[Resp any](ctx context.Context, s *Service, c Caller, w *recantpb.Write, what string, act func() (*Resp, error)) (*Resp, error) {
+	unrecorded := s.recordWithin(ctx, c, w, recordBeforeFor)
+	if unrecorded != nil && !isTransient(unrecorded) {
+		return nil, unrecorded
+	}
+	resp, err := act()
+	if err != nil || unrecorded == nil {
+		return resp, err
+	}
+	// The operator hanging up must not keep it out of history.
+	if err := s.recordWithin(context.WithoutCancel(ctx), c, w, recordAfterFor); err != nil {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+			"%s took effect, but is not yet in history; send it again to record it (%v)", what, err)
+	}
+	return resp, nil
 }
 
 func (s *Service) checkNode(name string) error {

@@ -21,15 +21,16 @@ import (
 
 // Deps are the parts of a node that the service guards.
 type Deps struct {
-	Signer    *auth.Signer
-	Clock     Clock
-	Router    Router
-	Records   Records
-	Audits    Audits
-	Rollbacks Rollbacks
-	Cluster   Cluster
-	Evidence  Evidence
-	Backups   Backups
+	Signer     *auth.Signer
+	Clock      Clock
+	Router     Router
+	Records    Records
+	Audits     Audits
+	Rollbacks  Rollbacks
+	Cluster    Cluster
+	Membership Membership
+	Evidence   Evidence
+	Backups    Backups
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
 }

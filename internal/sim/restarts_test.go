@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -332,8 +333,13 @@ func TestAnEmptiedNodeRejoinsWhileWritesGoOn(t *testing.T) {
 		if r := leader.replicaOf(others[0]); r.State != "follower" {
 			t.Errorf("it is still %v", r)
 		}
-		if copies := strings.Count(s.diary.String(), "fetched a copy"); copies != 1 {
-			t.Errorf("it fetched %d copies", copies)
+		for _, group := range []string{"shards 0-63", "the control group"} {
+			if copies := strings.Count(s.diary.String(), fmt.Sprintf(`"fetched a copy" node=%s shards=%q`, others[0], group)); copies != 1 {
+				t.Errorf("it fetched %d copies of %s", copies, group)
+			}
+		}
+		if copies := strings.Count(s.diary.String(), "fetched a copy"); copies != 2 {
+			t.Errorf("%d copies were fetched in all", copies)
 		}
 	})
 }

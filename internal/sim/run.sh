@@ -3,6 +3,8 @@
 #
 #   internal/sim/run.sh 42          replays one seed, and prints its faults and the nodes' logs
 #   internal/sim/run.sh 1 10000     runs a range on all cores (JOBS=n for fewer), and prints a line a seed
+#
+# With MOVING=1, nodes also join and are drained and removed.
 set -euo pipefail
 first=${1:?usage: run.sh SEED [LAST_SEED]}
 cd "$(dirname "$0")"
@@ -22,7 +24,7 @@ CGO_ENABLED=0 go test -c -trimpath -vet=off -overlay "$work/overlay.json" -o "$w
 # A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
 export work GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1
 # With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
-run() { timeout -s QUIT 20 "$work/sim.test" -test.run '^TestSeeds$' -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
+run() { timeout -s QUIT 20 "$work/sim.test" -test.run "^Test${MOVING:+Moving}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
 if [ $# -eq 1 ]; then
 	run "$first"
 	exit
@@ -33,7 +35,7 @@ report() {
 		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
 	else
 		why=$(grep -oE '[a-z-]+: [0-9]+ violations' <<<"$output" || grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output")
-		echo "FAIL $1: ${why//$'\n'/, }; replay with internal/sim/run.sh $1"
+		echo "FAIL $1: ${why//$'\n'/, }; replay with ${MOVING:+MOVING=1 }internal/sim/run.sh $1"
 		return 1
 	fi
 }

@@ -31,11 +31,8 @@ type derivedRow struct{ key, value string }
 func (g *Group) Apply(index, term uint64, entry []byte) error {
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
-	if err := g.store.failed(); err != nil {
+	if err := g.checkNext(index); err != nil {
 		return err
-	}
-	if index <= g.applied.Index {
-		return fmt.Errorf("group %d: entry %d does not follow %d", g.id, index, g.applied.Index)
 	}
 	steps, stamp, err := parseEntry(g.steps[:0], entry, g.applied.Stamp)
 	if err != nil {
@@ -62,6 +59,27 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 		}
 	}
 	return nil
+}
+
+// ApplyMembers is Apply for an entry that says who holds the group. The store does not read
+// members, but keeps them in each checkpoint and copy.
+func (g *Group) ApplyMembers(index, term uint64, members []byte) error {
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	if err := g.checkNext(index); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.applied.Index, g.applied.Term, g.members = index, term, members
+	return nil
+}
+
+func (g *Group) checkNext(index uint64) error {
+	if index <= g.applied.Index {
+		return fmt.Errorf("group %d: entry %d does not follow %d", g.id, index, g.applied.Index)
+	}
+	return g.store.failed()
 }
 
 // appendChange adds a change to the columns and the hash chain, and derives its index rows.

@@ -25,6 +25,7 @@ type groupState struct {
 	position Position
 	chain    Hash
 	columns  [columnCount]column.State
+	members  []byte
 }
 
 func (st *groupState) encode() []byte {
@@ -34,7 +35,7 @@ func (st *groupState) encode() []byte {
 	for _, col := range st.columns {
 		out = col.Append(out)
 	}
-	return out
+	return codec.AppendBytes(out, st.members)
 }
 
 // decodeState decodes a state row. No row is an empty group.
@@ -52,7 +53,7 @@ func decodeState(data []byte) (groupState, error) {
 	for i := range st.columns {
 		st.columns[i] = column.ReadState(&r)
 	}
-	if !r.Done() {
+	if st.members = r.Bytes(); !r.Done() {
 		return st, codec.Damaged("the group's state is malformed")
 	}
 	return st, nil
@@ -76,7 +77,7 @@ func (s *Store) Checkpoint() error {
 	}
 	var frozen []*frozenGroup
 	var err error
-	for _, g := range s.sorted {
+	for _, g := range s.Groups() {
 		if g.Applied() != g.Durable() {
 			f, freezeErr := g.freeze()
 			frozen, err = append(frozen, f), errors.Join(err, freezeErr)
@@ -101,7 +102,7 @@ func (s *Store) Checkpoint() error {
 func (g *Group) freeze() (*frozenGroup, error) {
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
-	f := &frozenGroup{group: g, state: groupState{position: g.applied, chain: g.chain.sum}, rows: g.dirty}
+	f := &frozenGroup{group: g, state: groupState{position: g.applied, chain: g.chain.sum, members: g.members}, rows: g.dirty}
 	// An Apply that failed since Checkpoint looked has left half an entry in the columns.
 	if err := g.store.failed(); err != nil {
 		return f, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -201,7 +202,15 @@ func TestABadCopyLeavesTheGroupAsItWas(t *testing.T) {
 	to := openStore(t, disk, tiny).Group(from.id)
 	log.applyTo(t, to, 20)
 	stream := exportFor(t, from, to).Bytes()
-	files := len(must(disk.List(to.dir))(t))
+	// Whole segments are kept for the next copy. Nothing else may be left behind.
+	countFiles := func() int {
+		count := len(slices.DeleteFunc(must(disk.List(to.dir))(t), func(name string) bool { return name == arrivalsFile }))
+		for _, segments := range to.arrived.Load() {
+			count -= len(segments)
+		}
+		return count
+	}
+	files := countFiles()
 	refused := func(g *Group, r io.Reader, atLeast uint64) {
 		t.Helper()
 		before := g.Applied()
@@ -209,7 +218,7 @@ func TestABadCopyLeavesTheGroupAsItWas(t *testing.T) {
 			t.Fatalf("Import = %v, want a refusal", err)
 		}
 		same(t, "the position", g.Applied(), before)
-		same(t, "the files", len(must(disk.List(to.dir))(t)), files)
+		same(t, "the files", countFiles(), files)
 	}
 	for range 100 {
 		refused(to, bytes.NewReader(stream[:d.IntN(len(stream))]), 0)

@@ -20,11 +20,11 @@ const rowChunkBytes = 256 << 10
 type manifest [columnCount][]column.Segment
 
 func (g *Group) manifest() (m manifest) {
-	if g.disowned.Load() {
-		return m
-	}
 	for i, col := range g.columns {
-		m[i] = col.Intact()
+		if !g.disowned.Load() {
+			m[i] = col.Intact()
+		}
+		m[i] = g.withArrivals(i, m[i])
 	}
 	return m
 }
@@ -38,7 +38,7 @@ func (m *manifest) find(col int, want column.Segment) (column.Segment, bool) {
 	return m[col][i], true
 }
 
-// Manifest describes the history that this replica holds intact, for another's Export.
+// Manifest describes the history that this replica holds intact or has received, for another's Export.
 func (g *Group) Manifest() []byte {
 	out := []byte{formatVersion}
 	for _, segments := range g.manifest() {
@@ -76,7 +76,7 @@ func (g *Group) Export(w io.Writer, manifest []byte) error {
 		return err
 	}
 	// The state is a row too, so one cursor gives a state and the rows that go with it.
-	rows, err := g.store.db.NewCursor(g.space())
+	rows, err := g.cursor()
 	if err != nil {
 		return err
 	}

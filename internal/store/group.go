@@ -41,6 +41,8 @@ type Group struct {
 	damaged atomic.Bool
 	// disowned says that the history is well formed, but is not the group's.
 	disowned atomic.Bool
+	dropped  atomic.Bool
+	arrived  atomic.Pointer[arrivals]
 
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex
@@ -51,6 +53,7 @@ type Group struct {
 	// changed with both locks held, except frozen and durable, which need syncMu and mu.
 	mu               sync.RWMutex
 	applied, durable Position
+	members          []byte
 	dirty            *kv.Layer // rows since the last freeze
 	frozen           *kv.Layer // rows that a running checkpoint is writing, or nil
 	// epoch rises whenever dirty is replaced.
@@ -59,6 +62,9 @@ type Group struct {
 	suspensions map[string]string
 	headSeeds   headSeeds
 }
+
+// ID returns the group's number.
+func (g *Group) ID() cluster.GroupID { return g.id }
 
 func (g *Group) space() kv.Space { return kv.Space(g.id) }
 
@@ -79,10 +85,14 @@ func (g *Group) open(reached uint64) error {
 	if err := s.fs.MkdirAll(g.dir, 0o700); err != nil {
 		return err
 	}
+	if err := g.loadArrivals(); err != nil {
+		return err
+	}
 	for i := range g.columns {
 		opts := column.Options{
 			Dir: g.dir, Name: columnNames[i], BlockBytes: s.opts.BlockBytes, SegmentBytes: s.opts.SegmentBytes,
 			Compress: i != copyColumn, Cache: s.valueCache, Files: s.files,
+			Arrivals: func() map[int]column.Segment { return g.arrived.Load()[i] },
 		}
 		if i == metaColumn {
 			opts.BlockBytes, opts.Cache = 2*s.opts.BlockBytes, s.metaCache
@@ -100,7 +110,7 @@ func (g *Group) open(reached uint64) error {
 
 // adopt makes the memory match a state that is in the DB.
 func (g *Group) adopt(state *groupState) error {
-	g.applied, g.durable = state.position, state.position
+	g.applied, g.durable, g.members = state.position, state.position, state.members
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.epoch++
@@ -123,6 +133,13 @@ func (g *Group) Applied() Position {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return g.applied
+}
+
+// Members returns what the last ApplyMembers was given, or nil in an empty group.
+func (g *Group) Members() []byte {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.members
 }
 
 // Durable returns the position that Open would find after a crash.

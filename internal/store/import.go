@@ -13,7 +13,8 @@ import (
 
 // Import replaces the group with a copy from Export, atomically and durably, and so repairs it. It
 // refuses a copy that ends below index atLeast, or below Applied, since readers rely on what they
-// have seen. A refused or broken copy leaves the group as it was.
+// have seen. A refused or broken copy leaves the group as it was, but the next one
+// starts after the segments that it delivered, even across a restart.
 //
 // Reads may run meanwhile, but not Apply or another Import. Writers made before it are void.
 func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
@@ -43,7 +44,7 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 	}
 	g.damaged.Store(g.store.RowsDamaged())
 	g.noticeColumns() // a segment that was kept may have gone bad meanwhile
-	return nil
+	return g.clearArrivals()
 }
 
 func (g *Group) importHeader(in *chunkReader, atLeast uint64) (groupState, error) {
@@ -118,7 +119,13 @@ func (g *Group) receiveColumn(in *chunkReader, i int, state *column.State, held 
 			}
 		case segmentFollows:
 			segment.Generation = state.Generation
+			if err := g.noteArrival(i, number, column.Segment{}); err != nil { // its file is about to be overwritten
+				return err
+			}
 			if err := g.columns[i].Receive(number, segment, in.next); err != nil {
+				return err
+			}
+			if err := g.noteArrival(i, number, segment); err != nil {
 				return err
 			}
 		default:

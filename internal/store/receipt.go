@@ -18,35 +18,47 @@ import (
 const receiptFile = "receipt"
 
 func (s *Store) writeReceipt() error {
-	receipt := make([]byte, 4)
-	for _, g := range s.sorted {
+	var receipt []byte
+	for _, g := range s.Groups() {
 		receipt = codec.AppendUvarints(receipt, uint64(g.id), g.Durable().Index)
 	}
-	binary.LittleEndian.PutUint32(receipt, codec.Checksum(0, receipt[4:]))
-	file, err := s.fs.Create(s.fs.PathJoin(s.dir, receiptFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(receipt)
-	return errors.Join(err, file.Close())
+	return s.writeNote(s.fs.PathJoin(s.dir, receiptFile), receipt)
 }
 
 // readReceipt returns the index that each group is known to have reached.
 func (s *Store) readReceipt() (map[cluster.GroupID]uint64, error) {
 	reached := map[cluster.GroupID]uint64{}
-	file, err := s.fs.Open(s.fs.PathJoin(s.dir, receiptFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return reached, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	receipt, err := io.ReadAll(file)
-	if r := codec.NewReader(receipt); len(receipt) > 4 && r.Uint32() == codec.Checksum(0, receipt[4:]) {
-		for r.More() {
-			id := cluster.GroupID(r.Uvarint())
-			reached[id] = r.Uvarint()
-		}
+	r, err := s.readNote(s.fs.PathJoin(s.dir, receiptFile))
+	for r.More() {
+		id := cluster.GroupID(r.Uvarint())
+		reached[id] = r.Uvarint()
 	}
 	return reached, err
+}
+
+// writeNote writes a checksum and then a body, and does not sync them.
+func (s *Store) writeNote(path string, body []byte) error {
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(binary.LittleEndian.AppendUint32(nil, codec.Checksum(0, body)), body...))
+	return errors.Join(err, file.Close())
+}
+
+// readNote returns a reader of the body, which is empty if the note is missing or torn.
+func (s *Store) readNote(path string) (codec.Reader, error) {
+	none := codec.NewReader(nil)
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return none, nil
+	} else if err != nil {
+		return none, err
+	}
+	defer file.Close()
+	note, err := io.ReadAll(file)
+	if r := codec.NewReader(note); len(note) > 4 && r.Uint32() == codec.Checksum(0, note[4:]) {
+		return r, err
+	}
+	return none, err
 }

@@ -29,6 +29,8 @@ const (
 	Suspensions
 	// Rollbacks holds each rollback's cursors, outcomes and taint.
 	Rollbacks
+	// Control holds the cluster's layout, in the control group.
+	Control
 )
 
 func (t Table) prefix() string { return t.rowKey("") }
@@ -74,7 +76,7 @@ func (g *Group) get(rowKey string) (string, error) {
 	if known {
 		return value, nil
 	}
-	value, err := g.store.db.Get(g.space(), rowKey)
+	value, err := g.storedRow(rowKey)
 	return value, g.notice(err)
 }
 
@@ -100,7 +102,7 @@ func (g *Group) view() (*kv.Cursor, error) {
 	// The lock keeps the next freeze out, so the DB holds nothing newer than the layers.
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.store.db.NewCursor(g.space(), g.dirty.Clone(), g.frozen)
+	return g.cursor(g.dirty.Clone(), g.frozen)
 }
 
 // scanRows yields the rows of one kind whose keys begin with prefix and are at or above from.

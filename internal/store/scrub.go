@@ -26,7 +26,7 @@ func (g *Group) Scrub(step func() error) error {
 }
 
 func (g *Group) scrubSegments(step func() error) error {
-	row, err := g.store.db.Get(g.space(), stateKey)
+	row, err := g.storedRow(stateKey)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (g *Group) scrubSegments(step func() error) error {
 }
 
 func (g *Group) scrubRows(step func() error) error {
-	rows, err := g.store.db.NewCursor(g.space())
+	rows, err := g.cursor()
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -41,6 +39,8 @@ const (
 	historyDir = "history"
 	// parallelGroups is how many groups are opened or synced at once.
 	parallelGroups = 4
+	// queuedWritebacks is more than the groups that are busy at once.
+	queuedWritebacks = 64
 )
 
 // Options configure a Store. Zero values mean the defaults.
@@ -74,12 +74,12 @@ func (o Options) withDefaults() Options {
 
 // Store is the state of all the groups on one node.
 type Store struct {
-	fs     vfs.FS
-	dir    string
-	opts   Options
-	db     *kv.DB
-	groups map[cluster.GroupID]*Group
-	sorted []*Group
+	fs   vfs.FS
+	dir  string
+	opts Options
+	db   *kv.DB
+	// groups are in order. The list is replaced, under syncMu, and never changed.
+	groups atomic.Pointer[[]*Group]
 
 	files                 *column.Files
 	valueCache, metaCache *column.Cache
@@ -99,29 +99,26 @@ type Store struct {
 	close      func() error
 }
 
-// Open opens the store in dir at its last checkpoint, creating what is missing. A group with no
-// data is empty, at Position{}. A group with bad segments opens as Damaged. If Open itself returns
+// Open opens the store in dir at its last checkpoint, with the groups named and any others that it
+// holds. A group with no data is empty, at Position{}. A group with bad segments opens as Damaged. If Open itself returns
 // ErrDamaged, the rows cannot be read, and the cure is Wipe.
 func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store, error) {
 	opts = opts.withDefaults()
 	share := opts.CacheBytes / 16
 	s := &Store{
 		fs: fs, dir: dir, opts: opts,
-		groups:     make(map[cluster.GroupID]*Group, len(groups)),
 		files:      column.NewFiles(fs, opts.OpenSegments),
 		valueCache: column.NewCache(11*share, opts.BlockBytes),
 		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
 		heads:      newHeadCache(2 * share),
-		writeback:  make(chan *Group, len(groups)),
+		writeback:  make(chan *Group, queuedWritebacks),
 		closing:    make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
-	for _, id := range groups {
-		s.groups[id] = &Group{store: s, id: id, dir: fs.PathJoin(dir, historyDir, fmt.Sprint(id))}
+	err := s.findGroups(groups)
+	if err != nil {
+		return nil, err
 	}
-	s.sorted = slices.SortedFunc(maps.Values(s.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
-
-	var err error
 	s.db, err = kv.Open(fs, fs.PathJoin(dir, rowsDir), kv.Options{CacheBytes: 2 * share, Log: opts.Log, OnDamage: s.noticeRows})
 	if err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", dir, err)
@@ -138,12 +135,10 @@ func (s *Store) openGroups() error {
 	if err != nil {
 		return err
 	}
-	if err := inParallel(s.sorted, func(g *Group) error { return g.open(reached[g.id]) }); err != nil {
+	if err := inParallel(s.Groups(), func(g *Group) error { return g.open(reached[g.id]) }); err != nil {
 		return err
 	}
-	history := s.fs.PathJoin(s.dir, historyDir)
-	return errors.Join(s.fs.MkdirAll(history, 0o700),
-		column.SyncDir(s.fs, history), column.SyncDir(s.fs, s.dir), column.SyncDir(s.fs, s.fs.PathDir(s.dir)))
+	return errors.Join(column.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir)), column.SyncDir(s.fs, s.dir), column.SyncDir(s.fs, s.fs.PathDir(s.dir)))
 }
 
 func inParallel[T any](items []T, do func(T) error) error {
@@ -157,14 +152,14 @@ func inParallel[T any](items []T, do func(T) error) error {
 
 // Seed creates a store in which each group is empty, but at index 1 and term 1. That tells a new
 // cluster's replica from one that has lost its disk.
-func Seed(fs vfs.FS, dir string, groups []cluster.GroupID) (err error) {
+func Seed(fs vfs.FS, dir string, groups []cluster.GroupID, members func(cluster.GroupID) []byte) (err error) {
 	s, err := Open(fs, dir, groups, Options{CacheBytes: 1 << 20})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
-	for _, g := range s.sorted {
-		if err := g.Apply(1, 1, nil); err != nil {
+	for _, g := range s.Groups() {
+		if err := g.ApplyMembers(1, 1, members(g.id)); err != nil {
 			return fmt.Errorf("%s already holds data: %w", dir, err)
 		}
 	}
@@ -188,13 +183,10 @@ func Wipe(fs vfs.FS, dir string) error {
 		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), column.SyncDir(fs, dir))
 }
 
-// Group returns a group that the store was opened with, or nil.
-func (s *Store) Group(id cluster.GroupID) *Group { return s.groups[id] }
-
 // StoredBytes returns the size of all history, and of the rows as of the last checkpoint.
 func (s *Store) StoredBytes() uint64 {
 	total := s.db.StoredBytes()
-	for _, g := range s.sorted {
+	for _, g := range s.Groups() {
 		for _, col := range g.columns {
 			total += col.StoredBytes()
 		}
@@ -205,7 +197,7 @@ func (s *Store) StoredBytes() uint64 {
 // DirtyBytes returns about how much memory the next Checkpoint would free.
 func (s *Store) DirtyBytes() int {
 	total := 0
-	for _, g := range s.sorted {
+	for _, g := range s.Groups() {
 		g.mu.RLock()
 		total += g.dirty.Bytes() + g.frozen.Bytes()
 		g.mu.RUnlock()
@@ -219,7 +211,7 @@ func (s *Store) RowsDamaged() bool { return s.rowsDamaged.Load() }
 
 func (s *Store) noticeRows(err error) {
 	s.rowsDamaged.Store(true)
-	for _, g := range s.sorted {
+	for _, g := range s.Groups() {
 		_ = g.notice(err) // it returns err
 	}
 }
@@ -249,14 +241,8 @@ func (s *Store) shutDown() error {
 	s.syncMu.Lock()
 	_ = s.fail(fs.ErrClosed) // it returns its argument
 	var err error
-	for _, g := range s.sorted {
-		g.applyMu.Lock()
-		for _, col := range g.columns {
-			if col != nil {
-				err = errors.Join(err, col.Close())
-			}
-		}
-		g.applyMu.Unlock()
+	for _, g := range s.Groups() {
+		err = errors.Join(err, g.closeColumns())
 	}
 	s.syncMu.Unlock()
 	return errors.Join(err, s.db.Close())

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -28,8 +29,9 @@ func flush(t testing.TB, w *Writer) {
 
 func TestSeedGivesEmptyGroupsAtIndexOneOnlyOnce(t *testing.T) {
 	disk := newDisk(t)
-	check(t, Seed(disk, testDir, testGroups))
-	same(t, "a second Seed fails", Seed(disk, testDir, testGroups) != nil, true)
+	nobody := func(cluster.GroupID) []byte { return nil }
+	check(t, Seed(disk, testDir, testGroups, nobody))
+	same(t, "a second Seed fails", Seed(disk, testDir, testGroups, nobody) != nil, true)
 	s := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), tiny)
 	for _, id := range testGroups {
 		same(t, "Durable", s.Group(id).Durable(), Position{Index: 1, Term: 1})

@@ -24,6 +24,9 @@ type Group struct {
 	Entries []*wire.LogEntry
 }
 
+// Unknown returns what a log says of a group that it has never heard of.
+func Unknown() *Group { return &Group{State: &wire.VoterState{Doubtful: true}} }
+
 func (g *Group) replay(r *wire.LogRecord) {
 	g.State = r.State
 	if r.Clear {
@@ -99,11 +102,14 @@ func (l *Log) replayFile(number uint64, groups map[cluster.GroupID]*Group) error
 		}
 		l.position = position{frame.Lineage, frame.Sequence}
 		for _, r := range frame.Records {
-			g := groups[cluster.GroupID(r.Group)]
-			if g == nil || r.State == nil {
-				return fmt.Errorf("it has a record for group %d, which this node does not hold", r.Group)
+			if r.State == nil {
+				return fmt.Errorf("its record for group %d has no state", r.Group)
 			}
-			g.replay(r)
+			id := cluster.GroupID(r.Group)
+			if groups[id] == nil {
+				groups[id] = &Group{}
+			}
+			groups[id].replay(r)
 			l.note(r)
 		}
 	}

@@ -29,7 +29,6 @@ type Options struct {
 	MarkPath string
 	// FileBytes is the size at which a file is closed.
 	FileBytes int64
-	Groups    []cluster.GroupID
 }
 
 // Log is an open log, for one goroutine at a time. After any error it must not be written again.
@@ -55,14 +54,11 @@ type logFile struct {
 	lastIndex map[cluster.GroupID]uint64
 }
 
-// Open reads a log, or starts an empty one. Unless the log is provably whole, every group is made
-// doubtful, durably, before Open returns.
+// Open reads a log, or starts an empty one, and returns the groups in it. Unless the log is provably
+// whole, every group is made doubtful, durably, before Open returns.
 func Open(o Options) (*Log, map[cluster.GroupID]*Group, error) {
 	l := &Log{Options: o, states: map[cluster.GroupID]*wire.VoterState{}}
 	groups := map[cluster.GroupID]*Group{}
-	for _, id := range o.Groups {
-		groups[id] = &Group{State: &wire.VoterState{}}
-	}
 	if err := l.open(groups); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("opening the log in %s: %w", o.Dir, err), l.Close())
 	}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -23,11 +24,11 @@ func must[T any](value T, err error) T {
 
 func open(t *testing.T, disk, marks vfs.FS) (*Log, *Group) {
 	t.Helper()
-	l, groups, err := Open(Options{FS: disk, Dir: "/log", MarkFS: marks, MarkPath: "/mark", FileBytes: 500, Groups: []cluster.GroupID{7}})
+	l, groups, err := Open(Options{FS: disk, Dir: "/log", MarkFS: marks, MarkPath: "/mark", FileBytes: 500})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return l, groups[7]
+	return l, cmp.Or(groups[7], Unknown())
 }
 
 func add(t *testing.T, l *Log, index, term uint64) *wire.LogEntry {
@@ -110,8 +111,8 @@ func FuzzReplay(f *testing.F) {
 		disk := vfs.NewMem()
 		must(0, disk.MkdirAll("/log", 0o700))
 		must(must(disk.Create("/log/0000000000000001.log", vfs.WriteCategoryUnspecified)).Write(append(data, tail...)))
-		_, groups, err := Open(Options{FS: disk, Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 500, Groups: []cluster.GroupID{7}})
-		if err == nil && !groups[7].State.Doubtful {
+		_, groups, err := Open(Options{FS: disk, Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 500})
+		if err == nil && !cmp.Or(groups[7], Unknown()).State.Doubtful {
 			t.Fatal("a log with no mark is trusted")
 		}
 	})

@@ -157,12 +157,14 @@ func (x *LogRecord) GetState() *VoterState {
 }
 
 type LogEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Data  []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The data is a Raft ConfChange, whose context is the new Membership.
+	ChangesMembers bool `protobuf:"varint,4,opt,name=changes_members,json=changesMembers,proto3" json:"changes_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -216,14 +218,25 @@ func (x *LogEntry) GetData() []byte {
 	return nil
 }
 
+func (x *LogEntry) GetChangesMembers() bool {
+	if x != nil {
+		return x.ChangesMembers
+	}
+	return false
+}
+
 type VoterState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Doubtful      bool                   `protobuf:"varint,4,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
-	FloorTerm     uint64                 `protobuf:"varint,5,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
-	FloorIndex    uint64                 `protobuf:"varint,6,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Vote       uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Doubtful   bool                   `protobuf:"varint,4,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	FloorTerm  uint64                 `protobuf:"varint,5,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex uint64                 `protobuf:"varint,6,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The newest membership that is known to be committed.
+	Known *Membership `protobuf:"bytes,7,opt,name=known,proto3" json:"known,omitempty"`
+	// A tombstone: the node has dropped its replica.
+	Dropped       bool `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +313,161 @@ func (x *VoterState) GetFloorIndex() uint64 {
 	return 0
 }
 
+func (x *VoterState) GetKnown() *Membership {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *VoterState) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+// Membership says who holds a group.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises by one with each change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of the layout that the change followed.
+	Plan     uint64     `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Voters   []uint32   `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []*Learner `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
+	// The log entry that made the change. They are filled in when it is applied.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_wire_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Membership) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Membership) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Membership) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Membership) GetLearners() []*Learner {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *Membership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Membership) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type Learner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The nonce of the poll that the leader took as this replica's request for a seat.
+	Ticket        uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Learner) Reset() {
+	*x = Learner{}
+	mi := &file_internal_wire_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Learner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Learner) ProtoMessage() {}
+
+func (x *Learner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Learner.ProtoReflect.Descriptor instead.
+func (*Learner) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Learner) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Learner) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -313,11 +481,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.recant.wire.LogEntryR\aentries\x12-\n" +
-	"\x05state\x18\x04 \x01(\v2\x17.recant.wire.VoterStateR\x05state\"H\n" +
+	"\x05state\x18\x04 \x01(\v2\x17.recant.wire.VoterStateR\x05state\"q\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xaf\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
+	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xf8\x01\n" +
 	"\n" +
 	"VoterState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -328,7 +497,20 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"floor_term\x18\x05 \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\x06 \x01(\x04R\n" +
-	"floorIndexB/Z-github.com/harbor-mutual/recant/internal/wireb\x06proto3"
+	"floorIndex\x12-\n" +
+	"\x05known\x18\a \x01(\v2\x17.recant.wire.MembershipR\x05known\x12\x18\n" +
+	"\adropped\x18\b \x01(\bR\adropped\"\xae\x01\n" +
+	"\n" +
+	"Membership\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\rR\x06voters\x120\n" +
+	"\blearners\x18\x04 \x03(\v2\x14.recant.wire.LearnerR\blearners\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"5\n" +
+	"\aLearner\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticketB/Z-github.com/harbor-mutual/recant/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -342,22 +524,26 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*LogFrame)(nil),   // 0: recant.wire.LogFrame
 	(*LogRecord)(nil),  // 1: recant.wire.LogRecord
 	(*LogEntry)(nil),   // 2: recant.wire.LogEntry
 	(*VoterState)(nil), // 3: recant.wire.VoterState
+	(*Membership)(nil), // 4: recant.wire.Membership
+	(*Learner)(nil),    // 5: recant.wire.Learner
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1, // 0: recant.wire.LogFrame.records:type_name -> recant.wire.LogRecord
 	2, // 1: recant.wire.LogRecord.entries:type_name -> recant.wire.LogEntry
 	3, // 2: recant.wire.LogRecord.state:type_name -> recant.wire.VoterState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: recant.wire.VoterState.known:type_name -> recant.wire.Membership
+	5, // 4: recant.wire.Membership.learners:type_name -> recant.wire.Learner
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -371,7 +557,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,9 @@ type Hello struct {
 	EchoStart     uint64                 `protobuf:"fixed64,5,opt,name=echo_start,json=echoStart,proto3" json:"echo_start,omitempty"`
 	EchoSentNs    int64                  `protobuf:"varint,6,opt,name=echo_sent_ns,json=echoSentNs,proto3" json:"echo_sent_ns,omitempty"`
 	HeldNs        int64                  `protobuf:"varint,7,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
+	LayoutVersion uint64                 `protobuf:"varint,8,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// The sender needs the link for itself, and does not merely answer.
+	Needed        bool `protobuf:"varint,9,opt,name=needed,proto3" json:"needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +117,20 @@ func (x *Hello) GetHeldNs() int64 {
 	return 0
 }
 
+func (x *Hello) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
 // Terms is a question about some groups, or its answer.
 type Terms struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -177,12 +194,9 @@ func (x *Terms) GetDiskFull() bool {
 }
 
 type GroupTerm struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// In an answer to a poll: the end of the log, or the floor if that is higher.
-	EndTerm       uint64 `protobuf:"varint,3,opt,name=end_term,json=endTerm,proto3" json:"end_term,omitempty"`
-	EndIndex      uint64 `protobuf:"varint,4,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,18 +245,154 @@ func (x *GroupTerm) GetTerm() uint64 {
 	return 0
 }
 
-func (x *GroupTerm) GetEndTerm() uint64 {
+// Poll asks where other replicas stand, or answers that.
+type Poll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*Standing            `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Poll) GetGroups() []*Standing {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The asker's, if it is doubtful.
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The newest membership that the sender knows to be committed.
+	Known *Membership `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	// The rest is for answers. One from a tombstone has only dropped.
+	Dropped bool   `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Term    uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The end of the log, or the floor if that is higher.
+	EndTerm  uint64 `protobuf:"varint,6,opt,name=end_term,json=endTerm,proto3" json:"end_term,omitempty"`
+	EndIndex uint64 `protobuf:"varint,7,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// The voters of every membership in the log that is newer than known.
+	PendingVoters []uint32 `protobuf:"varint,8,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Standing) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Standing) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Standing) GetKnown() *Membership {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *Standing) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *Standing) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Standing) GetEndTerm() uint64 {
 	if x != nil {
 		return x.EndTerm
 	}
 	return 0
 }
 
-func (x *GroupTerm) GetEndIndex() uint64 {
+func (x *Standing) GetEndIndex() uint64 {
 	if x != nil {
 		return x.EndIndex
 	}
 	return 0
+}
+
+func (x *Standing) GetPendingVoters() []uint32 {
+	if x != nil {
+		return x.PendingVoters
+	}
+	return nil
 }
 
 type FetchRequest struct {
@@ -255,7 +405,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +417,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +430,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchRequest) GetGroup() uint32 {
@@ -306,7 +456,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +468,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +481,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -345,7 +495,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\vrecant.wire\"\xc6\x01\n" +
+	"\x1binternal/wire/replica.proto\x12\vrecant.wire\x1a\x17internal/wire/log.proto\"\x85\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x17\n" +
 	"\asent_ns\x18\x02 \x01(\x03R\x06sentNs\x12\x17\n" +
@@ -355,16 +505,27 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"echo_start\x18\x05 \x01(\x06R\techoStart\x12 \n" +
 	"\fecho_sent_ns\x18\x06 \x01(\x03R\n" +
 	"echoSentNs\x12\x17\n" +
-	"\aheld_ns\x18\a \x01(\x03R\x06heldNs\"j\n" +
+	"\aheld_ns\x18\a \x01(\x03R\x06heldNs\x12%\n" +
+	"\x0elayout_version\x18\b \x01(\x04R\rlayoutVersion\x12\x16\n" +
+	"\x06needed\x18\t \x01(\bR\x06needed\"j\n" +
 	"\x05Terms\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12.\n" +
 	"\x06groups\x18\x02 \x03(\v2\x16.recant.wire.GroupTermR\x06groups\x12\x1b\n" +
-	"\tdisk_full\x18\x03 \x01(\bR\bdiskFull\"m\n" +
+	"\tdisk_full\x18\x03 \x01(\bR\bdiskFull\"5\n" +
 	"\tGroupTerm\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
-	"\bend_term\x18\x03 \x01(\x04R\aendTerm\x12\x1b\n" +
-	"\tend_index\x18\x04 \x01(\x04R\bendIndex\"@\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"5\n" +
+	"\x04Poll\x12-\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\xf2\x01\n" +
+	"\bStanding\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12-\n" +
+	"\x05known\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\x05known\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\bR\adropped\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
+	"\bend_term\x18\x06 \x01(\x04R\aendTerm\x12\x1b\n" +
+	"\tend_index\x18\a \x01(\x04R\bendIndex\x12%\n" +
+	"\x0epending_voters\x18\b \x03(\rR\rpendingVoters\"@\n" +
 	"\fFetchRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"\x1b\n" +
@@ -385,23 +546,28 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*Hello)(nil),        // 0: recant.wire.Hello
 	(*Terms)(nil),        // 1: recant.wire.Terms
 	(*GroupTerm)(nil),    // 2: recant.wire.GroupTerm
-	(*FetchRequest)(nil), // 3: recant.wire.FetchRequest
-	(*Chunk)(nil),        // 4: recant.wire.Chunk
+	(*Poll)(nil),         // 3: recant.wire.Poll
+	(*Standing)(nil),     // 4: recant.wire.Standing
+	(*FetchRequest)(nil), // 5: recant.wire.FetchRequest
+	(*Chunk)(nil),        // 6: recant.wire.Chunk
+	(*Membership)(nil),   // 7: recant.wire.Membership
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	2, // 0: recant.wire.Terms.groups:type_name -> recant.wire.GroupTerm
-	3, // 1: recant.wire.Copies.Fetch:input_type -> recant.wire.FetchRequest
-	4, // 2: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: recant.wire.Poll.groups:type_name -> recant.wire.Standing
+	7, // 2: recant.wire.Standing.known:type_name -> recant.wire.Membership
+	5, // 3: recant.wire.Copies.Fetch:input_type -> recant.wire.FetchRequest
+	6, // 4: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -409,13 +575,14 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
+	file_internal_wire_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

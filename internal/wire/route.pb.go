@@ -23,10 +23,12 @@ const (
 )
 
 type Bundle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
-	Clock         uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	Clock  uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Parts  []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In a reply.
+	LayoutVersion uint64 `protobuf:"varint,4,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *Bundle) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Bundle) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
 }
 
 type Part struct {
@@ -204,15 +213,68 @@ func (x *Stamp) GetAt() uint64 {
 	return 0
 }
 
+type NodeReport struct {
+	state         protoimpl.MessageState             `protogen:"open.v1"`
+	Node          *recantpb.NodeStatus               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replicas      map[uint32]*recantpb.ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_internal_wire_route_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_route_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_route_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeReport) GetNode() *recantpb.NodeStatus {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeReport) GetReplicas() map[uint32]*recantpb.ReplicaStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 var File_internal_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"_\n" +
+	"\x19internal/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x86\x01\n" +
 	"\x06Bundle\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12'\n" +
-	"\x05parts\x18\x03 \x03(\v2\x11.recant.wire.PartR\x05parts\"\x8e\x01\n" +
+	"\x05parts\x18\x03 \x03(\v2\x11.recant.wire.PartR\x05parts\x12%\n" +
+	"\x0elayout_version\x18\x04 \x01(\x04R\rlayoutVersion\"\x8e\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12&\n" +
@@ -220,11 +282,18 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\"\x17\n" +
 	"\x05Stamp\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x06R\x02at2;\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\"\xd1\x01\n" +
+	"\n" +
+	"NodeReport\x12)\n" +
+	"\x04node\x18\x01 \x01(\v2\x15.recant.v1.NodeStatusR\x04node\x12A\n" +
+	"\breplicas\x18\x02 \x03(\v2%.recant.wire.NodeReport.ReplicasEntryR\breplicas\x1aU\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.recant.v1.ReplicaStatusR\x05value:\x028\x012;\n" +
 	"\aRouting\x120\n" +
-	"\x04Call\x12\x13.recant.wire.Bundle\x1a\x13.recant.wire.Bundle2\x82\x01\n" +
-	"\x05Nodes\x12=\n" +
-	"\x06Report\x12\x18.recant.v1.StatusRequest\x1a\x19.recant.v1.StatusResponse\x12:\n" +
+	"\x04Call\x12\x13.recant.wire.Bundle\x1a\x13.recant.wire.Bundle2\x80\x01\n" +
+	"\x05Nodes\x12;\n" +
+	"\x06Report\x12\x18.recant.v1.StatusRequest\x1a\x17.recant.wire.NodeReport\x12:\n" +
 	"\x05Vouch\x12\x17.recant.v1.VouchRequest\x1a\x18.recant.v1.VouchResponseB/Z-github.com/harbor-mutual/recant/internal/wireb\x06proto3"
 
 var (
@@ -239,31 +308,37 @@ func file_internal_wire_route_proto_rawDescGZIP() []byte {
 	return file_internal_wire_route_proto_rawDescData
 }
 
-var file_internal_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_route_proto_goTypes = []any{
-	(*Bundle)(nil),                  // 0: recant.wire.Bundle
-	(*Part)(nil),                    // 1: recant.wire.Part
-	(*Stamp)(nil),                   // 2: recant.wire.Stamp
-	(*recantpb.Error)(nil),          // 3: recant.v1.Error
-	(*recantpb.StatusRequest)(nil),  // 4: recant.v1.StatusRequest
-	(*recantpb.VouchRequest)(nil),   // 5: recant.v1.VouchRequest
-	(*recantpb.StatusResponse)(nil), // 6: recant.v1.StatusResponse
-	(*recantpb.VouchResponse)(nil),  // 7: recant.v1.VouchResponse
+	(*Bundle)(nil),                 // 0: recant.wire.Bundle
+	(*Part)(nil),                   // 1: recant.wire.Part
+	(*Stamp)(nil),                  // 2: recant.wire.Stamp
+	(*NodeReport)(nil),             // 3: recant.wire.NodeReport
+	nil,                            // 4: recant.wire.NodeReport.ReplicasEntry
+	(*recantpb.Error)(nil),         // 5: recant.v1.Error
+	(*recantpb.NodeStatus)(nil),    // 6: recant.v1.NodeStatus
+	(*recantpb.ReplicaStatus)(nil), // 7: recant.v1.ReplicaStatus
+	(*recantpb.StatusRequest)(nil), // 8: recant.v1.StatusRequest
+	(*recantpb.VouchRequest)(nil),  // 9: recant.v1.VouchRequest
+	(*recantpb.VouchResponse)(nil), // 10: recant.v1.VouchResponse
 }
 var file_internal_wire_route_proto_depIdxs = []int32{
-	1, // 0: recant.wire.Bundle.parts:type_name -> recant.wire.Part
-	3, // 1: recant.wire.Part.error:type_name -> recant.v1.Error
-	0, // 2: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
-	4, // 3: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
-	5, // 4: recant.wire.Nodes.Vouch:input_type -> recant.v1.VouchRequest
-	0, // 5: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
-	6, // 6: recant.wire.Nodes.Report:output_type -> recant.v1.StatusResponse
-	7, // 7: recant.wire.Nodes.Vouch:output_type -> recant.v1.VouchResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1,  // 0: recant.wire.Bundle.parts:type_name -> recant.wire.Part
+	5,  // 1: recant.wire.Part.error:type_name -> recant.v1.Error
+	6,  // 2: recant.wire.NodeReport.node:type_name -> recant.v1.NodeStatus
+	4,  // 3: recant.wire.NodeReport.replicas:type_name -> recant.wire.NodeReport.ReplicasEntry
+	7,  // 4: recant.wire.NodeReport.ReplicasEntry.value:type_name -> recant.v1.ReplicaStatus
+	0,  // 5: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
+	8,  // 6: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
+	9,  // 7: recant.wire.Nodes.Vouch:input_type -> recant.v1.VouchRequest
+	0,  // 8: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
+	3,  // 9: recant.wire.Nodes.Report:output_type -> recant.wire.NodeReport
+	10, // 10: recant.wire.Nodes.Vouch:output_type -> recant.v1.VouchResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_route_proto_init() }
@@ -277,7 +352,7 @@ func file_internal_wire_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_route_proto_rawDesc), len(file_internal_wire_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -133,7 +133,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type NodesClient interface {
 	// Report returns the status of one node and its replicas.
-	Report(ctx context.Context, in *recantpb.StatusRequest, opts ...grpc.CallOption) (*recantpb.StatusResponse, error)
+	Report(ctx context.Context, in *recantpb.StatusRequest, opts ...grpc.CallOption) (*NodeReport, error)
 	Vouch(ctx context.Context, in *recantpb.VouchRequest, opts ...grpc.CallOption) (*recantpb.VouchResponse, error)
 }
 
@@ -145,9 +145,9 @@ func NewNodesClient(cc grpc.ClientConnInterface) NodesClient {
 	return &nodesClient{cc}
 }
 
-func (c *nodesClient) Report(ctx context.Context, in *recantpb.StatusRequest, opts ...grpc.CallOption) (*recantpb.StatusResponse, error) {
+func (c *nodesClient) Report(ctx context.Context, in *recantpb.StatusRequest, opts ...grpc.CallOption) (*NodeReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(recantpb.StatusResponse)
+	out := new(NodeReport)
 	err := c.cc.Invoke(ctx, Nodes_Report_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -170,7 +170,7 @@ func (c *nodesClient) Vouch(ctx context.Context, in *recantpb.VouchRequest, opts
 // for forward compatibility.
 type NodesServer interface {
 	// Report returns the status of one node and its replicas.
-	Report(context.Context, *recantpb.StatusRequest) (*recantpb.StatusResponse, error)
+	Report(context.Context, *recantpb.StatusRequest) (*NodeReport, error)
 	Vouch(context.Context, *recantpb.VouchRequest) (*recantpb.VouchResponse, error)
 	mustEmbedUnimplementedNodesServer()
 }
@@ -182,7 +182,7 @@ type NodesServer interface {
 // pointer dereference when methods are called.
 type UnimplementedNodesServer struct{}
 
-func (UnimplementedNodesServer) Report(context.Context, *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
+func (UnimplementedNodesServer) Report(context.Context, *recantpb.StatusRequest) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedNodesServer) Vouch(context.Context, *recantpb.VouchRequest) (*recantpb.VouchResponse, error) {

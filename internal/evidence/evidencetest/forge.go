@@ -35,7 +35,7 @@ func forge(nodeDir string, from, to []byte) error {
 	}
 	groups, data := id.Layout.GroupsOn(id.Self), filepath.Join(nodeDir, "data")
 	log, logged, err := wal.Open(wal.Options{
-		FS: vfs.Default, Dir: filepath.Join(data, "log"), MarkFS: vfs.NewMem(), MarkPath: "mark", FileBytes: 64 << 20, Groups: groups,
+		FS: vfs.Default, Dir: filepath.Join(data, "log"), MarkFS: vfs.NewMem(), MarkPath: "mark", FileBytes: 64 << 20,
 	})
 	if err != nil {
 		return err
@@ -71,7 +71,10 @@ func rewrite(honest, forged *store.Group, logged *wal.Group, from, to []byte) er
 	}
 	at := honest.Applied()
 	if at.Stamp == 0 {
-		return forged.Apply(at.Index, at.Term, nil)
+		return forged.ApplyMembers(at.Index, at.Term, honest.Members())
+	}
+	if err := forged.ApplyMembers(1, 1, honest.Members()); err != nil {
+		return err
 	}
 	history, _, err := honest.History(store.Range{UpTo: at.Stamp}, math.MaxInt, math.MaxInt, func() error { return nil })
 	if err != nil {

@@ -45,6 +45,8 @@ type Options struct {
 	Compress     bool
 	Cache        *Cache
 	Files        *Files
+	// Arrivals, if set, returns received segments by number. Those of the next generation are not strays.
+	Arrivals func() map[int]Segment
 }
 
 // Column is one sequence of records.
@@ -128,7 +130,7 @@ func (c *Column) storeTail() error {
 
 // openSegment returns the segment that is being appended to, or nil.
 func (c *Column) openSegment() *segment {
-	if n := len(c.segments); n > 0 && !c.segments[n-1].sealed() {
+	if n := len(c.segments); n > 0 && !c.segments[n-1].Sealed() {
 		return c.segments[n-1]
 	}
 	return nil

@@ -20,7 +20,7 @@ func (c *Column) Intact() []Segment {
 	defer c.mu.RUnlock()
 	var intact []Segment
 	for _, seg := range c.segments {
-		if seg.sealed() && !seg.damaged.Load() {
+		if seg.Sealed() && !seg.damaged.Load() {
 			intact = append(intact, seg.Segment)
 		}
 	}

@@ -30,14 +30,14 @@ func (c *Column) Install(state State) error {
 	segments := make([]*segment, len(state.Segments))
 	var index []blockRef
 	for i, desc := range state.Segments {
-		if i < len(old) && desc.sealed() && old[i].Segment == desc {
+		if i < len(old) && desc.Sealed() && old[i].Segment == desc {
 			segments[i] = old[i]
 			continue
 		}
 		seg := c.newSegment(i, desc)
 		segments[i] = seg
 		err := seg.checkSize()
-		if !desc.sealed() {
+		if !desc.Sealed() {
 			index, err = seg.rebuildIndex()
 		}
 		if err != nil && !errors.Is(err, codec.ErrDamaged) {
@@ -114,6 +114,13 @@ func (c *Column) RemoveStrays() error {
 	live := make(map[string]bool, len(c.segments))
 	for _, seg := range c.segments {
 		live[seg.path] = true
+	}
+	if c.opts.Arrivals != nil {
+		for number, desc := range c.opts.Arrivals() {
+			if desc.Generation == c.generation+1 {
+				live[c.newSegment(number, desc).path] = true
+			}
+		}
 	}
 	for _, name := range names {
 		if path := c.fs.PathJoin(c.opts.Dir, name); strings.HasPrefix(name, c.opts.Name+"-") && !live[path] {

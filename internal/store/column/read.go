@@ -46,7 +46,7 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 	if i+1 < len(segments) {
 		p.next = segments[i+1].First
 	}
-	index, sealed := c.index, p.seg.sealed()
+	index, sealed := c.index, p.seg.Sealed()
 	p.end = p.seg.Size
 	c.mu.RUnlock()
 

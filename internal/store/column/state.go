@@ -18,7 +18,8 @@ type Segment struct {
 	Generation uint64
 }
 
-func (s Segment) sealed() bool { return s.IndexAt != 0 }
+// Sealed reports whether the segment is complete.
+func (s Segment) Sealed() bool { return s.IndexAt != 0 }
 
 // SameBytes reports whether two replicas' segments hold the same bytes.
 func (s Segment) SameBytes(other Segment) bool {

@@ -165,6 +165,15 @@ func (db *DB) Get(space Space, key string) (string, error) {
 	return found, closer.Close()
 }
 
+// Clear deletes a whole space, atomically and durably.
+func (db *DB) Clear(space Space) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.users.Done()
+	return classify(db.pebble.Excise(context.Background(), space.span()))
+}
+
 // StoredBytes returns the size of the live tables.
 func (db *DB) StoredBytes() int64 {
 	if db.enter() != nil {

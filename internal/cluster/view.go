@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"sync/atomic"
+)
+
+// View holds the newest layout that a node knows. Only layouts that the control group has committed go in.
+type View struct {
+	current atomic.Pointer[sighting]
+	// Ahead yields nodes that know a newer layout, or may.
+	Ahead chan NodeID
+}
+
+type sighting struct {
+	layout   *Layout
+	replaced chan struct{}
+}
+
+// NewView returns a view that starts at l.
+func NewView(l *Layout) *View {
+	v := &View{Ahead: make(chan NodeID, 1)}
+	v.current.Store(&sighting{l, make(chan struct{})})
+	return v
+}
+
+// Layout returns the newest layout.
+func (v *View) Layout() *Layout { return v.current.Load().layout }
+
+// Watch returns the newest layout, and a channel that is closed once there is a newer one.
+func (v *View) Watch() (*Layout, <-chan struct{}) {
+	s := v.current.Load()
+	return s.layout, s.replaced
+}
+
+// Offer takes l if it is newer.
+func (v *View) Offer(l *Layout) {
+	for s := v.current.Load(); l.Version > s.layout.Version; s = v.current.Load() {
+		if v.current.CompareAndSwap(s, &sighting{l, make(chan struct{})}) {
+			close(s.replaced)
+		}
+	}
+}
+
+// Heard notes the version that another node knows. It never blocks.
+func (v *View) Heard(from NodeID, version uint64) {
+	if version > v.Layout().Version {
+		v.Consult(from)
+	}
+}
+
+// Consult asks for another node's layout to be looked at. It never blocks, and may come to nothing.
+func (v *View) Consult(node NodeID) {
+	select {
+	case v.Ahead <- node:
+	default:
+	}
+}

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// ask has the control group make a change, or none, and returns a layout that is at least that new.
+// Every amendment is harmless to repeat.
+func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, error) {
+	a.Have = c.host.Layout().Version
+	reply, err := c.amend.Call(ctx, cluster.ControlGroup, a)
+	if err == nil {
+		err = c.adopt(reply)
+	}
+	return c.host.Layout(), err
+}
+
+func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire.Amendment) (*wire.LayoutChanges, error) {
+	err := c.update(ctx, r, func(l *cluster.Layout) (*cluster.Layout, error) {
+		return l.Amend(func(draft *cluster.Layout) error { return amend(draft, a) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return changesSince(c.host.Layout(), a.Have)
+}
+
+func amend(draft *cluster.Layout, a *wire.Amendment) error {
+	switch change := a.Change.(type) {
+	case *wire.Amendment_Join:
+		return join(draft, change.Join)
+	case *wire.Amendment_SetState:
+		return setState(draft, change.SetState.Name, cluster.State(change.SetState.State))
+	case *wire.Amendment_ReplaceAfterNs:
+		draft.ReplaceAfter = time.Duration(change.ReplaceAfterNs)
+	}
+	return nil
+}
+
+// join lets a node ask again, if it has the same key. Anyone else would take over a member's votes.
+func join(draft *cluster.Layout, text []byte) error {
+	var n cluster.Node
+	if err := json.Unmarshal(text, &n); err != nil {
+		return err
+	}
+	if before, err := draft.Named(n.Name); err == nil && before.Key == n.Key && before.State != cluster.Removed {
+		return nil
+	}
+	_, err := draft.Add(n)
+	return err
+}
+
+func setState(draft *cluster.Layout, name string, state cluster.State) error {
+	n, err := draft.Named(name)
+	switch {
+	case err != nil:
+		return err
+	case n.State == state, n.State == cluster.Removed && state == cluster.Removing:
+		return nil
+	case n.State == cluster.Removed:
+		return recantpb.Invalidf("node %s has been removed, which is final; its machine can join under a new name", name)
+	}
+	draft.Nodes[n.ID-1].State = state
+	others := len(slices.DeleteFunc(slices.Clone(draft.Nodes), func(other cluster.Node) bool { return !other.Usable() }))
+	if state != cluster.Active && others < draft.Replicas() && len(draft.GroupsOn(n.ID)) > 0 {
+		return recantpb.Invalidf("each shard has %d replicas, and without %s only %d nodes could hold them; add a node first",
+			draft.Replicas(), name, others)
+	}
+	return nil
+}
+
+var statesByAction = map[recantpb.NodeAction]cluster.State{
+	recantpb.NodeAction_NODE_ACTION_DRAIN:   cluster.Draining,
+	recantpb.NodeAction_NODE_ACTION_UNDRAIN: cluster.Active,
+	recantpb.NodeAction_NODE_ACTION_REMOVE:  cluster.Removing,
+}
+
+// ChangeNode starts or calls off a drain or a removal. The action must be one of the three.
+func (c *Control) ChangeNode(ctx context.Context, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error) {
+	state := &wire.NodeState{Name: name, State: string(statesByAction[action])}
+	return c.progressAfter(ctx, name, &wire.Amendment{Change: &wire.Amendment_SetState{SetState: state}})
+}
+
+// Node says how far a node has come, by the newest layout.
+func (c *Control) Node(ctx context.Context, name string) (*recantpb.NodeProgress, error) {
+	progress, err := c.progressAfter(ctx, name, &wire.Amendment{})
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the control group did not answer")
+	}
+	return progress, err
+}
+
+func (c *Control) progressAfter(ctx context.Context, name string, a *wire.Amendment) (*recantpb.NodeProgress, error) {
+	layout, err := c.ask(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	n, err := layout.Named(name)
+	if err != nil {
+		return nil, err
+	}
+	return Progress(layout, n, layout.GroupsOn(n.ID)), nil
+}
+
+// Progress describes a node that holds the given groups.
+func Progress(layout *cluster.Layout, n cluster.Node, held []cluster.GroupID) *recantpb.NodeProgress {
+	progress := &recantpb.NodeProgress{Node: n.Name, State: string(n.State), Dead: n.Dead}
+	for _, g := range held {
+		progress.ShardsHeld += layout.ShardCount(g)
+	}
+	switch {
+	case n.State == cluster.Active:
+		progress.State = "active"
+	case n.State == cluster.Draining && len(held) == 0:
+		progress.State = "drained"
+	}
+	return progress
+}
+
+// SetReplaceAfter sets how long a node may be silent before its replicas are rebuilt elsewhere.
+func (c *Control) SetReplaceAfter(ctx context.Context, delay time.Duration) error {
+	_, err := c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_ReplaceAfterNs{ReplaceAfterNs: int64(delay)}})
+	return err
+}

@@ -1,0 +1,99 @@
+// Package control keeps the cluster's layout, and every node's copy of it.
+//
+// The layout is a row in the control group, which is replicated like any other. Each node sends that
+// group's leader a pulse. The leader plans from those, and from what operators and new nodes ask.
+// Layouts then spread from node to node by version. Nothing else waits for the control group: while
+// it is down, the layout merely stands still.
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+// The rows of store.Control. There are none until the first layout is amended.
+const (
+	layoutRow  = "layout"
+	versionRow = "version"
+	// recordedRow is the version up to which history has the nodes' changes.
+	recordedRow = "recorded"
+)
+
+// Control is one node's part in it.
+type Control struct {
+	host     *replica.Host
+	identity *cluster.Identity
+	records  *records.Records
+	heard    hearing
+
+	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
+	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]
+}
+
+// New offers the control group's methods to peers. It must be called before the node runs.
+func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs *records.Records) *Control {
+	c := &Control{host: host, identity: identity, records: recs}
+	c.pulse = route.Register(rt, "control.Pulse", route.Leader, c.takePulse)
+	c.amend = route.Register(rt, "control.Amend", route.Leader|route.Writes, c.takeAmendment)
+	wire.RegisterLayoutsServer(host.Peers.Services(), layoutServer{view: host.View})
+	host.Peers.OnJoin(c.admit)
+	host.OnLeadControl(c.steer)
+	host.OnLeadControl(c.record)
+	return c
+}
+
+// update commits what change makes of the newest layout, and shows it to this node.
+func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*cluster.Layout) (*cluster.Layout, error)) error {
+	var next *cluster.Layout
+	var refusal error // like an answer, it is certain only once the transaction has committed
+	err := r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+		current, err := c.layoutIn(w)
+		if err != nil {
+			return err
+		}
+		if next, refusal = change(current); refusal != nil || next == current {
+			next = current
+			return nil
+		}
+		text, err := json.Marshal(next)
+		w.SetRow(store.Control, layoutRow, text)
+		w.SetRow(store.Control, versionRow, versionText(next.Version))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.host.View.Offer(next)
+	return refusal
+}
+
+func versionText(version uint64) []byte { return strconv.AppendUint(nil, version, 10) }
+
+func (c *Control) layoutIn(w *store.Writer) (*cluster.Layout, error) {
+	known := c.host.Layout()
+	version, err := w.Row(store.Control, versionRow)
+	if err != nil || version == nil || string(version) == string(versionText(known.Version)) {
+		return known, err
+	}
+	text, err := w.Row(store.Control, layoutRow)
+	if err != nil {
+		return nil, err
+	}
+	stored := &cluster.Layout{}
+	if err := json.Unmarshal(text, stored); err != nil {
+		return nil, fmt.Errorf("the stored layout: %w", err)
+	}
+	if stored.Version < known.Version { // it has been deposed, or a vouch has lost writes
+		return known, nil
+	}
+	return stored, nil
+}

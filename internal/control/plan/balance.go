@@ -1,0 +1,97 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+const (
+	// A group below quietLoad, in bytes of log a second, is never hot, however idle the others are.
+	quietLoad = 256 << 10
+	maxWeight = 4
+	// A weight stands until the load is this far from it, so that noise moves nothing.
+	weightSlack = 0.75
+)
+
+// Reweigh returns the weights that follow from the last ones and each group's load. A group weighs
+// about its load over the mean, and at least one.
+func Reweigh(last map[cluster.GroupID]int, loads []float64) map[cluster.GroupID]int {
+	mean := 0.0
+	for _, load := range loads {
+		mean += load / float64(len(loads))
+	}
+	weights := map[cluster.GroupID]int{}
+	for i, load := range loads {
+		g := cluster.GroupID(i)
+		weight := max(last[g], 1)
+		if ratio := min(load/max(mean, quietLoad), maxWeight); math.Abs(ratio-float64(weight)) > weightSlack {
+			weight = int(math.Round(ratio))
+		}
+		if weight > 1 {
+			weights[g] = weight
+		}
+	}
+	return weights
+}
+
+// balanceReplicas moves a group from a full node to an empty one if that brings the two closer, and
+// leaves the group no more crowded.
+func (p *planner) balanceReplicas() {
+	nodes := slices.Clone(p.usable)
+	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return p.tallies[a].held - p.tallies[b].held })
+	for _, from := range slices.Backward(nodes) {
+		movable := slices.DeleteFunc(slices.Clone(p.tallies[from].groups), func(g cluster.GroupID) bool {
+			return g == cluster.ControlGroup || !p.canImprove(g)
+		})
+		for _, to := range nodes {
+			if p.tallies[from].held-p.tallies[to].held > 1 && p.canReceive(to, balanceCopies) && p.shift(movable, from, to) {
+				break
+			}
+		}
+	}
+}
+
+// shift moves the group that gives its new node the fewest new peers.
+func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID) bool {
+	var best cluster.GroupID
+	var bestRest []cluster.NodeID
+	fewest := math.MaxInt
+	for _, g := range groups {
+		if p.tallies[from].held-p.tallies[to].held <= p.weight(g) || slices.Contains(p.Wanted(g), to) {
+			continue
+		}
+		rest := cluster.Without(p.Wanted(g), from)
+		if p.CrowdingWith(rest, to) > p.CrowdingWith(rest, from) {
+			continue
+		}
+		if strangers := p.strangers(to, rest); strangers < fewest {
+			best, bestRest, fewest = g, rest, strangers
+		}
+	}
+	if fewest < math.MaxInt {
+		p.place(best, append(bestRest, to))
+	}
+	return fewest < math.MaxInt
+}
+
+// balanceLeaders changes which replica a group prefers. A node that is briefly down stays the
+// preferred one: its groups elect another meanwhile, and give it back.
+func (p *planner) balanceLeaders() {
+	for _, g := range p.WithControl() {
+		wanted, best := p.Wanted(g), cluster.NodeID(0)
+		for _, id := range wanted[1:] {
+			if p.Node(id).Usable() && p.up(id) && !p.facts.Nodes[id-1].DiskFull && (best == 0 || p.tallies[id].led < p.tallies[best].led) {
+				best = id
+			}
+		}
+		if best == 0 || p.moving(g) {
+			continue
+		}
+		uneven := g != cluster.ControlGroup && p.tallies[wanted[0]].led-p.tallies[best].led > p.weight(g)
+		if uneven || !p.Node(wanted[0]).Usable() {
+			p.place(g, append([]cluster.NodeID{best}, cluster.Without(wanted, best)...))
+		}
+	}
+}

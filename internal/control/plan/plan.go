@@ -1,0 +1,198 @@
+// Package plan decides where replicas and leaders should be. It reads no clock and no network: the
+// same layout and facts give the same next layout.
+//
+// In order, it replaces replicas on dead nodes, empties draining ones, separates replicas that share a
+// machine or a zone, and evens out replicas and then leaders. Each step of the last three strictly
+// improves a score, so under steady facts the plans come to an end.
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+// A node takes part in at most this many copies at once, in each direction.
+const (
+	repairCopies  = 2
+	balanceCopies = 1
+)
+
+// Facts are what the control group's leader has heard.
+type Facts struct {
+	// Nodes[i] is about the node with the ID i+1.
+	Nodes []NodeFacts
+	// Arrived has the moving groups whose members are now the wanted ones.
+	Arrived map[cluster.GroupID]bool
+	// Weights has the groups that count as more than one, for their load.
+	Weights map[cluster.GroupID]int
+}
+
+// NodeFacts is about one node. It may be neither up nor overdue.
+type NodeFacts struct{ Up, Overdue, DiskFull bool }
+
+// Next returns the layout that should follow l, which may be l.
+func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
+	next, _ := l.Amend(func(draft *cluster.Layout) error {
+		p := &planner{Layout: draft, facts: facts}
+		p.takeStock()
+		p.repair()
+		p.spread()
+		p.balanceReplicas()
+		p.balanceLeaders()
+		return nil
+	})
+	return next
+}
+
+type planner struct {
+	*cluster.Layout
+	facts Facts
+	// tallies are by ID, and follow the draft.
+	tallies []tally
+	usable  []cluster.NodeID
+}
+
+type tally struct {
+	groups []cluster.GroupID
+	// held and led add up the weights of the groups that want the node, and that prefer it as leader.
+	held, led          int
+	incoming, outgoing int
+}
+
+func (p *planner) takeStock() {
+	for g := range p.facts.Arrived {
+		delete(p.Moves, g)
+	}
+	p.tallies = make([]tally, len(p.Nodes)+1)
+	needed := map[cluster.NodeID]bool{}
+	for _, g := range p.WithControl() {
+		p.count(g, +1)
+		for _, id := range p.Holders(g) {
+			needed[id] = true
+		}
+	}
+	for i := range p.Nodes {
+		n, heard := &p.Nodes[i], p.facts.Nodes[i]
+		if n.State == cluster.Removing && !needed[n.ID] {
+			n.State, n.Dead = cluster.Removed, false
+		}
+		if n.State != cluster.Removed {
+			n.Dead = heard.Overdue || n.Dead && !heard.Up
+		}
+		if n.Usable() {
+			p.usable = append(p.usable, n.ID)
+		}
+	}
+}
+
+// count adds a group to the tallies, or takes it out.
+func (p *planner) count(g cluster.GroupID, sign int) {
+	wanted, joining := p.Wanted(g), p.Moves[g].Joining
+	for _, id := range wanted {
+		t := &p.tallies[id]
+		if t.held += sign * p.weight(g); sign > 0 {
+			t.groups = append(t.groups, g)
+		} else {
+			t.groups = slices.DeleteFunc(slices.Clone(t.groups), func(other cluster.GroupID) bool { return other == g })
+		}
+	}
+	p.tallies[wanted[0]].led += sign * p.weight(g)
+	for _, id := range joining {
+		p.tallies[id].incoming += sign
+		p.tallies[p.source(g)].outgoing += sign
+	}
+}
+
+func (p *planner) place(g cluster.GroupID, wanted []cluster.NodeID) {
+	p.count(g, -1)
+	p.Place(g, wanted)
+	p.count(g, +1)
+}
+
+func (p *planner) weight(g cluster.GroupID) int {
+	if g == cluster.ControlGroup {
+		return 0
+	}
+	return cmp.Or(p.facts.Weights[g], 1)
+}
+
+func (p *planner) up(id cluster.NodeID) bool { return p.facts.Nodes[id-1].Up }
+
+func (p *planner) ups(nodes []cluster.NodeID) (n int) {
+	for _, id := range nodes {
+		if p.up(id) {
+			n++
+		}
+	}
+	return n
+}
+
+// source guesses which node leads a group, and so sends its copies. Zero means that none is up.
+func (p *planner) source(g cluster.GroupID) cluster.NodeID {
+	for _, id := range p.Holders(g) {
+		if p.up(id) && !slices.Contains(p.Moves[g].Joining, id) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (p *planner) moving(g cluster.GroupID) bool {
+	_, moving := p.Moves[g]
+	return moving
+}
+
+// canRepair reports whether a group could start a move: it has a majority, and a leader with time to copy.
+func (p *planner) canRepair(g cluster.GroupID) bool {
+	return !p.moving(g) && p.ups(p.Wanted(g)) > len(p.Wanted(g))/2 && p.tallies[p.source(g)].outgoing < repairCopies
+}
+
+// canImprove is canRepair for a move that can wait until the group is healthy.
+func (p *planner) canImprove(g cluster.GroupID) bool {
+	wanted := p.Wanted(g)
+	return !p.moving(g) && p.ups(wanted) == len(wanted) && p.tallies[p.source(g)].outgoing < balanceCopies &&
+		!slices.ContainsFunc(wanted, func(id cluster.NodeID) bool { return !p.Node(id).Usable() })
+}
+
+func (p *planner) canReceive(id cluster.NodeID, copies int) bool {
+	return p.up(id) && !p.facts.Nodes[id-1].DiskFull && p.tallies[id].incoming < copies
+}
+
+// target returns the best node to join some replicas, and its crowding with them. It returns zero
+// while all the least crowded nodes are busy or briefly down, as waiting beats a worse place.
+func (p *planner) target(rest []cluster.NodeID, copies int) (best cluster.NodeID, least cluster.Crowding) {
+	least = math.MaxInt
+	for _, id := range p.usable {
+		if slices.Contains(rest, id) || p.facts.Nodes[id-1].DiskFull {
+			continue
+		}
+		crowding := p.CrowdingWith(rest, id)
+		if crowding < least {
+			best, least = 0, crowding
+		}
+		if crowding == least && p.canReceive(id, copies) && (best == 0 || p.suitsBetter(id, best, rest)) {
+			best = id
+		}
+	}
+	return best, least
+}
+
+func (p *planner) suitsBetter(a, b cluster.NodeID, rest []cluster.NodeID) bool {
+	if held := p.tallies[a].held - p.tallies[b].held; held != 0 {
+		return held < 0
+	}
+	return p.strangers(a, rest) < p.strangers(b, rest)
+}
+
+// strangers counts the nodes that share no group with one. Keeping it low keeps copysets few.
+func (p *planner) strangers(id cluster.NodeID, nodes []cluster.NodeID) (n int) {
+	for _, other := range nodes {
+		if !slices.ContainsFunc(p.tallies[id].groups, func(g cluster.GroupID) bool { return slices.Contains(p.Wanted(g), other) }) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/control/plan"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wire"
+)
+
+// missedPulses make a node count as down, and unfit to receive a replica.
+const missedPulses = 3
+
+// hearing is what the pulses have told this node while it led the control group.
+type hearing struct {
+	mu     sync.Mutex
+	pulses map[cluster.NodeID]heardPulse
+	loads  map[cluster.GroupID]float64
+}
+
+type heardPulse struct {
+	*wire.Pulse
+	at time.Time
+}
+
+func (c *Control) takePulse(_ context.Context, _ *replica.Replica, pulse *wire.Pulse) (*wire.LayoutVersion, error) {
+	h := &c.heard
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.pulses == nil {
+		h.pulses, h.loads = map[cluster.NodeID]heardPulse{}, map[cluster.GroupID]float64{}
+	}
+	h.pulses[cluster.NodeID(pulse.Node)] = heardPulse{pulse, time.Now()}
+	for _, g := range pulse.Led {
+		h.loads[cluster.GroupID(g.Group)] = g.Load
+	}
+	return &wire.LayoutVersion{Version: c.host.Layout().Version}, nil
+}
+
+// steer plans for as long as this node leads the control group.
+func (c *Control) steer(ctx context.Context, r *replica.Replica) {
+	var planned *cluster.Layout // with last, it gave no change
+	var last plan.Facts
+	var watched []time.Time // by node: since when its pulses would have been heard here
+	for woke := time.Now(); sleep(ctx, max(stepEvery, pulseEvery(c.host.Layout())/4)); woke = time.Now() {
+		layout := c.host.Layout()
+		if time.Since(woke) > missedPulses*pulseEvery(layout) { // the silence was this node's own
+			watched = nil
+		}
+		for len(watched) < len(layout.Nodes) {
+			watched = append(watched, time.Now())
+		}
+		facts := c.heard.facts(layout, watched, last.Weights)
+		if layout == planned && reflect.DeepEqual(facts, last) {
+			continue
+		}
+		next := plan.Next(layout, facts)
+		err := c.update(ctx, r, func(newest *cluster.Layout) (*cluster.Layout, error) {
+			if newest.Version != layout.Version {
+				return newest, nil
+			}
+			return next, nil
+		})
+		if planned, last = nil, facts; err == nil && next == layout {
+			planned = layout
+		}
+	}
+}
+
+func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map[cluster.GroupID]int) plan.Facts {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	facts := plan.Facts{Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}}
+	downAfter := missedPulses * pulseEvery(layout)
+	for i, n := range layout.Nodes {
+		pulse := h.pulses[n.ID]
+		facts.Nodes[i] = plan.NodeFacts{
+			Up:       time.Since(pulse.at) < downAfter,
+			Overdue:  min(time.Since(pulse.at), time.Since(watched[i])) > max(layout.ReplaceAfter, downAfter),
+			DiskFull: pulse.GetDiskFull(),
+		}
+		for _, led := range pulse.GetLed() {
+			if g := cluster.GroupID(led.Group); arrived(layout, g, led.Members) {
+				facts.Arrived[g] = true
+			}
+		}
+	}
+	loads := make([]float64, len(layout.Groups))
+	for g := range loads {
+		loads[g] = h.loads[cluster.GroupID(g)]
+	}
+	facts.Weights = plan.Reweigh(weights, loads)
+	return facts
+}
+
+// arrived reports whether a committed membership ends a group's move. As it follows the move's own
+// layout or a later one, no leader will change it before the next move.
+func arrived(layout *cluster.Layout, g cluster.GroupID, m *wire.Membership) bool {
+	move, moving := layout.Moves[g]
+	return moving && m.GetPlan() >= move.Since && len(m.Learners) == 0 && len(m.Voters) == len(layout.Wanted(g)) &&
+		!slices.ContainsFunc(m.Voters, func(id uint32) bool { return !slices.Contains(layout.Wanted(g), cluster.NodeID(id)) })
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+const (
+	// The layout's file is a checksum and then JSON.
+	layoutSumBytes = 4
+	saveLayoutGap  = 500 * time.Millisecond
+)
+
+// loadLayout returns the saved layout or, failing that, the identity's. An old one does no harm: a
+// replica is never dropped on the word of a layout that is older than what the replica knows.
+func loadLayout(o Options, identity *cluster.Identity) *cluster.Layout {
+	data, err := readFile(o.FS, o.FS.PathJoin(o.Dir, layoutFile))
+	saved := &cluster.Layout{}
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+	case err != nil || len(data) < layoutSumBytes || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[layoutSumBytes:]) ||
+		json.Unmarshal(data[layoutSumBytes:], saved) != nil:
+		o.Log.Warn("the saved layout is unreadable, and will be learned again from the other nodes", "error", err)
+	case saved.ID == identity.Layout.ID && saved.Version > identity.Layout.Version:
+		return saved
+	}
+	return identity.Layout
+}
+
+// KnownLayout returns the newest layout in a node's folder.
+func KnownLayout(dir string) (*cluster.Layout, error) {
+	o := Options{Dir: dir, Log: slog.New(slog.DiscardHandler)}.withDefaults()
+	identity, err := ReadIdentity(o.FS, dir)
+	if err != nil {
+		return nil, err
+	}
+	return loadLayout(o, identity), nil
+}
+
+func saveLayout(o Options, layout *cluster.Layout) error {
+	text, err := json.Marshal(layout)
+	if err != nil {
+		return err
+	}
+	return writeSynced(o.FS, o.Dir, layoutFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)), text...))
+}
+
+// keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has removed this node.
+func (n *node) keepLayout(ctx context.Context, saved *cluster.Layout, removed func()) {
+	for running := true; ; {
+		layout, newer := n.view.Watch()
+		if layout != saved {
+			if err := saveLayout(n.Options, layout); err != nil {
+				n.Log.Warn("could not save the layout", "error", err)
+			}
+			saved = layout
+		}
+		if err := checkMember(layout, n.identity.Self); err != nil {
+			n.Log.Warn(err.Error())
+			removed()
+			return
+		}
+		if !running {
+			return
+		}
+		running = arrives(ctx, time.After(saveLayoutGap)) && arrives(ctx, newer)
+	}
+}
+
+func arrives[T any](ctx context.Context, c <-chan T) bool {
+	select {
+	case <-c:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func checkMember(layout *cluster.Layout, self cluster.NodeID) error {
+	if n := layout.Node(self); n.State == cluster.Removed {
+		return fmt.Errorf("node %s has been removed from its cluster; delete its folder, which holds the cluster's keys", n.Name)
+	}
+	return nil
+}

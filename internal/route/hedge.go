@@ -1,0 +1,86 @@
+package route
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+const (
+	// A call is also sent elsewhere once it has taken hedgeFactor times the method's usual time, and at least minHedgeAfter.
+	minHedgeAfter = 25 * time.Millisecond
+	hedgeFactor   = 4
+	// slowFor is how long a node that was clearly overtaken is asked last.
+	slowFor = 5 * time.Second
+)
+
+// pace is a moving average of how long a method takes. It follows the cluster's load, so that a
+// cluster that is slow everywhere is not given twice the work.
+type pace struct{ usual atomic.Int64 }
+
+func (p *pace) note(took time.Duration) { p.usual.Add((int64(took) - p.usual.Load()) / 8) }
+
+func (p *pace) hedgeAfter() time.Duration {
+	return max(minHedgeAfter, hedgeFactor*time.Duration(p.usual.Load()))
+}
+
+type slowNodes struct{ until sync.Map }
+
+func (s *slowNodes) add(id cluster.NodeID) { s.until.Store(id, time.Now().Add(slowFor)) }
+
+func (s *slowNodes) has(id cluster.NodeID) bool {
+	until, ok := s.until.Load(id)
+	return ok && time.Now().Before(until.(time.Time))
+}
+
+// attemptHedged is attempt, but asks other replicas too if the node is late, and takes the first
+// whole answer. It waits for the loser to give up, so no handler outlives the call.
+func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var spares []*task[Req, Resp] // set if they all succeeded
+	began, after, done := time.Now(), m.pace.hedgeAfter(), make(chan struct{})
+	hedge := time.AfterFunc(after, func() {
+		defer close(done)
+		if spares = m.attemptElsewhere(ctx, node, tasks); spares != nil {
+			cancel()
+		}
+	})
+	m.attempt(ctx, node, tasks)
+	took := time.Since(began)
+	if !hedge.Stop() {
+		cancel()
+		<-done
+	}
+	if spares != nil {
+		for i, t := range tasks {
+			t.resp, t.err, t.elsewhere = spares[i].resp, nil, false
+		}
+		if took -= after; took < after {
+			m.router.slow.add(node)
+		}
+	}
+	m.pace.note(took)
+}
+
+// attemptElsewhere runs copies of the tasks on other nodes, and returns them if all succeed.
+func (m *Method[Req, Resp]) attemptElsewhere(ctx context.Context, late cluster.NodeID, tasks []*task[Req, Resp]) []*task[Req, Resp] {
+	spares := make([]*task[Req, Resp], len(tasks))
+	for i, t := range tasks {
+		spares[i] = &task[Req, Resp]{group: t.group, req: t.req, refused: append(slices.Clip(t.refused), late)}
+	}
+	byNode := m.assign(spares)
+	if byNode[late] != nil {
+		return nil
+	}
+	inParallel(slices.Collect(maps.Keys(byNode)), func(node cluster.NodeID) { m.attempt(ctx, node, byNode[node]) })
+	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.err != nil }) {
+		return nil
+	}
+	return spares
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/faults/check"
+	"github.com/harbor-mutual/recant/internal/faults/history"
+	"github.com/harbor-mutual/recant/internal/faults/workload"
+)
+
+// TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back and removed.
+func TestMovingSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+2)/3; seed++ {
+		fmt.Printf("seed %d: replay with MOVING=1 internal/sim/run.sh %d\n", seed, seed)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runMovingSeed(t, seed) })
+	}
+}
+
+func runMovingSeed(t *testing.T, seed uint64) {
+	cryptotest.SetGlobalRandom(t, seed)
+	rng := rand.New(rand.NewPCG(seed, 2))
+	faults := shuffled(rng, allFaults)[:pick(rng, 1, 2, 3, 5, 8, len(allFaults))]
+	simulate(t, randomShape(rng, seed), func(w *world) {
+		w.logf("%+v, with %v", w.shape, faults)
+		w.checkUnderLoad(w.machines, func() []history.Window {
+			newcomer := w.grow(w.nodes+1, "")
+			if rng.IntN(2) == 0 {
+				w.grow(w.nodes+2, "")
+			}
+			var operator sync.WaitGroup
+			own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+			operator.Go(func() { w.meddle(own, 2*stormLength) })
+			windows := w.rage(rng, faults, 2*stormLength, nil)
+			operator.Wait()
+			for _, m := range w.machines {
+				w.change(undrain, m)
+			}
+			w.change(remove, newcomer)
+			newcomer.requireExit(nil)
+			w.machines = w.except(newcomer)
+			w.awaitRest()
+			return windows
+		})
+	})
+}
+
+// meddle drains one node after another, and often changes its mind before the shards have arrived.
+func (w *world) meddle(rng *rand.Rand, length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		m := pick(rng, w.machines...)
+		_ = pick(rng, w.machines...).ask(drain, m) // the storm may have taken the control group
+		time.Sleep(upTo(rng, pick(rng, 500*time.Millisecond, 3*time.Second)))
+		_ = pick(rng, w.machines...).ask(undrain, m)
+	}
+}
+
+// checkUnderLoad runs faults beside the recording workload, which calls the given machines, and checks every promise.
+func (w *world) checkUnderLoad(called []*machine, faults func() []history.Window) {
+	config := workload.Config{
+		Token: w.token, Dial: w.callers.Dial, Seed: w.seed, Mix: workload.Light(), Patience: healPatience, ClockTolerance: clockTolerance,
+		Faults: func(context.Context) []history.Window { return faults() },
+	}
+	for _, m := range called {
+		config.Nodes = append(config.Nodes, workload.Node{Name: m.name, HTTP: "http://" + string(m.host) + ":1", GRPC: m.address()})
+	}
+	h, err := workload.Run(context.Background(), config)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if err := check.All(h).Err(); err != nil {
+		w.t.Error(err)
+	}
+	w.awaitHealth()
+	w.t.Logf("%d changes, %d rollbacks, %d failed calls, %.1f s, fingerprint %016x",
+		len(h.Ledger), len(h.Rollbacks), len(h.Failures), time.Since(w.began).Seconds(), fingerprint(w, h))
+}
+
+func TestALostZoneIsRebuiltUnderLoad(t *testing.T) {
+	simulate(t, withGroups(oneGroup(3), 3, 6), func(w *world) {
+		for number := 4; number <= 6; number++ {
+			w.grow(number, fmt.Sprint("n", number-3))
+		}
+		w.replaceAfter(5)
+		w.awaitRest()
+		zone := set(w.machines[0], w.machines[3])
+		w.checkUnderLoad(w.except(zone...), func() []history.Window {
+			time.Sleep(2 * time.Second)
+			w.destroy(zone...)
+			w.awaitRest()
+			// A third zone comes, and takes a replica of every group.
+			replacement := w.grow(7, "new")
+			for _, g := range w.awaitRest().Groups {
+				if !slices.Contains(holders(g, w.machines), replacement) {
+					t.Errorf("a group is still in two zones: %v", g)
+				}
+			}
+			return nil
+		})
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,8 +74,25 @@ func (b *Batch) Commit() error {
 
 // Replace makes the batch the whole content of a space, atomically and durably.
 func (b *Batch) Replace(space Space) error {
+	if err := b.db.checkEdges(space.span()); err != nil {
+		return err
+	}
 	_, err := b.db.pebble.IngestAndExcise(context.Background(), []string{b.path}, nil, nil, space.span())
 	return classify(err)
+}
+
+// checkEdges reads the blocks on each side of a span. To cut the span out of a table, Pebble 2.1 seeks
+// the nearest keys there. It takes a failed seek for "none", and drops that whole side of the table.
+func (db *DB) checkEdges(span pebble.KeyRange) error {
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	iter.SeekLT(span.Start)
+	if iter.Error() == nil {
+		iter.SeekGE(span.End)
+	}
+	return classify(iter.Close())
 }
 
 // Close releases the batch, and abandons it unless it was committed.

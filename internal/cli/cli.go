@@ -157,6 +157,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 	section("Operations", a.tokenCommand(), a.actorCommand(), a.clusterCommand())
 	section("Evidence and backups", a.checkpointCommand(), a.verifyCommand(), a.exportCommand(), a.backupCommand(), a.restoreCommand())
 	section("Running a cluster", a.drillCommand(), a.localCommand(), a.initCommand(), a.nodeCommand())
+	root.AddCommand(a.versionCommand())
 	return root
 }
 

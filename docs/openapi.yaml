@@ -1,0 +1,1179 @@
+openapi: 3.1.0
+info:
+  title: Recant
+  version: "1"
+  description: >-
+    A record store that keeps every change, knows who made it, and can undo a bad job. api.md gives the roles,
+    limits and retry rules. A request with an unknown field or parameter is refused. A reply may gain fields.
+servers:
+  - url: http://127.0.0.1:7400
+    description: The first node of a local cluster
+security:
+  - token: []
+
+paths:
+  /v1/records/{key}:
+    parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getRecord
+      tags: [records]
+      summary: Read a record
+      parameters:
+        - $ref: "#/components/parameters/as_of"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/failure"}
+    put:
+      operationId: putRecord
+      tags: [records]
+      summary: Create or replace a record
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Put"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/failure"}
+    patch:
+      operationId: patchRecord
+      tags: [records]
+      summary: Change some fields of a record
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Patch"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/failure"}
+    delete:
+      operationId: deleteRecord
+      tags: [records]
+      summary: Delete a record
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Delete"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/write:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: write
+      tags: [records]
+      summary: Apply a batch, each item on its own
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/read:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: read
+      tags: [records]
+      summary: Read keys from one snapshot
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Read"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/records:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: scan
+      tags: [records]
+      summary: List records in key order
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/audit:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: audit
+      tags: [history]
+      summary: List changes, causes before effects
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/audit/feed:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: feed
+      tags: [history]
+      summary: Follow changes. Every reply has a cursor
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/audit/summary:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: summarize
+      tags: [history]
+      summary: Count changes by actor, run, hour and field
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Summarize"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: createRollback
+      tags: [rollbacks]
+      summary: Plan or start a rollback
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewRollback"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+    get:
+      operationId: listRollbacks
+      tags: [rollbacks]
+      summary: List rollbacks
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollbacks"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getRollback
+      tags: [rollbacks]
+      summary: Read a rollback's status
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/start:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: startRollback
+      tags: [rollbacks]
+      summary: Run a plan
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/pause:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: pauseRollback
+      tags: [rollbacks]
+      summary: Stop a rollback's reverts
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resume:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: resumeRollback
+      tags: [rollbacks]
+      summary: Continue a paused rollback
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: cancelRollback
+      tags: [rollbacks]
+      summary: End a rollback, and keep its reverts so far
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/keys:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listRollbackKeys
+      tags: [rollbacks]
+      summary: List targeted keys with their outcomes
+      parameters:
+        - $ref: "#/components/parameters/outcome"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeyOutcomes"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/conflicts:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listConflicts
+      tags: [rollbacks]
+      summary: List conflicts in key order
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/conflicts/{key}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getConflict
+      tags: [rollbacks]
+      summary: Read one conflict with its values
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConflictDetail"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/signing-key:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getSigningKey
+      tags: [evidence]
+      summary: Read the key that checks signed documents
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SigningKey"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/checkpoints:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: createCheckpoint
+      tags: [evidence]
+      summary: Sign a checkpoint of history
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NewCheckpoint"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Signed"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/verify:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: verify
+      tags: [evidence]
+      summary: Check stored history against a checkpoint
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Verify"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/export:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: export
+      tags: [evidence]
+      summary: Read a page of a signed export
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/backups:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: beginBackup
+      tags: [backups]
+      summary: Fix a backup's cut
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupCut"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/backups/rows:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: readBackupRows
+      tags: [backups]
+      summary: Read a page of a group's rows
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReadBackupRows"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupRows"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/backups/history:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: readBackupHistory
+      tags: [backups]
+      summary: Read a page of a group's history
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReadBackupHistory"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupHistory"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/suspensions:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listSuspensions
+      tags: [operations]
+      summary: List suspended actors
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Suspensions"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/suspensions/{actor}:
+    parameters: [{$ref: "#/components/parameters/actor"}, {$ref: "#/components/parameters/after"}]
+    put:
+      operationId: suspend
+      tags: [operations]
+      summary: Make every shard refuse an actor's writes
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Suspension"}}}
+        default: {$ref: "#/components/responses/failure"}
+    delete:
+      operationId: liftSuspension
+      tags: [operations]
+      summary: Lift a suspension
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Suspension"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/tokens:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: issueToken
+      tags: [operations]
+      summary: Issue a token
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/revocations:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: revoke
+      tags: [operations]
+      summary: Revoke a token, or all of a subject's
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInChange"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/signin/rotate:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: rotateKeys
+      tags: [operations]
+      summary: Begin a generation of signing keys
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInChange"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/signin/retire:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: retireKeys
+      tags: [operations]
+      summary: Void the tokens of older generations
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInChange"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/signin/provider:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    put:
+      operationId: setProvider
+      tags: [operations]
+      summary: Accept tokens from an OpenID Connect provider
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Provider"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInChange"}}}
+        default: {$ref: "#/components/responses/failure"}
+    delete:
+      operationId: removeProvider
+      tags: [operations]
+      summary: Stop accepting the provider's tokens
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInChange"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/status:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getStatus
+      tags: [operations]
+      summary: Describe the nodes and shards
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/routes:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getRoutes
+      tags: [operations]
+      summary: Say which nodes hold which shards
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Routes"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/nodes/{node}/vouch:
+    parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: vouch
+      tags: [operations]
+      summary: Let a node's doubtful replicas stop waiting
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Vouched"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /healthz:
+    get:
+      operationId: health
+      tags: [probes]
+      summary: Succeed while the node listens
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /readyz:
+    get:
+      operationId: ready
+      tags: [probes]
+      summary: Succeed once the node knows the time and its shards' leaders
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [probes]
+      summary: Read Prometheus metrics
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/failure"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
+
+  headers:
+    after: {description: The causal token., required: true, schema: {$ref: "#/components/schemas/Version"}}
+
+  responses:
+    failure:
+      description: After outcome_unknown a write may have been applied. After any other code this attempt was not.
+      headers:
+        Recant-After: {$ref: "#/components/headers/after"}
+        Retry-After: {description: "Seconds to wait, with overloaded.", schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+
+  parameters:
+    after: {name: Recant-After, in: header, schema: {$ref: "#/components/schemas/Version"}, description: "The causal token. Send the largest that any reply has had."}
+    actor_header: {name: Recant-Actor, in: header, schema: {type: string}, description: "Whom a delegate acts for."}
+    idempotency: {name: Idempotency-Key, in: header, schema: {type: string}, description: "Makes the request safe to send again for ten minutes."}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}, description: "Percent-encoded. A slash may stay as it is."}
+    id: {name: id, in: path, required: true, schema: {type: string}, description: "A rollback's ID."}
+    actor: {name: actor, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name."}
+    as_of: {name: as_of, in: query, schema: {$ref: "#/components/schemas/Bound"}}
+    prefix: {name: prefix, in: query, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {$ref: "#/components/schemas/Limit"}}
+    cursor: {name: cursor, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
+    outcome: {name: outcome, in: query, schema: {$ref: "#/components/schemas/Outcome"}}
+    kind: {name: kind, in: query, schema: {$ref: "#/components/schemas/ConflictKind"}}
+    state: {name: state, in: query, schema: {$ref: "#/components/schemas/ConflictState"}}
+
+  schemas:
+    Version: {type: string, pattern: "^[0-9a-f]{16}$", description: "Names one change, or a moment. Versions sort as text in time order."}
+    Time: {type: string, format: date-time}
+    Bound: {type: string, description: A version or an RFC 3339 time.}
+    Value: {type: [object, array, string, number, boolean, "null"], items: {}, description: Any JSON document of at most 1 MiB.}
+    Key: {type: string, minLength: 1, maxLength: 1024, description: "At most 1,024 bytes of UTF-8."}
+    Names: {oneOf: [{type: string}, {type: array, minItems: 1, items: {type: string}}], description: One name or a list.}
+    Limit: {type: integer, minimum: 0, maximum: 10000, description: 100 if absent or 0.}
+    Cursor: {type: string, description: Send it back with the same filters for the next page. The last page has none.}
+    Roles: {type: array, items: {type: string, enum: [reader, writer, auditor, resolver, operator, delegate]}}
+    Signed: {type: object, description: "A signed document, as evidence.md defines it. Keep it as it is."}
+    Outcome: {type: string, enum: [reverted, conflict, already_undone]}
+    ConflictKind: {type: string, enum: [edited, derived]}
+    ConflictState: {type: string, enum: [open, resolved]}
+    Op: {type: string, enum: [put, patch, delete, revert, resolve]}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, too_large, overloaded, unavailable, outcome_unknown]}
+        message: {type: string}
+        retry_after_ms: {type: integer, format: int64}
+    Failure:
+      type: object
+      description: The version is that of the deletion, when a record is not found because it was deleted.
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+        version: {$ref: "#/components/schemas/Version"}
+    Ref:
+      type: object
+      required: [key, version]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+    Record:
+      type: object
+      description: An absent key has no value.
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string}
+        value: {$ref: "#/components/schemas/Value"}
+        error: {$ref: "#/components/schemas/Error"}
+    Records:
+      type: object
+      required: [as_of, records]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Put:
+      type: object
+      description: With neither if_version nor overwrite, it only creates.
+      required: [value]
+      properties:
+        value: {$ref: "#/components/schemas/Value"}
+        if_version: {$ref: "#/components/schemas/Version"}
+        overwrite: {type: boolean}
+        if_changed: {type: boolean}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        run: {type: string}
+        reason: {type: string}
+    Patch:
+      type: object
+      description: An RFC 7396 merge patch. It needs if_version or unconditional.
+      required: [patch]
+      properties:
+        patch: {$ref: "#/components/schemas/Value"}
+        if_version: {$ref: "#/components/schemas/Version"}
+        unconditional: {type: boolean}
+        if_changed: {type: boolean}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        run: {type: string}
+        reason: {type: string}
+    Delete:
+      type: object
+      description: It needs if_version or overwrite.
+      properties:
+        if_version: {$ref: "#/components/schemas/Version"}
+        overwrite: {type: boolean}
+        if_changed: {type: boolean}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        run: {type: string}
+        reason: {type: string}
+    Write:
+      type: object
+      required: [op, key]
+      properties:
+        op: {type: string, enum: [put, patch, delete]}
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        patch: {$ref: "#/components/schemas/Value"}
+        if_version: {$ref: "#/components/schemas/Version"}
+        overwrite: {type: boolean}
+        unconditional: {type: boolean}
+        if_changed: {type: boolean}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        run: {type: string}
+        reason: {type: string}
+        actor: {type: string}
+        idempotency_key: {type: string}
+    Batch:
+      type: object
+      required: [writes]
+      properties:
+        writes: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Write"}}
+    Result:
+      type: object
+      description: It has a version or, in a batch, an error.
+      properties:
+        key: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        error: {$ref: "#/components/schemas/Error"}
+    Results:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Read:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        as_of: {$ref: "#/components/schemas/Bound"}
+    Audit:
+      type: object
+      description: All the filters that are given must match.
+      properties:
+        actor: {$ref: "#/components/schemas/Names"}
+        via: {type: string}
+        run: {type: string}
+        rollback: {type: string}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prefix: {type: string}
+        from: {$ref: "#/components/schemas/Bound"}
+        to: {$ref: "#/components/schemas/Bound"}
+        before: {type: boolean}
+        fields: {type: boolean}
+        limit: {$ref: "#/components/schemas/Limit"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Feed:
+      type: object
+      properties:
+        actor: {$ref: "#/components/schemas/Names"}
+        via: {type: string}
+        run: {type: string}
+        rollback: {type: string}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prefix: {type: string}
+        from: {$ref: "#/components/schemas/Bound"}
+        from_now: {type: boolean}
+        wait_ms: {type: integer, minimum: 0, maximum: 10000}
+        before: {type: boolean}
+        fields: {type: boolean}
+        limit: {$ref: "#/components/schemas/Limit"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    FieldChange:
+      type: object
+      required: [path]
+      properties:
+        path: {type: string, description: "A JSON Pointer."}
+        before: {$ref: "#/components/schemas/Value"}
+        after: {$ref: "#/components/schemas/Value"}
+    Change:
+      type: object
+      required: [key, version, time, actor, op, reads]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string}
+        via: {type: string}
+        op: {$ref: "#/components/schemas/Op"}
+        prev: {$ref: "#/components/schemas/Version"}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        run: {type: string}
+        reason: {type: string}
+        rollback: {type: string}
+        restores: {$ref: "#/components/schemas/Version"}
+        value: {$ref: "#/components/schemas/Value"}
+        before: {$ref: "#/components/schemas/Value"}
+        fields: {type: array, items: {$ref: "#/components/schemas/FieldChange"}}
+        fields_omitted: {type: integer, format: int64}
+    Changes:
+      type: object
+      required: [as_of, changes]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Summarize:
+      type: object
+      properties:
+        actor: {$ref: "#/components/schemas/Names"}
+        via: {type: string}
+        run: {type: string}
+        rollback: {type: string}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prefix: {type: string}
+        from: {$ref: "#/components/schemas/Bound"}
+        to: {$ref: "#/components/schemas/Bound"}
+        by: {type: array, items: {type: string, enum: [actor, run, hour, field]}}
+        limit: {$ref: "#/components/schemas/Limit"}
+    Count:
+      type: object
+      required: [name, changes, first, last]
+      properties:
+        name: {type: string}
+        changes: {type: integer, format: int64}
+        first: {$ref: "#/components/schemas/Version"}
+        last: {$ref: "#/components/schemas/Version"}
+        maybe_more: {type: integer, format: int64}
+    Breakdown:
+      type: object
+      required: [counts]
+      properties:
+        counts: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        others_at_most: {type: integer, format: int64}
+    Summary:
+      type: object
+      required: [as_of, total, by]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        total: {type: integer, format: int64}
+        by: {type: object, additionalProperties: {$ref: "#/components/schemas/Breakdown"}}
+    Selector:
+      type: object
+      description: Filters, or changes, or a rollback to undo.
+      properties:
+        actor: {$ref: "#/components/schemas/Names"}
+        via: {type: string}
+        run: {type: string}
+        rollback: {type: string}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prefix: {type: string}
+        from: {$ref: "#/components/schemas/Bound"}
+        to: {$ref: "#/components/schemas/Bound"}
+        all_time: {type: boolean}
+        changes: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+    NewRollback:
+      type: object
+      required: [select]
+      properties:
+        select: {$ref: "#/components/schemas/Selector"}
+        reason: {type: string}
+        dry_run: {type: boolean}
+        suspend_actor: {type: boolean}
+    RollbackCounts:
+      type: object
+      required: [targets, after_cut, keys, reverted, conflict, already_undone, derived, open, resolved]
+      properties:
+        targets: {type: integer, format: int64}
+        after_cut: {type: integer, format: int64}
+        keys: {type: integer, format: int64}
+        reverted: {type: integer, format: int64}
+        conflict: {type: integer, format: int64}
+        already_undone: {type: integer, format: int64}
+        derived: {type: integer, format: int64}
+        open: {type: integer, format: int64}
+        resolved: {type: integer, format: int64}
+    GroupProgress:
+      type: object
+      required: [first_shard, last_shard, done, targets, keys]
+      properties:
+        first_shard: {type: integer, format: int64}
+        last_shard: {type: integer, format: int64}
+        done: {type: boolean}
+        targets: {type: integer, format: int64}
+        keys: {type: integer, format: int64}
+    Rollback:
+      type: object
+      required: [id, state, counts, shards_done, shards]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [planning, planned, running, paused, cancelled, complete]}
+        select: {$ref: "#/components/schemas/Selector"}
+        started_by: {type: string}
+        reason: {type: string}
+        cut: {$ref: "#/components/schemas/Version"}
+        counts: {$ref: "#/components/schemas/RollbackCounts"}
+        shards_done: {type: integer, format: int64}
+        shards: {type: integer, format: int64}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupProgress"}}
+        traced_to: {$ref: "#/components/schemas/Version"}
+    Rollbacks:
+      type: object
+      required: [rollbacks]
+      properties:
+        rollbacks: {type: array, items: {$ref: "#/components/schemas/Rollback"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    KeyOutcome:
+      type: object
+      required: [key, outcome]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    KeyOutcomes:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/KeyOutcome"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Conflict:
+      type: object
+      required: [key, kind, state]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        kind: {$ref: "#/components/schemas/ConflictKind"}
+        state: {$ref: "#/components/schemas/ConflictState"}
+        because: {$ref: "#/components/schemas/Ref"}
+    Conflicts:
+      type: object
+      required: [conflicts]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    ConflictDetail:
+      type: object
+      required: [key, kind, state, changes]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        key: {$ref: "#/components/schemas/Key"}
+        kind: {$ref: "#/components/schemas/ConflictKind"}
+        state: {$ref: "#/components/schemas/ConflictState"}
+        because: {$ref: "#/components/schemas/Ref"}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        before: {$ref: "#/components/schemas/Value"}
+        before_version: {$ref: "#/components/schemas/Version"}
+        current: {$ref: "#/components/schemas/Value"}
+        current_version: {$ref: "#/components/schemas/Version"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    SigningKey:
+      type: object
+      required: [cluster, key]
+      properties:
+        cluster: {type: string}
+        key: {type: string}
+    NewCheckpoint:
+      type: object
+      properties:
+        previous: {$ref: "#/components/schemas/Signed"}
+    Verify:
+      type: object
+      required: [checkpoint]
+      properties:
+        checkpoint: {$ref: "#/components/schemas/Signed"}
+        key: {type: string}
+    Alteration:
+      type: object
+      required: [node, shards, kind, up_to, later_spans]
+      properties:
+        node: {type: string}
+        shards: {type: string}
+        kind: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        key: {type: string}
+        actor: {type: string}
+        after: {$ref: "#/components/schemas/Version"}
+        up_to: {$ref: "#/components/schemas/Version"}
+        later_spans: {type: integer, format: int64}
+    UncheckedReplica:
+      type: object
+      required: [node, shards, reason]
+      properties:
+        node: {type: string}
+        shards: {type: string}
+        reason: {type: string}
+    Verification:
+      type: object
+      required: [intact, cut, time, changes_checked, replicas_checked, alterations, unchecked]
+      properties:
+        intact: {type: boolean}
+        cut: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        changes_checked: {type: integer, format: int64}
+        replicas_checked: {type: integer, format: int64}
+        alterations: {type: array, items: {$ref: "#/components/schemas/Alteration"}}
+        unchecked: {type: array, items: {$ref: "#/components/schemas/UncheckedReplica"}}
+    Export:
+      type: object
+      properties:
+        actor: {$ref: "#/components/schemas/Names"}
+        via: {type: string}
+        run: {type: string}
+        rollback: {type: string}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prefix: {type: string}
+        from: {$ref: "#/components/schemas/Bound"}
+        to: {$ref: "#/components/schemas/Bound"}
+        limit: {$ref: "#/components/schemas/Limit"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    ExportPage:
+      type: object
+      description: The last page has the manifest.
+      required: [lines]
+      properties:
+        lines: {type: string}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        manifest: {$ref: "#/components/schemas/Signed"}
+    BackupCut:
+      type: object
+      required: [checkpoint, row_cursors]
+      properties:
+        checkpoint: {$ref: "#/components/schemas/Signed"}
+        row_cursors: {type: array, items: {type: string}}
+    ReadBackupRows:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    BackupRows:
+      type: object
+      required: [data]
+      properties:
+        data: {type: string, contentEncoding: base64}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    ReadBackupHistory:
+      type: object
+      required: [up_to]
+      properties:
+        group: {type: integer, format: int64}
+        after: {$ref: "#/components/schemas/Version"}
+        up_to: {$ref: "#/components/schemas/Version"}
+    BackupHistory:
+      type: object
+      required: [data, reached]
+      properties:
+        data: {type: string, contentEncoding: base64}
+        reached: {$ref: "#/components/schemas/Version"}
+    Reason:
+      type: object
+      properties:
+        reason: {type: string}
+    Suspension:
+      type: object
+      required: [actor, suspended]
+      properties:
+        actor: {type: string}
+        suspended: {type: boolean}
+        reason: {type: string}
+        by: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+    Suspensions:
+      type: object
+      required: [suspensions]
+      properties:
+        suspensions: {type: array, items: {$ref: "#/components/schemas/Suspension"}}
+    NewToken:
+      type: object
+      required: [subject, roles]
+      properties:
+        subject: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        prefixes: {type: array, items: {type: string}}
+        ttl_s: {type: integer, format: int64, description: "A day if absent."}
+    Token:
+      type: object
+      required: [token, id, expires]
+      properties:
+        token: {type: string}
+        id: {type: string}
+        expires: {$ref: "#/components/schemas/Time"}
+    Revocation:
+      type: object
+      description: It has an id or a subject.
+      properties:
+        id: {type: string}
+        subject: {type: string}
+        reason: {type: string}
+    RoleRule:
+      type: object
+      required: [claim, value, roles]
+      properties:
+        claim: {type: string}
+        value: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        prefixes: {type: array, items: {type: string}}
+    Provider:
+      type: object
+      required: [issuer, audience, rules]
+      properties:
+        issuer: {type: string}
+        audience: {type: string}
+        subject_claim: {type: string}
+        subject_prefix: {type: string}
+        rules: {type: array, items: {$ref: "#/components/schemas/RoleRule"}}
+        reason: {type: string}
+    SignInChange:
+      type: object
+      required: [version, time, generation]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        generation: {type: integer, format: int64}
+    NodeStatus:
+      type: object
+      required: [name, zone, up, clock_offset_ms, shards_led, disk_free_bytes, disk_full, stored_bytes, cpu_s, elections]
+      properties:
+        name: {type: string}
+        zone: {type: string}
+        up: {type: boolean}
+        clock_offset_ms: {type: number}
+        shards_led: {type: integer, format: int64}
+        disk_free_bytes: {type: integer, format: int64}
+        disk_full: {type: boolean}
+        stored_bytes: {type: integer, format: int64}
+        cpu_s: {type: number}
+        elections: {type: integer, format: int64}
+    ReplicaStatus:
+      type: object
+      required: [node, state, term, applied_index]
+      properties:
+        node: {type: string}
+        state: {type: string}
+        term: {type: integer, format: int64}
+        applied_index: {type: integer, format: int64}
+        waiting_for: {type: array, items: {type: string}}
+    GroupStatus:
+      type: object
+      required: [first_shard, last_shard, replicas]
+      properties:
+        first_shard: {type: integer, format: int64}
+        last_shard: {type: integer, format: int64}
+        leader: {type: string}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+    Status:
+      type: object
+      required: [cluster, shards, shards_available, nodes, groups]
+      properties:
+        cluster: {type: string}
+        shards: {type: integer, format: int64}
+        shards_available: {type: integer, format: int64}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+    NodeAddress:
+      type: object
+      required: [name, grpc, http]
+      properties:
+        name: {type: string}
+        grpc: {type: string}
+        http: {type: string}
+    GroupRoute:
+      type: object
+      required: [first_shard, replicas]
+      properties:
+        first_shard: {type: integer, format: int64}
+        replicas: {type: array, items: {type: integer, format: int64}, description: "Indexes into nodes, the likeliest leader first."}
+    Routes:
+      type: object
+      required: [shards, nodes, groups, routes_epoch]
+      properties:
+        shards: {type: integer, format: int64}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupRoute"}}
+        routes_epoch: {type: integer}
+    Vouched:
+      type: object
+      required: [shards]
+      properties:
+        shards: {type: integer, format: int64}
+        risk: {type: string}
+    Probe:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ok]}

@@ -74,19 +74,24 @@ func (c *Client) Rollback(ctx context.Context, id string) (*recantpb.Rollback, e
 // WaitRollback returns a rollback's status once it is neither planning nor running. If progress
 // is not nil, it is called with each status before that.
 func (c *Client) WaitRollback(ctx context.Context, id string, progress func(*recantpb.Rollback)) (*recantpb.Rollback, error) {
+	return await(ctx, c, "rollback "+id, progress, func() (*recantpb.Rollback, error) { return c.Rollback(ctx, id) })
+}
+
+// await polls a job's status until it is neither planning nor running.
+func await[Status interface{ GetState() recantpb.RollbackState }](ctx context.Context, c *Client, job string, progress func(Status), poll func() (Status, error)) (none Status, _ error) {
 	for pause := firstPoll; ; pause = min(2*pause, maxPoll) {
-		status, err := c.Rollback(ctx, id)
+		status, err := poll()
 		if err != nil {
-			return nil, err
+			return none, err
 		}
-		if status.State != recantpb.RollbackState_ROLLBACK_STATE_PLANNING && status.State != recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+		if state := status.GetState(); state != recantpb.RollbackState_ROLLBACK_STATE_PLANNING && state != recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
 			return status, nil
 		}
 		if progress != nil {
 			progress(status)
 		}
 		if !c.sleep(ctx, pause) {
-			return nil, callError(ctx, recantpb.Errorf(CodeUnavailable, "stopped waiting for rollback %s, which goes on", id))
+			return none, callError(ctx, recantpb.Errorf(CodeUnavailable, "stopped waiting for %s, which goes on", job))
 		}
 	}
 }

@@ -57,13 +57,16 @@ type Record struct {
 	Actor   string
 	// Value is compact JSON, or nil if the key is absent.
 	Value []byte
+	// OpenConflicts names the rollbacks in which the key has an open conflict, so that its value may
+	// be built on a bad one. Only Get and GetMany fill it in, and it can lag by some seconds.
+	OpenConflicts []string
 }
 
 // Ref names the record's version, for declaring it as read.
 func (r Record) Ref() Ref { return Ref{Key: r.Key, Version: r.Version} }
 
 func recordOf(r *recantpb.Record) Record {
-	record := Record{Key: r.Key, Version: Version(r.Version), Actor: r.Actor}
+	record := Record{Key: r.Key, Version: Version(r.Version), Actor: r.Actor, OpenConflicts: r.OpenConflicts}
 	if len(r.Value) > 0 {
 		record.Value = r.Value
 	}

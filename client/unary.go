@@ -34,12 +34,17 @@ var mutating = map[string]bool{
 	recantpb.Recant_CreateJoinToken_FullMethodName: true,
 	recantpb.Recant_ChangeNode_FullMethodName:      true,
 	recantpb.Recant_Configure_FullMethodName:       true,
+
+	recantpb.Recant_Resolve_FullMethodName:           true,
+	recantpb.Recant_CreateResolution_FullMethodName:  true,
+	recantpb.Recant_CancelResolution_FullMethodName:  true,
+	recantpb.Recant_SetSecondOperator_FullMethodName: true,
 }
 
 type idempotencyKey struct{}
 
-// WithIdempotencyKey returns a context that makes it safe to repeat [Client.CreateRollback] in a
-// later call, for ten minutes. Writes have their own field for this.
+// WithIdempotencyKey returns a context that makes it safe to repeat [Client.CreateRollback],
+// [Client.Resolve] or [Client.CreateResolution] in a later call, for ten minutes. Writes have their own field for this.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, idempotencyKey{}, key)
 }

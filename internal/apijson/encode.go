@@ -28,6 +28,7 @@ var encodeOptions = json.JoinOptions(
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(conflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm),
+		resolveForms,
 		as(routesForm), as(statusForm), as(joinTokenForm), as(nodeProgressForm), as(settingsForm),
 	)),
 )

@@ -10,7 +10,8 @@ import (
 type Failure struct {
 	Error *recantpb.Error `json:"error"`
 	// Version is that of the deletion, when a record is not found because it was deleted.
-	Version version `json:"version,omitzero"`
+	Version       version  `json:"version,omitzero"`
+	OpenConflicts []string `json:"open_conflicts,omitempty"`
 }
 
 // NotFound returns the reply to a read of one record that has no value.
@@ -19,7 +20,7 @@ func NotFound(r *recantpb.Record) Failure {
 	if r.Version != 0 {
 		state = "was deleted"
 	}
-	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version)}
+	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version), r.OpenConflicts}
 }
 
 // Result is the outcome of one write.
@@ -57,13 +58,14 @@ func refForm(r *recantpb.Ref) ref { return ref{r.Key, version(r.Version)} }
 
 func recordForm(r *recantpb.Record) any {
 	return struct {
-		Key     string          `json:"key"`
-		Version version         `json:"version,omitzero"`
-		Time    instant         `json:"time,omitzero"`
-		Actor   string          `json:"actor,omitzero"`
-		Value   jsontext.Value  `json:"value,omitzero"`
-		Error   *recantpb.Error `json:"error,omitzero"`
-	}{r.Key, version(r.Version), instant(r.Version), r.Actor, document(r.Value), r.Error}
+		Key           string          `json:"key"`
+		Version       version         `json:"version,omitzero"`
+		Time          instant         `json:"time,omitzero"`
+		Actor         string          `json:"actor,omitzero"`
+		Value         jsontext.Value  `json:"value,omitzero"`
+		Error         *recantpb.Error `json:"error,omitzero"`
+		OpenConflicts []string        `json:"open_conflicts,omitempty"`
+	}{r.Key, version(r.Version), instant(r.Version), r.Actor, document(r.Value), r.Error, r.OpenConflicts}
 }
 
 func changeForm(c *recantpb.Change) any {

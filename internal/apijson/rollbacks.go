@@ -41,6 +41,7 @@ func rollbackForm(r *recantpb.Rollback) any {
 		State      string             `json:"state"`
 		Select     *recantpb.Selector `json:"select,omitzero"`
 		StartedBy  string             `json:"started_by,omitzero"`
+		PlannedBy  string             `json:"planned_by,omitzero"`
 		Reason     string             `json:"reason,omitzero"`
 		Cut        version            `json:"cut,omitzero"`
 		Counts     counts             `json:"counts"`
@@ -49,7 +50,7 @@ func rollbackForm(r *recantpb.Rollback) any {
 		Groups     []any              `json:"groups,omitempty"`
 		TracedTo   version            `json:"traced_to,omitzero"`
 	}{
-		r.Id, Name(r.State), r.Select, r.StartedBy, r.Reason, version(r.Cut),
+		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
 		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo),
 	}
 }
@@ -113,10 +114,17 @@ func conflictDetailForm(d *recantpb.ConflictDetail) any {
 		BeforeVersion  version            `json:"before_version,omitzero"`
 		Current        jsontext.Value     `json:"current,omitzero"`
 		CurrentVersion version            `json:"current_version,omitzero"`
+		Bad            jsontext.Value     `json:"bad,omitzero"`
+		BadVersion     version            `json:"bad_version,omitzero"`
+		Merged         jsontext.Value     `json:"merged,omitzero"`
+		NoMerge        string             `json:"no_merge,omitzero"`
+		Involved       involved           `json:",embed"`
 		Cursor         string             `json:"cursor,omitzero"`
 	}{
 		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
 		document(d.Before.GetValue()), version(d.Before.GetVersion()),
-		document(d.Current.GetValue()), version(d.Current.GetVersion()), d.Cursor,
+		document(d.Current.GetValue()), version(d.Current.GetVersion()),
+		document(d.Bad.GetValue()), version(d.Bad.GetVersion()),
+		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields}, d.Cursor,
 	}
 }

@@ -22,7 +22,7 @@ type handler struct {
 // route is one method on one path.
 type route struct {
 	method string
-	// pattern is a path in which "{id}" stands for one segment and a final "{name...}" for all the rest.
+	// pattern is a path in which "{id}" and "{name}" stand for one segment, and a final "{name...}" for all the rest.
 	pattern string
 	serve   func(w http.ResponseWriter, r *http.Request, vars pathVars)
 }
@@ -32,7 +32,7 @@ type pathVars struct{ id, name string }
 // New returns the handler for a node's client port. It serves metrics at /metrics.
 func New(s *service.Service, metrics http.Handler) http.Handler {
 	h := &handler{service: s}
-	h.routes = append(h.calls(),
+	h.routes = append(slices.Concat(h.calls(), h.resolveCalls()),
 		route{http.MethodGet, "/healthz", h.probe(func() error { return nil })},
 		route{http.MethodGet, "/readyz", h.probe(s.Ready)},
 		route{http.MethodGet, "/metrics", func(w http.ResponseWriter, r *http.Request, _ pathVars) {
@@ -73,6 +73,8 @@ func match(pattern, path string) (vars pathVars, ok bool) {
 		got, restOfPath, pathGoesOn := strings.Cut(path, "/")
 		if want == "{id}" && got != "" {
 			vars.id = got
+		} else if want == "{name}" && got != "" {
+			vars.name = got
 		} else if want != got {
 			return vars, false
 		}

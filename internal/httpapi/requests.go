@@ -41,14 +41,6 @@ func rollbackKeysRequest(in *input) *recantpb.ListRollbackKeysRequest {
 	return &recantpb.ListRollbackKeysRequest{Id: in.id, Outcome: enum[recantpb.Outcome](q, "outcome"), Limit: q.limit(), Cursor: q.text("cursor")}
 }
 
-func conflictsRequest(in *input) *recantpb.ListConflictsRequest {
-	q := &in.query
-	return &recantpb.ListConflictsRequest{
-		Id: in.id, Kind: enum[recantpb.ConflictKind](q, "kind"), State: enum[recantpb.ConflictState](q, "state"),
-		Prefix: q.text("prefix"), Limit: q.limit(), Cursor: q.text("cursor"),
-	}
-}
-
 func conflictRequest(in *input) *recantpb.GetConflictRequest {
 	return &recantpb.GetConflictRequest{Id: in.id, Key: in.name, Limit: in.query.limit(), Cursor: in.query.text("cursor")}
 }

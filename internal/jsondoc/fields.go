@@ -38,8 +38,21 @@ func walkFields(path []string, before, after []byte, yield func(FieldChange) boo
 		return yield(FieldChange{path, before, after})
 	}
 	path = slices.Grow(path, 1)
-	unmatched := maps.Collect(membersOf(after))
-	for name, value := range membersOf(before) {
+	// Most edits keep the members' order, and as far as they do there is nothing to look up.
+	inBefore, inAfter := 1, 1
+	for before[inBefore] != '}' && after[inAfter] != '}' {
+		was, nextBefore := memberAt(before, inBefore)
+		is, nextAfter := memberAt(after, inAfter)
+		if !bytes.Equal(was.name, is.name) {
+			break
+		}
+		if !bytes.Equal(was.value, is.value) && !walkFields(append(path, string(was.name)), was.value, is.value, yield) {
+			return false
+		}
+		inBefore, inAfter = nextBefore, nextAfter
+	}
+	unmatched := maps.Collect(membersFrom(after, inAfter))
+	for name, value := range membersFrom(before, inBefore) {
 		if !walkFields(append(path, name), value, unmatched[name], yield) {
 			return false
 		}
@@ -48,7 +61,7 @@ func walkFields(path []string, before, after []byte, yield func(FieldChange) boo
 	if len(unmatched) == 0 {
 		return true
 	}
-	for name := range membersOf(after) {
+	for name := range membersFrom(after, inAfter) {
 		if !walkFields(append(path, name), nil, unmatched[name], yield) {
 			return false
 		}
@@ -56,16 +69,13 @@ func walkFields(path []string, before, after []byte, yield func(FieldChange) boo
 	return true
 }
 
-func membersOf(object []byte) iter.Seq2[string, []byte] {
+func membersFrom(object []byte, start int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for at := 1; object[at] != '}'; {
-			var scratch []byte
-			value := skipString(object, at) + 1
-			end := skipValue(object, value)
-			if !yield(string(unquote(&scratch, object[at:value-1])), object[value:end:end]) {
+		for at := start; object[at] != '}'; {
+			var m member
+			if m, at = memberAt(object, at); !yield(string(m.name), m.value) {
 				return
 			}
-			at = nextMember(object, end)
 		}
 	}
 }

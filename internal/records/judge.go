@@ -93,20 +93,33 @@ func (j *judge) checkSuspension(actor, via string) (*recantpb.Error, error) {
 	if actor == j.allowed {
 		return nil, nil
 	}
+	rejection, err := CheckSuspension(j.writer, actor, via)
+	if rejection == nil && err == nil {
+		j.allowed = actor
+	}
+	return rejection, err
+}
+
+// CheckSuspension returns the rejection of a change whose actor or via is suspended, or nil.
+func CheckSuspension(w *store.Writer, actor, via string) (*recantpb.Error, error) {
 	for _, name := range [...]string{actor, via} {
 		if name == "" {
 			continue
 		}
-		row, err := j.writer.Row(store.Suspensions, name)
+		row, err := w.Row(store.Suspensions, name)
 		if err != nil {
 			return nil, err
 		}
 		if len(row) > 0 && row[0] == 1 {
-			return recantpb.Errorf(recantpb.Code_CODE_ACTOR_SUSPENDED, "%q is suspended; an operator can lift that with `recant actor resume`", name), nil
+			return Suspended(name), nil
 		}
 	}
-	j.allowed = actor
 	return nil, nil
+}
+
+// Suspended returns the rejection of a suspended actor's change.
+func Suspended(name string) *recantpb.Error {
+	return recantpb.Errorf(recantpb.Code_CODE_ACTOR_SUSPENDED, "%q is suspended; an operator can lift that with `recant actor resume`", name)
 }
 
 func (j *judge) leavesAsIs(write *recantpb.Write, head store.Record) bool {

@@ -135,5 +135,8 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 		record.Key, record.Version, record.Actor, record.Value = req.Keys[i], uint64(stored.Version), stored.Actor, stored.Value
 		resp.Records, size = append(resp.Records, record), size+len(stored.Value)
 	}
+	if req.AsOf == 0 && s.mark != nil {
+		s.mark(r.ID(), resp.Records)
+	}
 	return resp, nil
 }

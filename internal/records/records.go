@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/wire"
@@ -33,7 +34,12 @@ type Records struct {
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
+	mark        func(cluster.GroupID, []*recantpb.Record)
 }
+
+// MarkWith has mark add to the records of each linearizable read, on their group's leader. It must
+// be called before the node runs.
+func (s *Records) MarkWith(mark func(cluster.GroupID, []*recantpb.Record)) { s.mark = mark }
 
 // New registers the record methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Records {

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -26,22 +27,36 @@ func (s *Rollbacks) ListConflicts(ctx context.Context, by records.Author, req *r
 	if err := target.CheckText("prefix", req.GetPrefix(), recantpb.MaxKeyBytes); err != nil {
 		return nil, err
 	}
-	filter := fmt.Appendf(nil, "conflicts %d %d %q", req.GetKind(), req.GetState(), req.GetPrefix())
-	l, err := s.openTraced(ctx, by.After, req.GetId(), filter, req.GetCursor())
+	filter := req.Filter()
+	query, err := filter.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	conflicts, next, err := fillPage(l.at.Key, pageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
-		resp, err := s.conflicts.Call(ctx, s.homeGroup(l.pass), &pb.ConflictsRequest{
-			Pass: l.pass, AsOf: uint64(l.at.AsOf), Kind: req.GetKind(), State: req.GetState(), Prefix: req.GetPrefix(),
-			From: from, Limit: limit, Caller: by.Subject,
-		})
-		return resp.GetConflicts(), resp.GetNext(), err
-	})
+	l, err := s.openTraced(ctx, by.After, req.GetId(), fmt.Appendf(query, "conflicts %d", req.GetAsOf()), req.GetCursor(), hlc.Timestamp(req.GetAsOf()))
+	if err != nil {
+		return nil, err
+	}
+	pageOf := s.pageOfTrace
+	if review.NewFilter(filter).NeedsProfile() {
+		pageOf = s.pageOfDockets
+	}
+	conflicts, next, err := pageOf(ctx, l.scope(filter, by), l.at.Key, pageRows(req.GetLimit()))
 	if err != nil {
 		return nil, err
 	}
 	return &recantpb.ListConflictsResponse{AsOf: uint64(l.at.AsOf), Conflicts: conflicts, Cursor: l.cursorAt(next)}, nil
+}
+
+// pageOfTrace is fillPage for a filter by kind, state and prefix alone.
+func (s *Rollbacks) pageOfTrace(ctx context.Context, scope *pb.Scope, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+	f := scope.GetFilter()
+	return fillPage(from, limit, func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+		resp, err := s.conflicts.Call(ctx, s.homeGroup(scope.GetPass()), &pb.ConflictsRequest{
+			Pass: scope.GetPass(), AsOf: scope.GetAsOf(), Kind: f.GetKind(), State: f.GetState(), Prefix: f.GetPrefix(),
+			From: from, Limit: limit, Caller: scope.GetCaller(),
+		})
+		return resp.GetConflicts(), resp.GetNext(), err
+	})
 }
 
 func (s *Rollbacks) handleConflicts(ctx context.Context, r *replica.Replica, req *pb.ConflictsRequest) (*pb.ConflictsResponse, error) {
@@ -78,32 +93,44 @@ func (s *Rollbacks) GetConflict(ctx context.Context, by records.Author, req *rec
 	if err := target.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
 		return nil, err
 	}
-	l, err := s.openTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "conflict %q", key), req.GetCursor())
+	l, err := s.openTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "conflict %q", key), req.GetCursor(), 0)
 	if err != nil {
 		return nil, err
 	}
-	limit := pageRows(req.GetLimit())
-	entry, err := s.conflict.Call(ctx, s.homeGroup(l.pass), &pb.ConflictRequest{Pass: l.pass, AsOf: uint64(l.at.AsOf), Key: key, After: uint64(l.at.Version)})
+	entry, err := s.entryOf(ctx, l, key)
 	if err != nil {
 		return nil, err
 	}
-	if entry.GetConflict() == nil {
-		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%.40q is not in the conflict list of rollback %s", key, l.rec.ID)
-	}
-	page, err := s.expand.Call(ctx, s.rt.Layout().GroupOf(key), &pb.ExpandRequest{
-		Targets: l.rec.targets(), Key: key, AsOf: uint64(l.at.AsOf), Ranges: entry.GetFlagged(), Limit: limit, Caller: by.Subject,
-	})
-	before, beforeErr := s.read(ctx, key, hlc.Timestamp(entry.GetOnset()-1))
-	current, currentErr := s.read(ctx, key, l.at.AsOf)
-	if err := cmp.Or(err, beforeErr, currentErr); err != nil {
+	g, asOf := s.rt.Layout().GroupOf(key), uint64(l.at.AsOf)
+	detail, err := s.examine.Call(ctx, g, &pb.ExamineRequest{Targets: l.rec.targets(), AsOf: asOf, Entry: entry, Caller: by.Subject})
+	if err != nil {
 		return nil, err
 	}
-	detail := &recantpb.ConflictDetail{AsOf: uint64(l.at.AsOf), Conflict: entry.GetConflict(), Changes: page.GetChanges(), Before: before, Current: current}
+	expand := &pb.ExpandRequest{Targets: l.rec.targets(), Key: key, AsOf: asOf, Limit: pageRows(req.GetLimit()), Caller: by.Subject}
+	for _, versions := range entry.GetFlagged() {
+		if after := max(versions.GetAfter(), uint64(l.at.Version)); after < versions.GetUpTo() {
+			expand.Ranges = append(expand.Ranges, &pb.Range{After: after, UpTo: versions.GetUpTo()})
+		}
+	}
+	page, err := s.expand.Call(ctx, g, expand)
+	if err != nil {
+		return nil, err
+	}
+	detail.Changes = page.GetChanges()
 	if page.GetNext() != 0 {
 		l.at.Version = hlc.Timestamp(page.GetNext() - 1)
 		detail.Cursor = l.cursor()
 	}
 	return detail, nil
+}
+
+// entryOf returns what the trace knows of a key, which must be in the list.
+func (s *Rollbacks) entryOf(ctx context.Context, l *list, key string) (*pb.ConflictResponse, error) {
+	entry, err := s.conflict.Call(ctx, s.homeGroup(l.pass), &pb.ConflictRequest{Pass: l.pass, AsOf: uint64(l.at.AsOf), Key: key})
+	if err == nil && entry.GetConflict() == nil {
+		err = notListed(l.rec.ID, key)
+	}
+	return entry, err
 }
 
 func (s *Rollbacks) handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
@@ -116,11 +143,9 @@ func (s *Rollbacks) handleConflict(ctx context.Context, r *replica.Replica, req 
 	if err != nil {
 		return nil, err
 	}
-	resp := &pb.ConflictResponse{Conflict: h.Conflict(asOf), Onset: uint64(h.Onset(asOf))}
+	resp := &pb.ConflictResponse{Conflict: h.Conflict(asOf), Onset: uint64(h.Onset(asOf)), FirstTainted: uint64(h.FirstTainted(asOf))}
 	for _, versions := range h.Flagged(asOf) {
-		if after := max(uint64(versions.After), req.GetAfter()); after < uint64(versions.UpTo) {
-			resp.Flagged = append(resp.Flagged, &pb.Range{After: after, UpTo: uint64(versions.UpTo)})
-		}
+		resp.Flagged = append(resp.Flagged, &pb.Range{After: uint64(versions.After), UpTo: uint64(versions.UpTo)})
 	}
 	return resp, nil
 }

@@ -47,6 +47,9 @@ func (s *Rollbacks) ControlRollback(ctx context.Context, by records.Author, req 
 			return nil, refusal(rec, req.GetAction(), t.from)
 		}
 		if req.GetAction() == recantpb.RollbackAction_ROLLBACK_ACTION_START {
+			if err := s.checkSecondOperator(ctx, by, rec); err != nil {
+				return nil, err
+			}
 			rec.StartedBy, rec.Via = author.GetActor(), author.GetVia()
 		}
 		rec.Totals = totals{Targets: rec.Totals.Targets} // all that a plan knows for certain of the real pass

@@ -32,6 +32,11 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 			return status, err
 		}
 	}
+	if req.GetDryRun() {
+		rec.PlannedBy = rec.StartedBy
+	} else if err := s.checkSecondOperator(ctx, by, nil); err != nil {
+		return nil, err
+	}
 	if err := s.checkNamed(ctx, rec.selector); err != nil {
 		return nil, err
 	}

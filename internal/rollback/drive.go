@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/route"
 )
 
 const (
@@ -77,19 +79,28 @@ func (h *home) finish(ctx context.Context, rec *record) error {
 	return nil
 }
 
-// decideAll keeps every group working until it is done or ctx ends. One that is down delays no other.
 func (h *home) decideAll(ctx context.Context, rec *record) []*pb.Tally {
 	req := &pb.DecideRequest{Pass: rec.pass(), Targets: rec.targets(), Order: uint64(rec.version), Author: rec.starter(), Reason: rec.Reason}
-	groups := h.targetGroups(req.GetTargets())
-	tallies := make([]*pb.Tally, len(groups))
+	return untilDone(ctx, h, rec.key(), h.targetGroups(req.GetTargets()), h.decide, req)
+}
+
+// progressReport is a group's reply after a spell of work.
+type progressReport interface {
+	route.Message
+	GetDone() bool
+}
+
+// untilDone keeps every group working until it is done or ctx ends. One that is down delays no other.
+func untilDone[Req route.Message, Resp progressReport](ctx context.Context, h *home, what string, groups []cluster.GroupID, work *route.Method[Req, Resp], req Req) []Resp {
+	reports := make([]Resp, len(groups))
 	var wg sync.WaitGroup
 	for i, g := range groups {
 		wg.Go(func() {
-			for !tallies[i].GetDone() && ctx.Err() == nil {
-				h.persist(ctx, rec.key(), func() error {
-					tally, err := h.decide.Call(ctx, g, req)
+			for !reports[i].GetDone() && ctx.Err() == nil {
+				h.persist(ctx, what, func() error {
+					report, err := work.Call(ctx, g, req)
 					if err == nil {
-						tallies[i] = tally
+						reports[i] = report
 					}
 					return err
 				})
@@ -97,7 +108,7 @@ func (h *home) decideAll(ctx context.Context, rec *record) []*pb.Tally {
 		})
 	}
 	wg.Wait()
-	return tallies
+	return reports
 }
 
 // traceAlongside keeps the trace near the present without saving it, so that most keys' spans are

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
 
@@ -28,6 +29,9 @@ type home struct {
 	woken   chan struct{}
 	tasks   map[string]task // by key; only for the goroutine in lead
 
+	marks    *marks
+	profiles review.Cache
+
 	mu      sync.Mutex
 	tracers map[string]*tracer // by their rows' prefix; nil once the term is over
 	wg      sync.WaitGroup
@@ -41,7 +45,7 @@ type task struct {
 func (s *Rollbacks) lead(ctx context.Context, r *replica.Replica) {
 	h := &home{
 		Rollbacks: s, ctx: ctx, replica: r, woken: make(chan struct{}, 1),
-		tasks: map[string]task{}, tracers: map[string]*tracer{},
+		tasks: map[string]task{}, tracers: map[string]*tracer{}, marks: newMarks(),
 	}
 	// Only after this does the store hold all that earlier leaders wrote.
 	if !s.persist(ctx, "taking over rollbacks", func() error { _, err := r.Confirm(ctx); return err }) {
@@ -49,6 +53,7 @@ func (s *Rollbacks) lead(ctx context.Context, r *replica.Replica) {
 	}
 	s.homes.Store(r.ID(), h)
 	defer h.close()
+	h.wg.Go(func() { s.persist(ctx, "reading open conflicts", h.loadMarks) })
 	for s.persist(ctx, "reading system records", h.review) {
 		select {
 		case <-h.woken:
@@ -86,7 +91,7 @@ func signal(c chan<- struct{}) {
 // review gives each system record a task for its newest version.
 func (h *home) review() error {
 	g := h.replica.Store()
-	for _, prefix := range []string{suspensionPrefix, recordPrefix} {
+	for _, prefix := range []string{suspensionPrefix, recordPrefix, resolutionPrefix} {
 		for key, err := range g.Keys(prefix, prefix) {
 			if err != nil {
 				return err
@@ -110,8 +115,11 @@ func (h *home) replaceTask(key string, version hlc.Timestamp) {
 	ctx, stop := context.WithCancel(h.ctx)
 	h.tasks[key] = task{version, stop}
 	run := h.drive
-	if strings.HasPrefix(key, suspensionPrefix) {
+	switch {
+	case strings.HasPrefix(key, suspensionPrefix):
 		run = h.enforce
+	case strings.HasPrefix(key, resolutionPrefix):
+		run = h.driveResolution
 	}
 	h.wg.Go(func() {
 		defer stop()
@@ -168,5 +176,6 @@ func (h *home) tracerOf(p *pb.Pass) (*tracer, error) {
 	}
 	h.tracers[traceRows(p)] = t
 	h.wg.Go(t.run)
+	h.wg.Go(t.courier.run)
 	return t, nil
 }

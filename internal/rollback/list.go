@@ -3,7 +3,10 @@ package rollback
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/cursor"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -42,9 +45,13 @@ func (s *Rollbacks) openList(ctx context.Context, id string, filter []byte, text
 	return l, s.rt.Clock().Admit(ctx, l.at.AsOf)
 }
 
-// openTraced is openList for a list that is read from the trace. The first page fixes its moment.
-func (s *Rollbacks) openTraced(ctx context.Context, after hlc.Timestamp, id string, filter []byte, text string) (*list, error) {
+// openTraced is openList for a list that is read from the trace. The first page fixes its moment,
+// which is asOf or, given zero, the present.
+func (s *Rollbacks) openTraced(ctx context.Context, after hlc.Timestamp, id string, filter []byte, text string, asOf hlc.Timestamp) (*list, error) {
 	l, err := s.openList(ctx, id, filter, text)
+	if err == nil && l.at.AsOf == 0 && asOf != 0 {
+		l.at.AsOf, err = asOf, s.rt.Clock().Admit(ctx, asOf)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +95,25 @@ func fillPage[Row interface{ GetKey() string }](from string, limit uint32, fetch
 			return page, "", nil
 		}
 	}
+}
+
+// shareOf returns how many rows to ask of each group. Keys spread evenly, so a little over its share
+// from each nearly always fills the page.
+func shareOf(limit uint32, groups []cluster.GroupID) uint32 {
+	return min(limit, limit/uint32(len(groups))*5/4+16)
+}
+
+// mergeByKey returns the groups' rows below next, the first key that some group has not looked at.
+func mergeByKey[Resp partial, Row interface{ GetKey() string }](resps map[cluster.GroupID]Resp, rowsOf func(Resp) []Row) (rows []Row, next string) {
+	for _, resp := range resps {
+		rows = append(rows, rowsOf(resp)...)
+		if stop := resp.GetNext(); stop != "" && (next == "" || stop < next) {
+			next = stop
+		}
+	}
+	rows = slices.DeleteFunc(rows, func(row Row) bool { return next != "" && row.GetKey() >= next })
+	slices.SortFunc(rows, func(a, b Row) int { return strings.Compare(a.GetKey(), b.GetKey()) })
+	return rows, next
 }
 
 // admits reports whether a value passes a filter, which is open if it is zero.

@@ -3,12 +3,9 @@ package rollback
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -26,29 +23,16 @@ func (s *Rollbacks) ListRollbackKeys(ctx context.Context, by records.Author, req
 	}
 	groups := s.targetGroups(l.rec.targets())
 	keys, next, err := fillPage(l.at.Key, pageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.KeyOutcome, string, error) {
-		// Keys spread evenly, so a little over its share from each group nearly always fills the page.
-		share := min(limit, limit/uint32(len(groups))*5/4+16)
-		return mergeOutcomes(s.outcomes.CallAll(ctx, toEach(groups, &pb.OutcomesRequest{
-			Pass: l.pass, Outcome: req.GetOutcome(), From: from, Limit: share, Caller: by.Subject,
-		})))
+		resps, err := s.outcomes.CallAll(ctx, toEach(groups, &pb.OutcomesRequest{
+			Pass: l.pass, Outcome: req.GetOutcome(), From: from, Limit: shareOf(limit, groups), Caller: by.Subject,
+		}))
+		keys, next := mergeByKey(resps, (*pb.OutcomesResponse).GetKeys)
+		return keys, next, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &recantpb.ListRollbackKeysResponse{Keys: keys, Cursor: l.cursorAt(next)}, nil
-}
-
-// mergeOutcomes returns the keys below next, the first that some group has not looked at.
-func mergeOutcomes(resps map[cluster.GroupID]*pb.OutcomesResponse, err error) (keys []*recantpb.KeyOutcome, next string, _ error) {
-	for _, resp := range resps {
-		keys = append(keys, resp.GetKeys()...)
-		if stop := resp.GetNext(); stop != "" && (next == "" || stop < next) {
-			next = stop
-		}
-	}
-	keys = slices.DeleteFunc(keys, func(k *recantpb.KeyOutcome) bool { return next != "" && k.GetKey() >= next })
-	slices.SortFunc(keys, func(a, b *recantpb.KeyOutcome) int { return strings.Compare(a.GetKey(), b.GetKey()) })
-	return keys, next, err
 }
 
 func (s *Rollbacks) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb.OutcomesRequest) (*pb.OutcomesResponse, error) {

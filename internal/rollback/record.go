@@ -35,6 +35,7 @@ type document struct {
 	Cut       string         `json:"cut"`
 	StartedBy string         `json:"started_by"`
 	Via       string         `json:"via,omitzero"`
+	PlannedBy string         `json:"planned_by,omitzero"`
 	Reason    string         `json:"reason,omitzero"`
 	// Request is a digest of the request that created it, to tell a retry from a reused key.
 	Request string `json:"request"`

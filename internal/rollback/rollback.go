@@ -1,10 +1,11 @@
 // Package rollback undoes a chosen set of changes while traffic goes on, lists what was built on
-// them, and suspends actors.
+// them, resolves those conflicts, and suspends actors.
 //
 // A rollback is a system record. The leader of that record's group, its home, drives it and keeps
 // nothing that it cannot read back. Each group decides its own keys in small chunks; a chunk's
 // reverts, outcomes and cursor commit together, so repeating one after any crash does nothing. The
-// trace (package trace) runs at the home and never holds up a write.
+// trace (package trace) runs at the home and never holds up a write. A courier copies its
+// conflicts to a docket in each key's own group, where they are filtered, counted and resolved in bulk.
 package rollback
 
 import (
@@ -49,6 +50,7 @@ type Rollbacks struct {
 	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
 	missing     *route.Method[*pb.Refs, *pb.Refs]
 	expand      *route.Method[*pb.ExpandRequest, *pb.ExpandResponse]
+	resolving
 
 	homes sync.Map // cluster.GroupID to *home, for the groups that this node leads
 	// followTurn is held by the one complete rollback on this node that is being followed.
@@ -73,8 +75,42 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.
 	s.pull = route.Register(rt, "rollback.pull", route.Leader, s.handlePull)
 	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
 	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand)
+	s.registerResolving()
+	recs.MarkWith(s.markConflicts)
 	host.OnLead(s.lead)
 	return s
+}
+
+// resolving is the calls behind reviews and resolves.
+type resolving struct {
+	// Calls to a rollback's home.
+	filed *route.Method[*pb.TraceRequest, *pb.TraceResponse]
+	taint *route.Method[*pb.TaintRequest, *pb.TaintResponse]
+	// Calls to any group's leader.
+	file    *route.Method[*pb.FileRequest, *pb.Stamp]
+	survey  *route.Method[*pb.SurveyRequest, *pb.SurveyResponse]
+	sample  *route.Method[*pb.SampleRequest, *pb.SampleResponse]
+	resolve *route.Method[*pb.ResolveOneRequest, *pb.Stamp]
+	settle  *route.Method[*pb.SettleRequest, *pb.Settled]
+	settled *route.Method[*pb.SettledRequest, *pb.Settled]
+	skips   *route.Method[*pb.SkipsRequest, *pb.SkipsResponse]
+	// Calls that read history on any replica.
+	examine *route.Method[*pb.ExamineRequest, *recantpb.ConflictDetail]
+	retrace *route.Method[*pb.RetraceRequest, *pb.RetraceResponse]
+}
+
+func (s *Rollbacks) registerResolving() {
+	s.filed = route.Register(s.rt, "rollback.filed", route.Leader, s.handleFiled)
+	s.taint = route.Register(s.rt, "rollback.taint", route.Leader, s.handleTaint)
+	s.file = route.Register(s.rt, "rollback.file", route.Leader, s.handleFile)
+	s.survey = route.Register(s.rt, "rollback.survey", route.Leader, s.handleSurvey)
+	s.sample = route.Register(s.rt, "rollback.sample", route.Leader, s.handleSample)
+	s.resolve = route.Register(s.rt, "rollback.resolve", route.Leader|route.Writes, s.handleResolve)
+	s.settle = route.Register(s.rt, "rollback.settle", route.Leader, s.handleSettle)
+	s.settled = route.Register(s.rt, "rollback.settled", route.Leader, handleSettled)
+	s.skips = route.Register(s.rt, "rollback.skips", route.Leader, s.handleSkips)
+	s.examine = route.Register(s.rt, "rollback.examine", route.AnyReplica, s.handleExamine)
+	s.retrace = route.Register(s.rt, "rollback.retrace", route.AnyReplica, s.handleRetrace)
 }
 
 // callWork is how long a handler works or waits before it replies with how far it got. Its caller

@@ -35,7 +35,22 @@ func decisionRows(p *pb.Pass) string { return passRows(p) + "d" }
 // traceRows begins the trace's own rows, in the rollback's home.
 func traceRows(p *pb.Pass) string { return passRows(p) + "x" }
 
-// fenceRow holds the version of the rollback's record that last paused or cancelled it.
+// filedRow, in the rollback's home, holds the moment up to which all the dockets can be read.
+func filedRow(p *pb.Pass) string { return passRows(p) + "f" }
+
+// docketRows begins a group's copy of the trace's rows, for those of its keys that have been listed.
+func docketRows(p *pb.Pass) string { return passRows(p) + "c" }
+
+// docketIndex, followed by a rollback's ID, holds the moment of the last delivery to its real docket.
+const docketIndex = "docket/"
+
+// settledRow holds a resolution's pb.Settled, in each group.
+func settledRow(job string) string { return job + "/t" }
+
+// skipRows, followed by a key, holds its recantpb.SkipReason in one byte.
+func skipRows(job string) string { return job + "/s" }
+
+// fenceRow holds the version of a rollback's or a resolution's record that last paused or cancelled it.
 func fenceRow(id string) string { return id + "/f" }
 
 // suspensionRow holds the version of the suspension's record that the group last obeyed.

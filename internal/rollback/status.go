@@ -123,7 +123,7 @@ func (s *Rollbacks) shardsDone(groups []*recantpb.GroupProgress) uint32 {
 func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {
 	met := traced.GetCounts()
 	return &recantpb.Rollback{
-		Id: rec.ID, State: rec.state, Select: rec.selector, StartedBy: rec.StartedBy, Cut: uint64(rec.cut), Reason: rec.Reason,
+		Id: rec.ID, State: rec.state, Select: rec.selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.cut), Reason: rec.Reason,
 		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(),
 		Counts: &recantpb.RollbackCounts{
 			// The groups, the trace and an earlier plan each count the targets as they come to them.

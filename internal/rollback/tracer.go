@@ -25,9 +25,10 @@ const (
 // tracer runs one pass's trace in a goroutine of its own, as far as anybody has asked. So a long
 // sweep outlives the request that began it, and all who wait share it.
 type tracer struct {
-	home  *home
-	rows  rowSpace
-	woken chan struct{}
+	home    *home
+	rows    rowSpace
+	courier *courier
+	woken   chan struct{}
 	// Only for run:
 	trace *trace.Trace
 	keys  int // this trace's part of Rollbacks.tracedKeys
@@ -45,11 +46,21 @@ type news struct {
 	err   error
 }
 
+// tell wakes those who wait, and returns the next news.
+func (n *news) tell(err error) *news {
+	n.err = err
+	close(n.ready)
+	return &news{ready: make(chan struct{})}
+}
+
 func newTracer(h *home, p *pb.Pass, targets *pb.Targets) (*tracer, error) {
 	t := &tracer{home: h, rows: rowSpace{h.replica, traceRows(p)}, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})}}
 	var err error
+	if t.courier, err = newCourier(h, p); err != nil {
+		return nil, err
+	}
 	t.trace, err = trace.Open(trace.Config{
-		Groups: h.rt.Layout().AllGroups(), Source: source{h.Rollbacks, p, targets}, Rows: t.rows,
+		Groups: h.rt.Layout().AllGroups(), Source: source{h.Rollbacks, p, targets}, Rows: t.courier,
 		Pacer: h.budget.Start(budget.Rollback, p.GetId()), MaxKeys: maxTracedKeys, MaxBacklogBytes: maxBacklogBytes,
 	})
 	t.publish(nil)
@@ -81,6 +92,8 @@ func (t *tracer) work(ctx context.Context) error {
 	err := t.trace.Advance(ctx, sweepTo, func() { t.publish(nil) })
 	if err == nil && save {
 		err = t.trace.Save(ctx)
+		t.courier.advance(t.trace.Saved().Through)
+		t.courier.offer()
 	}
 	if t.account() > maxTracedKeys && t.trace.Saved() == t.trace.Progress() {
 		t.unload()
@@ -101,15 +114,14 @@ func (t *tracer) account() int64 {
 }
 
 func (t *tracer) publish(err error) {
+	t.courier.advance(t.trace.Saved().Through)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.trace.Progress(); p.Through > t.seen.Through {
 		t.seen = p
 	}
 	t.savedThrough = t.trace.Saved().Through
-	t.news.err = err
-	close(t.news.ready)
-	t.news = &news{ready: make(chan struct{})}
+	t.news = t.news.tell(err)
 }
 
 func (t *tracer) progress() trace.Progress {
@@ -120,18 +132,23 @@ func (t *tracer) progress() trace.Progress {
 
 // await returns once the trace has passed upTo and, if saved is set, its rows can be read up to there.
 func (t *tracer) await(ctx context.Context, upTo hlc.Timestamp, saved bool) error {
+	return t.home.awaitNews(ctx, func() *news { return t.ask(upTo, saved) })
+}
+
+// awaitNews waits for one news after another, until ask has none to wait for.
+func (h *home) awaitNews(ctx context.Context, ask func() *news) error {
 	for {
-		news := t.ask(upTo, saved)
+		news := ask()
 		if news == nil {
 			return nil
 		}
 		select {
 		case <-news.ready:
-		case <-t.home.ctx.Done():
+		case <-h.ctx.Done():
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if t.home.ctx.Err() != nil {
+		if h.ctx.Err() != nil {
 			return replica.ErrNotLeader
 		}
 		if news.err != nil {

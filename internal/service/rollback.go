@@ -12,6 +12,7 @@ import (
 // Rollbacks runs rollbacks and suspends actors. It judges for itself whether a selector makes sense
 // and whether a rollback's state allows an action.
 type Rollbacks interface {
+	Resolutions
 	CreateRollback(context.Context, records.Author, *recantpb.CreateRollbackRequest) (*recantpb.Rollback, error)
 	ControlRollback(context.Context, records.Author, *recantpb.ControlRollbackRequest) (*recantpb.Rollback, error)
 	GetRollback(context.Context, records.Author, *recantpb.GetRollbackRequest) (*recantpb.Rollback, error)
@@ -117,10 +118,8 @@ func (s *Service) ListRollbackKeys(ctx context.Context, c Caller, req *recantpb.
 // ListConflicts returns a page of a rollback's conflicts, less those outside the caller's prefixes.
 func (s *Service) ListConflicts(ctx context.Context, c Caller, req *recantpb.ListConflictsRequest) (*recantpb.ListConflictsResponse, error) {
 	return serve(ctx, s, c, rule{name: "list_conflicts", anyOf: followers}, func() (*recantpb.ListConflictsResponse, error) {
-		err := cmp.Or(
-			checkRollbackID(req.Id), checkPrefix(req.Prefix), checkEnum("kind", req.Kind, recantpb.ConflictKind_name),
-			checkEnum("state", req.State, recantpb.ConflictState_name), s.openPage(&req.Limit, &req.Cursor))
-		if err == nil && req.Prefix != "" {
+		err := cmp.Or(checkRollbackID(req.Id), checkConflictFilter(req.Filter()), s.openPage(&req.Limit, &req.Cursor))
+		if err == nil && (req.Prefix != "" || len(req.Actors)+len(req.Fields) > 0) {
 			// Whether such a list has a further page would tell of keys outside.
 			err = c.checkReach(req.Prefix)
 		}

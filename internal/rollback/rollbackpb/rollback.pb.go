@@ -1349,12 +1349,10 @@ func (x *ConflictsResponse) GetNext() string {
 }
 
 type ConflictRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	AsOf  uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Key   string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// Only flagged versions above this are wanted.
-	After         uint64 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,19 +1408,14 @@ func (x *ConflictRequest) GetKey() string {
 	return ""
 }
 
-func (x *ConflictRequest) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
 type ConflictResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the key is not in the list.
-	Conflict      *recantpb.Conflict `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	Flagged       []*Range           `protobuf:"bytes,2,rep,name=flagged,proto3" json:"flagged,omitempty"`
-	Onset         uint64             `protobuf:"fixed64,3,opt,name=onset,proto3" json:"onset,omitempty"`
+	Conflict *recantpb.Conflict `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Flagged  []*Range           `protobuf:"bytes,2,rep,name=flagged,proto3" json:"flagged,omitempty"`
+	Onset    uint64             `protobuf:"fixed64,3,opt,name=onset,proto3" json:"onset,omitempty"`
+	// The first flagged change that is tainted, if there is one.
+	FirstTainted  uint64 `protobuf:"fixed64,4,opt,name=first_tainted,json=firstTainted,proto3" json:"first_tainted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1467,13 @@ func (x *ConflictResponse) GetFlagged() []*Range {
 func (x *ConflictResponse) GetOnset() uint64 {
 	if x != nil {
 		return x.Onset
+	}
+	return 0
+}
+
+func (x *ConflictResponse) GetFirstTainted() uint64 {
+	if x != nil {
+		return x.FirstTainted
 	}
 	return 0
 }
@@ -1574,16 +1574,16 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06caller\x18\b \x01(\tR\x06caller\"Z\n" +
 	"\x11ConflictsResponse\x121\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"y\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"c\n" +
 	"\x0fConflictRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x06R\x05after\"\x8b\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xb0\x01\n" +
 	"\x10ConflictResponse\x12/\n" +
 	"\bconflict\x18\x01 \x01(\v2\x13.recant.v1.ConflictR\bconflict\x120\n" +
 	"\aflagged\x18\x02 \x03(\v2\x16.recant.rollback.RangeR\aflagged\x12\x14\n" +
-	"\x05onset\x18\x03 \x01(\x06R\x05onsetB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
+	"\x05onset\x18\x03 \x01(\x06R\x05onset\x12#\n" +
+	"\rfirst_tainted\x18\x04 \x01(\x06R\ffirstTaintedB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
 
 var (
 	file_internal_rollback_rollbackpb_rollback_proto_rawDescOnce sync.Once

@@ -1,0 +1,153 @@
+package jsondoc
+
+import (
+	"iter"
+	"strings"
+)
+
+// EachLeaf is EachField, except that an object which appears or disappears is taken apart into its
+// leaves. Arrays and empty objects are leaves.
+func EachLeaf(before, after []byte) iter.Seq[FieldChange] {
+	return func(yield func(FieldChange) bool) {
+		var split func(FieldChange) bool
+		split = func(c FieldChange) bool {
+			const empty = "{}"
+			switch {
+			case c.Before == nil && isObject(c.After) && string(c.After) != empty:
+				return walkFields(c.Path, []byte(empty), c.After, split)
+			case c.After == nil && isObject(c.Before) && string(c.Before) != empty:
+				return walkFields(c.Path, c.Before, []byte(empty), split)
+			}
+			return yield(c)
+		}
+		walkFields(nil, nilIfEmpty(before), nilIfEmpty(after), split)
+	}
+}
+
+// Name returns the path with dots between its parts. The whole value is a dot alone.
+func (c FieldChange) Name() string {
+	if len(c.Path) == 0 {
+		return "."
+	}
+	return strings.Join(c.Path, ".")
+}
+
+// Paths is a set of places in a value. The zero Paths is empty.
+type Paths struct {
+	whole   bool
+	members map[string]*Paths
+}
+
+// Add puts a path in the set.
+func (p *Paths) Add(path []string) {
+	for _, name := range path {
+		if p.members == nil {
+			p.members = map[string]*Paths{}
+		}
+		if p.members[name] == nil {
+			p.members[name] = &Paths{}
+		}
+		p = p.members[name]
+	}
+	p.whole = true
+}
+
+func (p *Paths) empty() bool { return p == nil || !p.whole && len(p.members) == 0 }
+
+// Overlaps reports whether a path in one set is, or lies inside, a path in the other.
+func (p *Paths) Overlaps(other *Paths) bool {
+	if p.empty() || other.empty() {
+		return false
+	}
+	if p.whole || other.whole {
+		return true
+	}
+	for name, inner := range p.members {
+		if inner.Overlaps(other.members[name]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Restore returns current with what old has, or lacks, at each path in the set. Both are Compact's
+// outputs, and the result may share their bytes. Members keep their order and spelling, and one that
+// comes back goes after the member that it followed in old. An object that is left empty stays only
+// if both have it.
+func (p *Paths) Restore(current, old []byte) []byte {
+	if p.empty() {
+		return current
+	}
+	if p.whole {
+		return old
+	}
+	// was has the old values of the members that the set names, and returning those that current lacks.
+	was, has := map[string][]byte{}, map[string]bool{}
+	for m := range eachMember(current) {
+		has[string(m.name)] = true
+	}
+	returning, previous := map[place][]member{}, place{}
+	for m := range eachMember(old) {
+		named := p.members[string(m.name)] != nil
+		if named {
+			was[string(m.name)] = m.value
+		}
+		if has[string(m.name)] {
+			previous = place{true, string(m.name)}
+		} else if named {
+			returning[previous] = append(returning[previous], m)
+		}
+	}
+
+	out := append(make([]byte, 0, len(current)+16), '{')
+	add := func(m member, value []byte) {
+		if value = p.members[string(m.name)].Restore(value, was[string(m.name)]); value != nil {
+			out = append(append(append(append(out, m.quoted...), ':'), value...), ',')
+		}
+	}
+	for _, m := range returning[place{}] {
+		add(m, nil)
+	}
+	for m := range eachMember(current) {
+		add(m, m.value)
+		for _, m := range returning[place{true, string(m.name)}] {
+			add(m, nil)
+		}
+	}
+	switch {
+	case len(out) > 1:
+		return append(out[:len(out)-1], '}')
+	case current == nil || old == nil:
+		return nil
+	}
+	return append(out, '}')
+}
+
+// place is where in an object a member goes: first, or after another.
+type place struct {
+	after bool
+	name  string
+}
+
+type member struct{ quoted, name, value []byte }
+
+// eachMember yields nothing for a value that is not an object.
+func eachMember(object []byte) iter.Seq[member] {
+	return func(yield func(member) bool) {
+		for at := 1; isObject(object) && object[at] != '}'; {
+			var m member
+			if m, at = memberAt(object, at); !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// memberAt returns the member that starts at an offset, and where the next one or the closing brace does.
+func memberAt(object []byte, at int) (m member, next int) {
+	var scratch []byte
+	value := skipString(object, at) + 1
+	end := skipValue(object, value)
+	quoted := object[at : value-1]
+	return member{quoted, unquote(&scratch, quoted), object[value:end:end]}, nextMember(object, end)
+}

@@ -1,0 +1,81 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/review"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// examiner is a group's history as a review.History, read under the budget for the length of one call.
+type examiner struct {
+	ctx     context.Context
+	job     *budget.Job
+	group   *store.Group
+	targets *target.Set
+}
+
+func (e examiner) Change(version hlc.Timestamp) (*change.Change, error) {
+	if err := e.job.Step(e.ctx); err != nil {
+		return nil, err
+	}
+	return e.group.Change(version)
+}
+
+func (e examiner) Value(version hlc.Timestamp) ([]byte, error) {
+	if err := e.job.Step(e.ctx); err != nil {
+		return nil, err
+	}
+	return e.group.Value(version)
+}
+
+func (e examiner) examine(c review.Case) (*review.Findings, error) {
+	return review.Examine(e, e.targets.Contains, c)
+}
+
+func caseOf(entry *pb.ConflictResponse, head hlc.Timestamp) review.Case {
+	c := review.Case{Conflict: entry.GetConflict(), Head: head, Onset: hlc.Timestamp(entry.GetOnset())}
+	for _, r := range entry.GetFlagged() {
+		c.Flagged = append(c.Flagged, store.Range{After: hlc.Timestamp(r.GetAfter()), UpTo: hlc.Timestamp(r.GetUpTo())})
+	}
+	return c
+}
+
+// handleExamine replies with all of a conflict's detail but its changes.
+func (s *Rollbacks) handleExamine(ctx context.Context, r *replica.Replica, req *pb.ExamineRequest) (*recantpb.ConflictDetail, error) {
+	asOf, key := hlc.Timestamp(req.GetAsOf()), req.GetEntry().GetConflict().GetKey()
+	if err := s.rt.Reach(ctx, r, asOf); err != nil {
+		return nil, err
+	}
+	var readErr error
+	recordAt := func(t hlc.Timestamp) *recantpb.Record {
+		stored, err := r.Store().Record(key, t)
+		readErr = cmp.Or(readErr, err)
+		return &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value}
+	}
+	detail := &recantpb.ConflictDetail{
+		AsOf: uint64(asOf), Conflict: req.GetEntry().GetConflict(),
+		Before: recordAt(hlc.Timestamp(req.GetEntry().GetOnset() - 1)), Current: recordAt(asOf),
+	}
+	job := s.budget.Start(budget.Query, req.GetCaller())
+	defer job.Pause()
+	e := examiner{ctx, job, r.Store(), targetSet(req.GetTargets())}
+	found, err := e.examine(caseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
+	if err != nil {
+		return nil, err
+	}
+	detail.Merged, detail.NoMerge = found.Merged, found.NoMerge
+	detail.Actors, detail.Fields, detail.TargetFields = found.Actors, found.Fields, found.TargetFields
+	if found.Bad != 0 {
+		detail.Bad = recordAt(found.Bad)
+	}
+	return detail, readErr
+}

@@ -1,0 +1,173 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/review"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// sampledKeys will nearly always show a field that one target in a thousand changed.
+	sampledKeys       = 5000
+	samplesPerOutcome = 5
+	// A sample has at most this many differences, and those that fit in sampleBytes.
+	sampleDifferences = 20
+	sampleBytes       = 32 << 10
+	previewNames      = 100
+)
+
+// PreviewRollback describes what a rollback is aimed at and who else is involved. It is meant for
+// a plan, and works in any state on the keys decided so far.
+func (s *Rollbacks) PreviewRollback(ctx context.Context, by records.Author, req *recantpb.PreviewRollbackRequest) (*recantpb.Preview, error) {
+	l, err := s.openTraced(ctx, by.After, req.GetId(), nil, "", 0)
+	if err != nil {
+		return nil, err
+	}
+	p := &recantpb.Preview{AsOf: uint64(l.at.AsOf)}
+	if p.Rollback, err = s.status(ctx, l.rec); err != nil {
+		return nil, err
+	}
+	if err := s.sampleTargets(ctx, l, by.Subject, p); err != nil {
+		return nil, err
+	}
+	actors, fields := map[string]uint64{}, map[string]uint64{}
+	facets := review.Facets{recantpb.Facet_FACET_ACTORS, recantpb.Facet_FACET_FIELDS, recantpb.Facet_FACET_MERGEABLE}
+	err = s.countConflicts(ctx, l.scope(nil, by), facets, func(g *recantpb.ConflictGroup) error {
+		for _, actor := range g.GetActors() {
+			actors[actor] += g.GetCount()
+		}
+		for _, field := range g.GetFields() {
+			fields[field] += g.GetCount()
+		}
+		if g.GetMergeable() {
+			p.Mergeable += g.GetCount()
+		}
+		return nil
+	})
+	p.LaterActors, p.LaterFields = commonest(actors), commonest(fields)
+	return p, err
+}
+
+func commonest(counts map[string]uint64) (names []*recantpb.NameCount) {
+	for name, count := range counts {
+		names = append(names, &recantpb.NameCount{Name: name, Count: count})
+	}
+	slices.SortFunc(names, func(a, b *recantpb.NameCount) int {
+		return cmp.Or(cmp.Compare(b.GetCount(), a.GetCount()), strings.Compare(a.GetName(), b.GetName()))
+	})
+	return names[:min(len(names), previewNames)]
+}
+
+func (s *Rollbacks) sampleTargets(ctx context.Context, l *list, caller string, p *recantpb.Preview) error {
+	stride, fields := max(1, p.GetRollback().GetCounts().GetKeys()/sampledKeys), map[string]uint64{}
+	var samples []*recantpb.Sample
+	err := readThrough(ctx, s.targetGroups(l.rec.targets()),
+		func(ctx context.Context, g cluster.GroupID, from string) (*pb.SampleResponse, error) {
+			return s.sample.Call(ctx, g, &pb.SampleRequest{Pass: l.pass, Targets: l.rec.targets(), Stride: stride, From: from, Caller: caller})
+		},
+		func(resp *pb.SampleResponse) error {
+			samples, p.Sampled = append(samples, resp.GetSamples()...), p.Sampled+resp.GetSampled()
+			for field, count := range resp.GetFields() {
+				fields[field] += count
+			}
+			return nil
+		})
+	slices.SortFunc(samples, func(a, b *recantpb.Sample) int {
+		return cmp.Or(cmp.Compare(a.GetOutcome(), b.GetOutcome()), strings.Compare(a.GetKey(), b.GetKey()))
+	})
+	shown := map[recantpb.Outcome]int{}
+	for _, sample := range samples {
+		if shown[sample.GetOutcome()]++; shown[sample.GetOutcome()] <= samplesPerOutcome {
+			p.Samples = append(p.Samples, sample)
+		}
+	}
+	p.TargetFields = commonest(fields)
+	return err
+}
+
+// handleSample shows the first keys of each outcome, and counts the fields of one key in a stride.
+func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *pb.SampleRequest) (*pb.SampleResponse, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	e := examiner{ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), targetSet(req.GetTargets())}
+	defer e.job.Pause()
+	resp, began, shown := &pb.SampleResponse{Fields: map[string]uint64{}}, time.Now(), map[recantpb.Outcome]int{}
+	for row, err := range (rowSpace{r, outcomeRows(req.GetPass())}).Scan("", req.GetFrom()) {
+		if err := cmp.Or(err, e.job.Step(ctx)); err != nil {
+			return nil, err
+		}
+		if len(shown) > 0 && time.Since(began) > callWork {
+			resp.Next = row.Key
+			break
+		}
+		outcome := recantpb.Outcome(row.Value[0])
+		// The mark keeps this hash apart from the one that chose the key's group.
+		show, count := shown[outcome] < samplesPerOutcome, xxhash.Sum64String("#"+row.Key)%req.GetStride() == 0
+		if !show && !count {
+			continue
+		}
+		sample, err := e.newestTarget(row.Key, hlc.Timestamp(req.GetTargets().GetCut()))
+		if err != nil {
+			return nil, err
+		}
+		if count {
+			resp.Sampled++
+			for _, d := range sample.GetDifferences() {
+				resp.Fields[d.GetField()]++
+			}
+		}
+		if show {
+			shown[outcome]++
+			sample.Outcome, sample.Differences = outcome, abridge(sample.GetDifferences())
+			resp.Samples = append(resp.Samples, sample)
+		}
+	}
+	return resp, nil
+}
+
+// newestTarget is for a key that has one.
+func (e examiner) newestTarget(key string, cut hlc.Timestamp) (*recantpb.Sample, error) {
+	version, err := e.group.VersionAt(key, cut)
+	if err != nil {
+		return nil, err
+	}
+	c, err := e.Change(version)
+	for err == nil && !e.targets.Contains(c) {
+		c, err = e.Change(c.Prev)
+	}
+	if err != nil {
+		return nil, err
+	}
+	before, beforeErr := e.Value(c.Prev)
+	after, afterErr := e.Value(c.Version)
+	sample := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}
+	for leaf := range jsondoc.EachLeaf(before, after) {
+		sample.Differences = append(sample.Differences, &recantpb.Difference{Field: leaf.Name(), Before: leaf.Before, After: leaf.After})
+	}
+	return sample, cmp.Or(beforeErr, afterErr)
+}
+
+func abridge(all []*recantpb.Difference) (kept []*recantpb.Difference) {
+	room := sampleBytes
+	for _, d := range all {
+		if size := d.SizeVT(); size <= room && len(kept) < sampleDifferences {
+			kept, room = append(kept, d), room-size
+		}
+	}
+	return kept
+}

@@ -1,0 +1,316 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const resolutionPrefix = recantpb.SystemPrefix + "resolution/"
+
+// resolutionDocument is a bulk resolution as it is stored and audited.
+type resolutionDocument struct {
+	ID        string         `json:"id"`
+	Rollback  string         `json:"rollback"`
+	State     string         `json:"state"`
+	Filter    jsontext.Value `json:"filter"`
+	Action    string         `json:"action"`
+	AsOf      string         `json:"as_of"`
+	DryRun    bool           `json:"dry_run,omitzero"`
+	StartedBy string         `json:"started_by"`
+	Via       string         `json:"via,omitzero"`
+	Reason    string         `json:"reason,omitzero"`
+	// Request is a digest of the request that created it, to tell a retry from a reused key.
+	Request string `json:"request"`
+	// Totals are there once it has finished.
+	Totals settledTotals `json:"totals,omitzero"`
+}
+
+type settledTotals struct {
+	Resolved     uint64 `json:"resolved"`
+	Changed      uint64 `json:"changed"`
+	NotMergeable uint64 `json:"not_mergeable"`
+}
+
+func (t *settledTotals) add(s *pb.Settled) {
+	t.Resolved += s.GetResolved()
+	t.Changed += s.GetChanged()
+	t.NotMergeable += s.GetNotMergeable()
+}
+
+// resolution is one version of a bulk resolution, with the text of its document parsed. Like a
+// rollback, it is driven by the leader of its record's group, and each group keeps its own cursor.
+type resolution struct {
+	resolutionDocument
+	version hlc.Timestamp
+	state   recantpb.RollbackState
+	filter  *recantpb.ConflictFilter
+	action  recantpb.ResolveAction
+	asOf    hlc.Timestamp
+}
+
+func resolutionKey(rollback, job string) string { return resolutionPrefix + rollback + "/" + job }
+
+func (j *resolution) key() string { return resolutionKey(j.Rollback, j.ID) }
+
+func (j *resolution) atWork() bool { return j.state == planning || j.state == running }
+
+func parseResolution(value []byte, version hlc.Timestamp) (*resolution, error) {
+	j := &resolution{version: version}
+	err := json.Unmarshal(value, &j.resolutionDocument)
+	var stateErr, filterErr, actionErr, asOfErr error
+	j.state, stateErr = apijson.ParseName[recantpb.RollbackState](j.State)
+	j.filter, filterErr = apijson.DecodeConflictFilter(j.Filter)
+	j.action, actionErr = apijson.ParseName[recantpb.ResolveAction](j.Action)
+	j.asOf, asOfErr = hlc.Parse(j.AsOf)
+	if err := cmp.Or(err, stateErr, filterErr, actionErr, asOfErr); err != nil {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "cannot read the resolution record with version %s: %v", version, err)
+	}
+	return j, nil
+}
+
+func (s *Rollbacks) loadResolution(ctx context.Context, rollback, job string) (*resolution, error) {
+	stored, err := s.read(ctx, resolutionKey(rollback, job), 0)
+	if err != nil {
+		return nil, err
+	}
+	if len(stored.GetValue()) == 0 {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "rollback %.40q has no resolution %.40q", rollback, job)
+	}
+	return parseResolution(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+}
+
+// moveResolution stores j, with whatever else the caller has changed in it, in a new state.
+func (s *Rollbacks) moveResolution(ctx context.Context, j resolution, state recantpb.RollbackState, by *pb.Author) (*resolution, error) {
+	j.state, j.State, j.Action, j.AsOf = state, apijson.Name(state), apijson.Name(j.action), j.asOf.String()
+	var err error
+	j.version, err = s.write(ctx, j.key(), j.version, j.resolutionDocument, by, j.Reason)
+	return &j, err
+}
+
+// CreateResolution records a job that resolves every conflict that was open, and passed a filter, at
+// one moment. The request has been validated. The work goes on after the call returns.
+func (s *Rollbacks) CreateResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (*recantpb.Resolution, error) {
+	j, err := s.newResolution(ctx, by, req)
+	if err != nil {
+		return nil, beforeWriting(err)
+	}
+	state := running
+	if j.DryRun {
+		state = planning
+	}
+	by.After = max(by.After, j.asOf)
+	stored, err := s.moveResolution(ctx, j, state, authorOf(by))
+	if err == nil {
+		return s.describeResolution(stored, settledTotals{}, 0), nil
+	}
+	if !errors.Is(err, errRaced) {
+		return nil, err
+	}
+	if stored, err = s.loadResolution(ctx, j.Rollback, j.ID); err != nil {
+		return nil, unfinished(err, "resolution "+j.ID+" is recorded")
+	}
+	if stored.Request != j.Request {
+		return nil, recantpb.Invalidf("this idempotency key was used for a different request, which created resolution %s", j.ID)
+	}
+	return s.resolutionStatusAfter(ctx, stored)
+}
+
+func (s *Rollbacks) newResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (j resolution, err error) {
+	rec, err := s.loadStarted(ctx, req.GetId())
+	if err != nil {
+		return j, err
+	}
+	if !req.GetDryRun() {
+		if err := s.checkNotSuspended(ctx, by); err != nil {
+			return j, err
+		}
+	}
+	author := authorOf(by)
+	j = resolution{
+		filter: cmp.Or(req.GetFilter(), &recantpb.ConflictFilter{}), action: req.GetAction(), asOf: hlc.Timestamp(req.GetAsOf()),
+		resolutionDocument: resolutionDocument{
+			ID:       "rs-" + digest("%q %q %q %q", rec.ID, by.Subject, by.Actor, cmp.Or(by.IdempotencyKey, rand.Text())),
+			Rollback: rec.ID, DryRun: req.GetDryRun(), StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(),
+		},
+	}
+	if j.Filter, err = apijson.Marshal(j.filter); err != nil {
+		return j, err
+	}
+	if len(j.Filter) > maxSelectorBytes {
+		return j, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the filter takes %d bytes and the limit is %d", len(j.Filter), maxSelectorBytes)
+	}
+	j.Request = digest("%s %d %d %t %q", j.Filter, j.action, j.asOf, j.DryRun, j.Reason)
+	if j.asOf != 0 {
+		return j, s.rt.Clock().Admit(ctx, j.asOf)
+	}
+	j.asOf, err = s.now(ctx, max(by.After, rec.version))
+	return j, err
+}
+
+// checkNotSuspended gives a clear answer at the start. The groups check again as they write.
+func (s *Rollbacks) checkNotSuspended(ctx context.Context, by records.Author) error {
+	for _, name := range []string{by.Subject, cmp.Or(by.Actor, by.Subject)} {
+		stored, err := s.read(ctx, suspensionPrefix+name, 0)
+		if err != nil {
+			return err
+		}
+		if stored.GetVersion() == 0 {
+			continue
+		}
+		if suspension, err := parseSuspension(stored); err != nil || suspension.GetSuspended() {
+			return cmp.Or[error](err, records.Suspended(name))
+		}
+	}
+	return nil
+}
+
+// GetResolution returns a job's status.
+func (s *Rollbacks) GetResolution(ctx context.Context, _ records.Author, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+	j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	return s.resolutionStatus(ctx, j)
+}
+
+// CancelResolution ends a job. Once it has returned, no group writes another of the job's resolves.
+func (s *Rollbacks) CancelResolution(ctx context.Context, by records.Author, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+	for {
+		j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+		switch {
+		case err != nil:
+			return nil, beforeWriting(err)
+		case j.atWork():
+			j, err = s.moveResolution(ctx, *j, cancelled, authorOf(by))
+		case j.state != cancelled:
+			return nil, recantpb.Invalidf("resolution %s is already %s; a rollback of the run %[1]s undoes whatever it wrote", j.ID, j.State)
+		}
+		if err == nil {
+			return s.resolutionStatusAfter(ctx, j)
+		}
+		if !errors.Is(err, errRaced) {
+			return nil, err
+		}
+	}
+}
+
+// ListResolutions returns a page of a rollback's jobs, in the order of their IDs.
+func (s *Rollbacks) ListResolutions(ctx context.Context, by records.Author, req *recantpb.ListResolutionsRequest) (*recantpb.ListResolutionsResponse, error) {
+	if _, err := s.load(ctx, req.GetId()); err != nil {
+		return nil, err
+	}
+	page, err := s.records.Scan(ctx, by, &recantpb.ScanRequest{Prefix: resolutionKey(req.GetId(), ""), Limit: pageRows(req.GetLimit()), Cursor: req.GetCursor()})
+	if err != nil {
+		return nil, err
+	}
+	resp := &recantpb.ListResolutionsResponse{Cursor: page.GetCursor()}
+	for _, stored := range page.GetRecords() {
+		j, err := parseResolution(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+		if err != nil {
+			return nil, err
+		}
+		status, err := s.resolutionStatus(ctx, j)
+		if err != nil {
+			return nil, err
+		}
+		resp.Resolutions = append(resp.Resolutions, status)
+	}
+	return resp, nil
+}
+
+func (s *Rollbacks) resolutionStatusAfter(ctx context.Context, j *resolution) (*recantpb.Resolution, error) {
+	status, err := s.resolutionStatus(ctx, j)
+	if err != nil {
+		return nil, unfinished(err, "resolution "+j.ID+" is recorded as "+j.State)
+	}
+	return status, nil
+}
+
+// resolutionStatus also makes sure that every group has stopped a job that is cancelled.
+func (s *Rollbacks) resolutionStatus(ctx context.Context, j *resolution) (*recantpb.Resolution, error) {
+	layout := s.rt.Layout()
+	if j.state == planned || j.state == complete {
+		return s.describeResolution(j, j.Totals, layout.Shards), nil
+	}
+	req := &pb.SettledRequest{Job: j.ID}
+	if j.state == cancelled {
+		req.Fence = uint64(j.version)
+	}
+	progress, err := s.settled.CallAll(ctx, toEach(layout.AllGroups(), req))
+	if err != nil {
+		return nil, err
+	}
+	var sum settledTotals
+	var shardsDone uint32
+	for g, settled := range progress {
+		sum.add(settled)
+		s.rt.Clock().Observe(hlc.Timestamp(settled.GetSettledAt()))
+		if settled.GetDone() {
+			shardsDone += layout.ShardCount(g)
+		}
+	}
+	return s.describeResolution(j, sum, shardsDone), nil
+}
+
+func (s *Rollbacks) describeResolution(j *resolution, sum settledTotals, shardsDone uint32) *recantpb.Resolution {
+	skipped := sum.Changed + sum.NotMergeable
+	return &recantpb.Resolution{
+		Id: j.ID, Rollback: j.Rollback, State: j.state, Filter: j.filter, Action: j.action, AsOf: uint64(j.asOf), DryRun: j.DryRun,
+		StartedBy: j.StartedBy, Reason: j.Reason, ShardsDone: shardsDone, Shards: s.rt.Layout().Shards,
+		Counts: &recantpb.ResolutionCounts{
+			Matched: sum.Resolved + skipped, Resolved: sum.Resolved, Skipped: skipped, Changed: sum.Changed, NotMergeable: sum.NotMergeable,
+		},
+	}
+}
+
+// driveResolution does what one version of a job's record calls for. It can be repeated from any point.
+func (h *home) driveResolution(ctx context.Context, value []byte, version hlc.Timestamp) error {
+	j, err := parseResolution(value, version)
+	if err != nil {
+		return err
+	}
+	if !j.atWork() {
+		_, err := h.resolutionStatus(ctx, j)
+		return err
+	}
+	rec, err := h.load(ctx, j.Rollback)
+	if err != nil {
+		return err
+	}
+	if err := h.fileTo(ctx, rec.pass(), j.asOf); err != nil {
+		return err
+	}
+	filter, by := proto.CloneOf(j.filter), &pb.Author{Actor: j.StartedBy, Via: j.Via}
+	filter.State = open
+	progress := untilDone(ctx, h, j.key(), h.rt.Layout().AllGroups(), h.settle, &pb.SettleRequest{
+		Scope: &pb.Scope{Pass: rec.pass(), Targets: rec.targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
+		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: by, Reason: j.Reason,
+	})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	end, state := &pb.Author{Actor: j.StartedBy, Via: j.Via}, complete
+	for _, settled := range progress {
+		j.Totals.add(settled)
+		end.After = max(end.GetAfter(), settled.GetSettledAt())
+	}
+	if j.DryRun {
+		state = planned
+	}
+	if _, err := h.moveResolution(ctx, *j, state, end); !errors.Is(err, errRaced) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package review
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxCacheBytes holds the profiles of about a million conflicts, at caseBytes each.
+const (
+	maxCacheBytes = 48 << 20
+	caseBytes     = 48
+)
+
+// Cache remembers the profiles of one group's conflicts, and keeps equal ones once. The zero Cache
+// is empty, and safe for concurrent use.
+type Cache struct {
+	mu       sync.Mutex
+	byCase   map[string]map[caseID]*Profile // by rollback
+	distinct map[string]*Profile
+	bytes    int
+}
+
+// caseID is all that a profile depends on. A version belongs to one key of the group, and fixes
+// the key's line and its taint; only the key's outcome can come later.
+type caseID struct {
+	head  hlc.Timestamp
+	kind  recantpb.ConflictKind
+	state recantpb.ConflictState
+}
+
+func (c Case) id() caseID { return caseID{c.Head, c.GetKind(), c.GetState()} }
+
+// Get returns the profile of a rollback's conflict, or nil.
+func (m *Cache) Get(rollback string, c Case) *Profile {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.byCase[rollback][c.id()]
+}
+
+// Put remembers a profile and returns the shared copy. A full cache starts again.
+func (m *Cache) Put(rollback string, c Case, p Profile) *Profile {
+	text := fmt.Sprintf("%q", p)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.byCase == nil || m.bytes > maxCacheBytes {
+		m.byCase, m.distinct, m.bytes = map[string]map[caseID]*Profile{}, map[string]*Profile{}, 0
+	}
+	if m.byCase[rollback] == nil {
+		m.byCase[rollback] = map[caseID]*Profile{}
+	}
+	shared := m.distinct[text]
+	if shared == nil {
+		shared = new(p)
+		m.distinct[text], m.bytes = shared, m.bytes+4*len(text)
+	}
+	m.byCase[rollback][c.id()], m.bytes = shared, m.bytes+caseBytes
+	return shared
+}

@@ -1,0 +1,186 @@
+// Package review works out what a person needs to know to settle a conflict: who changed which
+// fields after the bad change, and what each action would write. It reads one key's history, and
+// its answers for a given version never change.
+package review
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// History is the store of the key's group.
+type History interface {
+	Change(version hlc.Timestamp) (*change.Change, error)
+	// Value returns bytes that the caller owns, or nil for an absent value and for version zero.
+	Value(version hlc.Timestamp) ([]byte, error)
+}
+
+// Case is what the trace knows of a conflict at one moment.
+type Case struct {
+	*recantpb.Conflict
+	// Head is the key's newest version, and Onset its first target or flagged change since the last resolve.
+	Head, Onset hlc.Timestamp
+	// Flagged are ascending ranges, in which every version is a target or flagged.
+	Flagged []store.Range
+}
+
+// Profile is what many conflicts have in common. Its lists are sorted.
+type Profile struct {
+	// Actors and Fields are those of the flagged changes from the onset on.
+	Actors, Fields []string
+	TargetFields   []string
+	// NoMerge says why merge is not offered, and is empty if it is.
+	NoMerge string
+}
+
+// Findings is the result of reading one conflict's history.
+type Findings struct {
+	Profile
+	// Bad is the newest target on the line from the onset on, and Base the version before the oldest.
+	Bad, Base hlc.Timestamp
+	// Current is the value at the head, and Merged what a merge would make of it.
+	Current, Merged []byte
+}
+
+// The reasons for offering no merge.
+const (
+	notEdited  = "merge is only for an edited key"
+	noTarget   = "no target is left to undo since the last resolve"
+	notObjects = "the record has been absent, or not an object"
+	overlap    = "a later change touched a field that a target changed"
+	tooLarge   = "the merged value would be too large"
+)
+
+// link is a change on the line that is a target or is flagged.
+type link struct {
+	version, prev hlc.Timestamp
+	actor         string
+	target        bool
+}
+
+// line returns the case's targets and flagged changes, oldest first.
+func (c Case) line(h History, isTarget func(*change.Change) bool) (links []link, err error) {
+	flagged := c.Flagged
+	for version := c.Head; version >= max(c.Onset, 1); {
+		at, err := h.Change(version)
+		if err != nil {
+			return nil, err
+		}
+		for len(flagged) > 0 && flagged[len(flagged)-1].After >= version {
+			flagged = flagged[:len(flagged)-1]
+		}
+		target := isTarget(at)
+		if !target && at.Op == change.Revert {
+			version = at.Restores
+			continue
+		}
+		if target || len(flagged) > 0 && version <= flagged[len(flagged)-1].UpTo {
+			links = append(links, link{version, at.Prev, at.Actor, target})
+		}
+		version = at.Prev
+	}
+	slices.Reverse(links)
+	return links, nil
+}
+
+// Examine reads a conflict's history from its onset.
+func Examine(h History, isTarget func(*change.Change) bool, c Case) (*Findings, error) {
+	links, err := c.line(h, isTarget)
+	if err != nil {
+		return nil, err
+	}
+	e := examiner{actors: set{}, fields: set{}, targetFields: set{}, objects: true}
+	values := lastValue{history: h}
+	for _, l := range links {
+		before, beforeErr := values.at(l.prev)
+		after, afterErr := values.at(l.version)
+		if err := cmp.Or(beforeErr, afterErr); err != nil {
+			return nil, err
+		}
+		e.take(l, before, after)
+	}
+	f := &Findings{Bad: e.bad, Base: e.base, Profile: Profile{Actors: e.actors.sorted(), Fields: e.fields.sorted(), TargetFields: e.targetFields.sorted()}}
+	if f.Current, err = values.at(c.Head); err != nil {
+		return nil, err
+	}
+	f.Merged, f.NoMerge = e.merge(c, f.Current)
+	return f, nil
+}
+
+// lastValue spares reading a value twice, as the end of one change and the start of the next.
+type lastValue struct {
+	history History
+	version hlc.Timestamp
+	value   []byte
+}
+
+func (l *lastValue) at(version hlc.Timestamp) (_ []byte, err error) {
+	if version != l.version {
+		l.version = version
+		l.value, err = l.history.Value(version)
+	}
+	return l.value, err
+}
+
+type set map[string]bool
+
+func (s set) sorted() []string { return slices.Sorted(maps.Keys(s)) }
+
+type examiner struct {
+	actors, fields, targetFields set
+
+	// The rest is about the line from its oldest target on. While the conflict is open, every change
+	// in that stretch of an edited key is a target or is flagged.
+	bad, base      hlc.Timestamp
+	baseValue      []byte
+	spoilt, edited jsondoc.Paths
+	objects        bool
+}
+
+func (e *examiner) take(l link, before, after []byte) {
+	names, paths := e.targetFields, &e.spoilt
+	if l.target {
+		if e.bad == 0 {
+			e.base, e.baseValue = l.prev, before
+		}
+		e.bad = l.version
+	} else {
+		e.actors[l.actor] = true
+		names, paths = e.fields, &e.edited
+	}
+	for leaf := range jsondoc.EachLeaf(before, after) {
+		names[leaf.Name()] = true
+		if e.bad != 0 {
+			paths.Add(leaf.Path)
+		}
+	}
+	if e.bad != 0 && !(isObject(before) && isObject(after)) {
+		e.objects = false
+	}
+}
+
+func isObject(value []byte) bool { return len(value) > 0 && value[0] == '{' }
+
+func (e *examiner) merge(c Case, current []byte) (merged []byte, whyNot string) {
+	switch {
+	case c.GetKind() != recantpb.ConflictKind_CONFLICT_KIND_EDITED:
+		return nil, notEdited
+	case e.bad == 0 || c.GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN:
+		return nil, noTarget
+	case !e.objects:
+		return nil, notObjects
+	case e.spoilt.Overlaps(&e.edited):
+		return nil, overlap
+	}
+	if merged = e.spoilt.Restore(current, e.baseValue); len(merged) > recantpb.MaxValueBytes {
+		return nil, tooLarge
+	}
+	return merged, ""
+}

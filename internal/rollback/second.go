@@ -1,0 +1,66 @@
+package rollback
+
+import (
+	"context"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const secondOperatorKey = recantpb.SystemPrefix + "setting/second_operator"
+
+// secondOperator is the system record that says whether a rollback takes two people.
+type secondOperator struct {
+	Required bool   `json:"required"`
+	Reason   string `json:"reason,omitzero"`
+}
+
+// GetSecondOperator returns the setting, which is off until someone sets it.
+func (s *Rollbacks) GetSecondOperator(ctx context.Context, _ records.Author, _ *recantpb.GetSecondOperatorRequest) (*recantpb.SecondOperator, error) {
+	stored, err := s.read(ctx, secondOperatorKey, 0)
+	var doc secondOperator
+	if err == nil && stored.GetVersion() != 0 {
+		err = json.Unmarshal(stored.GetValue(), &doc)
+	}
+	if err != nil {
+		return nil, beforeWriting(err)
+	}
+	return &recantpb.SecondOperator{Required: doc.Required, Reason: doc.Reason, By: stored.GetActor(), Version: stored.GetVersion()}, nil
+}
+
+// SetSecondOperator records the setting, unless that is what the record already says.
+func (s *Rollbacks) SetSecondOperator(ctx context.Context, by records.Author, req *recantpb.SetSecondOperatorRequest) (*recantpb.SecondOperator, error) {
+	doc, author := secondOperator{req.GetRequired(), req.GetReason()}, authorOf(by)
+	for {
+		old, err := s.GetSecondOperator(ctx, by, nil)
+		if err != nil || doc == (secondOperator{old.GetRequired(), old.GetReason()}) {
+			return old, err
+		}
+		version, err := s.write(ctx, secondOperatorKey, hlc.Timestamp(old.GetVersion()), doc, author, doc.Reason)
+		if !errors.Is(err, errRaced) {
+			return &recantpb.SecondOperator{Required: doc.Required, Reason: doc.Reason, By: author.GetActor(), Version: uint64(version)}, err
+		}
+	}
+}
+
+// checkSecondOperator is for someone who would start a plan or, given nil, a rollback with no plan.
+// A delegate counts as involved too, or it could supply both names.
+func (s *Rollbacks) checkSecondOperator(ctx context.Context, by records.Author, plan *record) error {
+	setting, err := s.GetSecondOperator(ctx, by, nil)
+	if err != nil || !setting.GetRequired() {
+		return err
+	}
+	if plan == nil {
+		return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "this cluster requires a second operator: make a plan (a dry run), and have someone else start it")
+	}
+	for _, name := range []string{by.Subject, by.Actor} {
+		if name != "" && (name == plan.StartedBy || name == plan.Via) {
+			return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "this cluster requires a second operator: %q planned rollback %s, so someone else must start it", name, plan.ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// settleChunkBytes of values keep the write lock for about as long as chunkKeys small ones do.
+const settleChunkBytes = 512 << 10
+
+// settler carries out one group's part of a bulk resolution, on its leader, for the length of one
+// call. All reading and merging happens outside the write lock.
+type settler struct {
+	*docket
+	req     *pb.SettleRequest
+	settled *pb.Settled // as stored
+
+	// The chunk being gathered:
+	resolves    []*resolve
+	unmergeable map[string]bool
+	bytes       int
+}
+
+// handleSettle works for a short while, and replies with the group's progress.
+func (s *Rollbacks) handleSettle(ctx context.Context, r *replica.Replica, req *pb.SettleRequest) (*pb.Settled, error) {
+	d, err := s.openDocket(ctx, r, req.GetScope(), budget.Rollback)
+	if err != nil {
+		return nil, err
+	}
+	defer d.job.Pause()
+	settled, err := readSettled(r.Store(), req.GetJob())
+	if err != nil || settled.GetDone() {
+		return settled, err
+	}
+	w := &settler{docket: d, req: req, settled: settled, unmergeable: map[string]bool{}}
+	if err = w.run(); errors.Is(err, errSuperseded) {
+		err = nil
+	}
+	return w.settled, err
+}
+
+func (w *settler) run() error {
+	began, looked := time.Now(), false
+	for h, err := range w.keys(w.settled.GetNext()) {
+		if err != nil {
+			return err
+		}
+		late := looked && time.Since(began) > callWork
+		if late || len(w.resolves) == chunkKeys || w.bytes > settleChunkBytes {
+			if err := w.commit(h.Key); err != nil || late {
+				return err
+			}
+		}
+		if err := w.gather(h); err != nil {
+			return err
+		}
+		looked = true
+	}
+	return w.commit("")
+}
+
+func (w *settler) gather(h *trace.History) error {
+	conflict, _, err := w.admit(h, false)
+	if conflict == nil {
+		return err
+	}
+	c, err := w.caseOf(h, conflict)
+	if err != nil {
+		return err
+	}
+	planned, noMerge, err := w.plan(c, w.req.GetAction(), nil)
+	if err != nil {
+		return err
+	}
+	if noMerge != "" {
+		w.unmergeable[h.Key] = true
+	}
+	w.resolves, w.bytes = append(w.resolves, planned), w.bytes+len(planned.content.Value)
+	return nil
+}
+
+// commit writes the chunk and moves the cursor to next, or to the end if that is empty.
+func (w *settler) commit(next string) error {
+	w.job.Pause()
+	var settled *pb.Settled
+	var resolved []string
+	err := w.home.replica.Update(w.ctx, replica.Bulk, func(sw *store.Writer) (err error) {
+		if settled, err = w.recheck(sw); err != nil {
+			return err
+		}
+		if resolved, err = w.write(sw, settled); err != nil {
+			return err
+		}
+		settled.Next, settled.Done, settled.SettledAt = next, next == "", uint64(sw.Tick())
+		return setMessage(sw, settledRow(w.req.GetJob()), settled)
+	})
+	if err != nil {
+		return err
+	}
+	// No edit can come between a resolve and the stamp that ends its fragment.
+	w.home.marks.set(w.pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), settledHere, resolved...)
+	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
+	clear(w.unmergeable)
+	return nil
+}
+
+// recheck returns the stored progress if the chunk is still wanted and still the next one.
+func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
+	fence, fenceErr := readVersion(sw, fenceRow(w.req.GetJob()))
+	stored, storedErr := readSettled(sw, w.req.GetJob())
+	suspended, err := records.CheckSuspension(sw, w.req.GetAuthor().GetActor(), w.req.GetAuthor().GetVia())
+	switch err := cmp.Or(fenceErr, storedErr, err); {
+	case err != nil:
+		return nil, err
+	case fence > hlc.Timestamp(w.req.GetOrder()):
+		return nil, errFenced
+	case stored.GetDone() || stored.GetNext() != w.settled.GetNext():
+		return nil, errSuperseded
+	case suspended != nil && !w.req.GetDry():
+		return nil, suspended
+	}
+	return stored, nil
+}
+
+// write resolves or skips each key of the chunk, and returns those that it wrote to.
+func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []string, err error) {
+	sw.Raise(hlc.Timestamp(w.req.GetOrder()))
+	by, skips := w.req.GetAuthor(), skipRows(w.req.GetJob())
+	labels := change.Change{Rollback: w.pass.GetId(), Run: w.req.GetJob(), Actor: by.GetActor(), Via: by.GetVia(), Reason: w.req.GetReason()}
+	for _, r := range w.resolves {
+		switch head, err := sw.VersionAt(r.key, hlc.Max); {
+		case err != nil:
+			return nil, err
+		case head != r.replaces:
+			settled.Changed++
+			sw.SetRow(store.Rollbacks, skips+r.key, []byte{byte(recantpb.SkipReason_SKIP_REASON_CHANGED)})
+		case w.unmergeable[r.key]:
+			settled.NotMergeable++
+			sw.SetRow(store.Rollbacks, skips+r.key, []byte{byte(recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE)})
+		case w.req.GetDry():
+			settled.Resolved++
+		default:
+			if _, err := r.write(sw, labels); err != nil {
+				return nil, err
+			}
+			settled.Resolved++
+			resolved = append(resolved, r.key)
+		}
+	}
+	return resolved, nil
+}
+
+func readSettled(rows rowReader, job string) (*pb.Settled, error) {
+	value, err := rows.Row(store.Rollbacks, settledRow(job))
+	settled := &pb.Settled{}
+	return settled, cmp.Or(err, settled.UnmarshalVT(value))
+}
+
+func handleSettled(ctx context.Context, r *replica.Replica, req *pb.SettledRequest) (*pb.Settled, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	if err := obey(ctx, r, fenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+		return nil, err
+	}
+	return readSettled(r.Store(), req.GetJob())
+}
+
+// ListSkips returns a page of the keys that a job has skipped so far, in key order.
+func (s *Rollbacks) ListSkips(ctx context.Context, _ records.Author, req *recantpb.ListSkipsRequest) (*recantpb.ListSkipsResponse, error) {
+	j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	l, err := s.openList(ctx, j.Rollback, fmt.Appendf(nil, "skips %q", j.ID), req.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	groups := s.rt.Layout().AllGroups()
+	skipped, next, err := fillPage(l.at.Key, pageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.Skip, string, error) {
+		resps, err := s.skips.CallAll(ctx, toEach(groups, &pb.SkipsRequest{Job: j.ID, From: from, Limit: shareOf(limit, groups)}))
+		skipped, next := mergeByKey(resps, (*pb.SkipsResponse).GetSkipped)
+		return skipped, next, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &recantpb.ListSkipsResponse{Skipped: skipped, Cursor: l.cursorAt(next)}, nil
+}
+
+func (s *Rollbacks) handleSkips(ctx context.Context, r *replica.Replica, req *pb.SkipsRequest) (*pb.SkipsResponse, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	job := s.budget.Start(budget.ClassOfPage(req.GetLimit()), req.GetJob())
+	defer job.Pause()
+	resp := &pb.SkipsResponse{}
+	for row, err := range (rowSpace{r, skipRows(req.GetJob())}).Scan("", req.GetFrom()) {
+		if err := cmp.Or(err, job.Step(ctx)); err != nil {
+			return nil, err
+		}
+		if len(resp.Skipped) == int(req.GetLimit()) {
+			resp.Next = row.Key
+			break
+		}
+		resp.Skipped = append(resp.Skipped, &recantpb.Skip{Key: row.Key, Reason: recantpb.SkipReason(row.Value[0])})
+	}
+	return resp, nil
+}

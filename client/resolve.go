@@ -50,7 +50,7 @@ func (c *Client) CreateResolution(ctx context.Context, req *recantpb.CreateResol
 
 // Resolution returns the status of one of a rollback's jobs.
 func (c *Client) Resolution(ctx context.Context, id, job string) (*recantpb.Resolution, error) {
-	return c.service.GetResolution(ctx, &recantpb.ResolutionRequest{Id: id, Job: job})
+	return c.service.GetResolution(ctx, &recantpb.GetResolutionRequest{Id: id, Job: job})
 }
 
 // WaitResolution is [Client.WaitRollback] for such a job.
@@ -60,7 +60,7 @@ func (c *Client) WaitResolution(ctx context.Context, id, job string, progress fu
 
 // CancelResolution ends a job. The resolves that it has made stay.
 func (c *Client) CancelResolution(ctx context.Context, id, job string) (*recantpb.Resolution, error) {
-	return c.service.CancelResolution(ctx, &recantpb.ResolutionRequest{Id: id, Job: job})
+	return c.service.CancelResolution(ctx, &recantpb.CancelResolutionRequest{Id: id, Job: job})
 }
 
 // Skips yields the keys that a job has left alone, in key order.

@@ -5104,7 +5104,7 @@ func (x *Resolution) GetShards() uint32 {
 	return 0
 }
 
-type ResolutionRequest struct {
+type GetResolutionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rollback.
 	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5113,20 +5113,20 @@ type ResolutionRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ResolutionRequest) Reset() {
-	*x = ResolutionRequest{}
+func (x *GetResolutionRequest) Reset() {
+	*x = GetResolutionRequest{}
 	mi := &file_recantpb_recant_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ResolutionRequest) String() string {
+func (x *GetResolutionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ResolutionRequest) ProtoMessage() {}
+func (*GetResolutionRequest) ProtoMessage() {}
 
-func (x *ResolutionRequest) ProtoReflect() protoreflect.Message {
+func (x *GetResolutionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_recantpb_recant_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -5138,19 +5138,71 @@ func (x *ResolutionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ResolutionRequest.ProtoReflect.Descriptor instead.
-func (*ResolutionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetResolutionRequest.ProtoReflect.Descriptor instead.
+func (*GetResolutionRequest) Descriptor() ([]byte, []int) {
 	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
 }
 
-func (x *ResolutionRequest) GetId() string {
+func (x *GetResolutionRequest) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *ResolutionRequest) GetJob() string {
+func (x *GetResolutionRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type CancelResolutionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelResolutionRequest) Reset() {
+	*x = CancelResolutionRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelResolutionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelResolutionRequest) ProtoMessage() {}
+
+func (x *CancelResolutionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelResolutionRequest.ProtoReflect.Descriptor instead.
+func (*CancelResolutionRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *CancelResolutionRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelResolutionRequest) GetJob() string {
 	if x != nil {
 		return x.Job
 	}
@@ -5168,7 +5220,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5232,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5245,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListResolutionsRequest) GetId() string {
@@ -5227,7 +5279,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5291,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5304,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -5279,7 +5331,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5343,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5356,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Skip) GetKey() string {
@@ -5333,7 +5385,7 @@ type ListSkipsRequest struct {
 
 func (x *ListSkipsRequest) Reset() {
 	*x = ListSkipsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5397,7 @@ func (x *ListSkipsRequest) String() string {
 func (*ListSkipsRequest) ProtoMessage() {}
 
 func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5410,7 @@ func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsRequest.ProtoReflect.Descriptor instead.
 func (*ListSkipsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListSkipsRequest) GetId() string {
@@ -5400,7 +5452,7 @@ type ListSkipsResponse struct {
 
 func (x *ListSkipsResponse) Reset() {
 	*x = ListSkipsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5464,7 @@ func (x *ListSkipsResponse) String() string {
 func (*ListSkipsResponse) ProtoMessage() {}
 
 func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5477,7 @@ func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsResponse.ProtoReflect.Descriptor instead.
 func (*ListSkipsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListSkipsResponse) GetSkipped() []*Skip {
@@ -5450,7 +5502,7 @@ type GetSecondOperatorRequest struct {
 
 func (x *GetSecondOperatorRequest) Reset() {
 	*x = GetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5462,7 +5514,7 @@ func (x *GetSecondOperatorRequest) String() string {
 func (*GetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5475,7 +5527,7 @@ func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
 }
 
 type SetSecondOperatorRequest struct {
@@ -5488,7 +5540,7 @@ type SetSecondOperatorRequest struct {
 
 func (x *SetSecondOperatorRequest) Reset() {
 	*x = SetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5552,7 @@ func (x *SetSecondOperatorRequest) String() string {
 func (*SetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5565,7 @@ func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*SetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetSecondOperatorRequest) GetRequired() bool {
@@ -5543,7 +5595,7 @@ type SecondOperator struct {
 
 func (x *SecondOperator) Reset() {
 	*x = SecondOperator{}
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5607,7 @@ func (x *SecondOperator) String() string {
 func (*SecondOperator) ProtoMessage() {}
 
 func (x *SecondOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5568,7 +5620,7 @@ func (x *SecondOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondOperator.ProtoReflect.Descriptor instead.
 func (*SecondOperator) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SecondOperator) GetRequired() bool {
@@ -5610,7 +5662,7 @@ type SetSuspensionRequest struct {
 
 func (x *SetSuspensionRequest) Reset() {
 	*x = SetSuspensionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5622,7 +5674,7 @@ func (x *SetSuspensionRequest) String() string {
 func (*SetSuspensionRequest) ProtoMessage() {}
 
 func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5635,7 +5687,7 @@ func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SetSuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SetSuspensionRequest) GetActor() string {
@@ -5672,7 +5724,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5736,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5749,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Suspension) GetActor() string {
@@ -5743,7 +5795,7 @@ type ListSuspensionsRequest struct {
 
 func (x *ListSuspensionsRequest) Reset() {
 	*x = ListSuspensionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5807,7 @@ func (x *ListSuspensionsRequest) String() string {
 func (*ListSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5820,7 @@ func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
 }
 
 type ListSuspensionsResponse struct {
@@ -5780,7 +5832,7 @@ type ListSuspensionsResponse struct {
 
 func (x *ListSuspensionsResponse) Reset() {
 	*x = ListSuspensionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +5844,7 @@ func (x *ListSuspensionsResponse) String() string {
 func (*ListSuspensionsResponse) ProtoMessage() {}
 
 func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +5857,7 @@ func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListSuspensionsResponse) GetSuspensions() []*Suspension {
@@ -5827,7 +5879,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5839,7 +5891,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5852,7 +5904,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *IssueTokenRequest) GetSubject() string {
@@ -5894,7 +5946,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5906,7 +5958,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5919,7 +5971,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5955,7 +6007,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6019,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6032,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevokeRequest) GetId() string {
@@ -6013,7 +6065,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6077,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6090,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RotateKeysRequest) GetReason() string {
@@ -6057,7 +6109,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6121,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6134,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RetireKeysRequest) GetReason() string {
@@ -6103,7 +6155,7 @@ type SetProviderRequest struct {
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6167,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6180,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetProviderRequest) GetProvider() *Provider {
@@ -6159,7 +6211,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6171,7 +6223,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6184,7 +6236,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -6235,7 +6287,7 @@ type RoleRule struct {
 
 func (x *RoleRule) Reset() {
 	*x = RoleRule{}
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6247,7 +6299,7 @@ func (x *RoleRule) String() string {
 func (*RoleRule) ProtoMessage() {}
 
 func (x *RoleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6260,7 +6312,7 @@ func (x *RoleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleRule.ProtoReflect.Descriptor instead.
 func (*RoleRule) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RoleRule) GetClaim() string {
@@ -6303,7 +6355,7 @@ type SignInChange struct {
 
 func (x *SignInChange) Reset() {
 	*x = SignInChange{}
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6315,7 +6367,7 @@ func (x *SignInChange) String() string {
 func (*SignInChange) ProtoMessage() {}
 
 func (x *SignInChange) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6328,7 +6380,7 @@ func (x *SignInChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInChange.ProtoReflect.Descriptor instead.
 func (*SignInChange) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SignInChange) GetVersion() uint64 {
@@ -6353,7 +6405,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6365,7 +6417,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6378,7 +6430,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
 }
 
 type NodeAddress struct {
@@ -6394,7 +6446,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6406,7 +6458,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6419,7 +6471,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6455,7 +6507,7 @@ type GroupRoute struct {
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6467,7 +6519,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6480,7 +6532,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -6509,7 +6561,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6521,7 +6573,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6534,7 +6586,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -6573,7 +6625,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[83]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6585,7 +6637,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[83]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6598,7 +6650,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{83}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{84}
 }
 
 type NodeStatus struct {
@@ -6628,7 +6680,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[84]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6640,7 +6692,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[84]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6653,7 +6705,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{84}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6776,7 +6828,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[85]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6788,7 +6840,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[85]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6801,7 +6853,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{85}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -6857,7 +6909,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[86]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6869,7 +6921,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[86]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6882,7 +6934,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{86}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -6945,7 +6997,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[87]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6957,7 +7009,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[87]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6970,7 +7022,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{87}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -7039,7 +7091,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[88]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7051,7 +7103,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[88]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7064,7 +7116,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{88}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -7093,7 +7145,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[89]
+	mi := &file_recantpb_recant_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7105,7 +7157,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[89]
+	mi := &file_recantpb_recant_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7118,7 +7170,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{89}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -7146,7 +7198,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[90]
+	mi := &file_recantpb_recant_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7158,7 +7210,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[90]
+	mi := &file_recantpb_recant_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7171,7 +7223,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{90}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CreateJoinTokenRequest) GetTtlS() uint64 {
@@ -7201,7 +7253,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_recantpb_recant_proto_msgTypes[91]
+	mi := &file_recantpb_recant_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7213,7 +7265,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[91]
+	mi := &file_recantpb_recant_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7226,7 +7278,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{91}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *JoinToken) GetToken() string {
@@ -7268,7 +7320,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[92]
+	mi := &file_recantpb_recant_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7280,7 +7332,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[92]
+	mi := &file_recantpb_recant_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7293,7 +7345,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{92}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ChangeNodeRequest) GetNode() string {
@@ -7326,7 +7378,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[93]
+	mi := &file_recantpb_recant_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7390,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[93]
+	mi := &file_recantpb_recant_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7403,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{93}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetNodeRequest) GetNode() string {
@@ -7376,7 +7428,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_recantpb_recant_proto_msgTypes[94]
+	mi := &file_recantpb_recant_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7440,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[94]
+	mi := &file_recantpb_recant_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7453,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{94}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *NodeProgress) GetNode() string {
@@ -7442,7 +7494,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_recantpb_recant_proto_msgTypes[95]
+	mi := &file_recantpb_recant_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7454,7 +7506,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[95]
+	mi := &file_recantpb_recant_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7467,7 +7519,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{95}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Settings) GetReplaceAfterS() uint64 {
@@ -7487,7 +7539,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[96]
+	mi := &file_recantpb_recant_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7499,7 +7551,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[96]
+	mi := &file_recantpb_recant_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7512,7 +7564,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{96}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ConfigureRequest) GetReplaceAfterS() uint64 {
@@ -7899,8 +7951,11 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	" \x01(\v2\x1b.recant.v1.ResolutionCountsR\x06counts\x12\x1f\n" +
 	"\vshards_done\x18\v \x01(\rR\n" +
 	"shardsDone\x12\x16\n" +
-	"\x06shards\x18\f \x01(\rR\x06shards\"5\n" +
-	"\x11ResolutionRequest\x12\x0e\n" +
+	"\x06shards\x18\f \x01(\rR\x06shards\"8\n" +
+	"\x14GetResolutionRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\";\n" +
+	"\x17CancelResolutionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\"V\n" +
 	"\x16ListResolutionsRequest\x12\x0e\n" +
@@ -8155,7 +8210,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x17NODE_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_ACTION_DRAIN\x10\x01\x12\x17\n" +
 	"\x13NODE_ACTION_UNDRAIN\x10\x02\x12\x16\n" +
-	"\x12NODE_ACTION_REMOVE\x10\x032\x9d\x16\n" +
+	"\x12NODE_ACTION_REMOVE\x10\x032\xa6\x16\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
@@ -8176,9 +8231,9 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0fGetConflictPath\x12!.recant.v1.GetConflictPathRequest\x1a\x17.recant.v1.ConflictPath\x12H\n" +
 	"\x0fPreviewRollback\x12!.recant.v1.PreviewRollbackRequest\x1a\x12.recant.v1.Preview\x124\n" +
 	"\aResolve\x12\x19.recant.v1.ResolveRequest\x1a\x0e.recant.v1.Ref\x12M\n" +
-	"\x10CreateResolution\x12\".recant.v1.CreateResolutionRequest\x1a\x15.recant.v1.Resolution\x12D\n" +
-	"\rGetResolution\x12\x1c.recant.v1.ResolutionRequest\x1a\x15.recant.v1.Resolution\x12G\n" +
-	"\x10CancelResolution\x12\x1c.recant.v1.ResolutionRequest\x1a\x15.recant.v1.Resolution\x12X\n" +
+	"\x10CreateResolution\x12\".recant.v1.CreateResolutionRequest\x1a\x15.recant.v1.Resolution\x12G\n" +
+	"\rGetResolution\x12\x1f.recant.v1.GetResolutionRequest\x1a\x15.recant.v1.Resolution\x12M\n" +
+	"\x10CancelResolution\x12\".recant.v1.CancelResolutionRequest\x1a\x15.recant.v1.Resolution\x12X\n" +
 	"\x0fListResolutions\x12!.recant.v1.ListResolutionsRequest\x1a\".recant.v1.ListResolutionsResponse\x12F\n" +
 	"\tListSkips\x12\x1b.recant.v1.ListSkipsRequest\x1a\x1c.recant.v1.ListSkipsResponse\x12S\n" +
 	"\x11GetSecondOperator\x12#.recant.v1.GetSecondOperatorRequest\x1a\x19.recant.v1.SecondOperator\x12S\n" +
@@ -8215,7 +8270,7 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 }
 
 var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
@@ -8286,46 +8341,47 @@ var file_recantpb_recant_proto_goTypes = []any{
 	(*CreateResolutionRequest)(nil),  // 66: recant.v1.CreateResolutionRequest
 	(*ResolutionCounts)(nil),         // 67: recant.v1.ResolutionCounts
 	(*Resolution)(nil),               // 68: recant.v1.Resolution
-	(*ResolutionRequest)(nil),        // 69: recant.v1.ResolutionRequest
-	(*ListResolutionsRequest)(nil),   // 70: recant.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil),  // 71: recant.v1.ListResolutionsResponse
-	(*Skip)(nil),                     // 72: recant.v1.Skip
-	(*ListSkipsRequest)(nil),         // 73: recant.v1.ListSkipsRequest
-	(*ListSkipsResponse)(nil),        // 74: recant.v1.ListSkipsResponse
-	(*GetSecondOperatorRequest)(nil), // 75: recant.v1.GetSecondOperatorRequest
-	(*SetSecondOperatorRequest)(nil), // 76: recant.v1.SetSecondOperatorRequest
-	(*SecondOperator)(nil),           // 77: recant.v1.SecondOperator
-	(*SetSuspensionRequest)(nil),     // 78: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 79: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 80: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 81: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 82: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 83: recant.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),            // 84: recant.v1.RevokeRequest
-	(*RotateKeysRequest)(nil),        // 85: recant.v1.RotateKeysRequest
-	(*RetireKeysRequest)(nil),        // 86: recant.v1.RetireKeysRequest
-	(*SetProviderRequest)(nil),       // 87: recant.v1.SetProviderRequest
-	(*Provider)(nil),                 // 88: recant.v1.Provider
-	(*RoleRule)(nil),                 // 89: recant.v1.RoleRule
-	(*SignInChange)(nil),             // 90: recant.v1.SignInChange
-	(*RoutesRequest)(nil),            // 91: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 92: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 93: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 94: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 95: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 96: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 97: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 98: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 99: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 100: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 101: recant.v1.VouchResponse
-	(*CreateJoinTokenRequest)(nil),   // 102: recant.v1.CreateJoinTokenRequest
-	(*JoinToken)(nil),                // 103: recant.v1.JoinToken
-	(*ChangeNodeRequest)(nil),        // 104: recant.v1.ChangeNodeRequest
-	(*GetNodeRequest)(nil),           // 105: recant.v1.GetNodeRequest
-	(*NodeProgress)(nil),             // 106: recant.v1.NodeProgress
-	(*Settings)(nil),                 // 107: recant.v1.Settings
-	(*ConfigureRequest)(nil),         // 108: recant.v1.ConfigureRequest
+	(*GetResolutionRequest)(nil),     // 69: recant.v1.GetResolutionRequest
+	(*CancelResolutionRequest)(nil),  // 70: recant.v1.CancelResolutionRequest
+	(*ListResolutionsRequest)(nil),   // 71: recant.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),  // 72: recant.v1.ListResolutionsResponse
+	(*Skip)(nil),                     // 73: recant.v1.Skip
+	(*ListSkipsRequest)(nil),         // 74: recant.v1.ListSkipsRequest
+	(*ListSkipsResponse)(nil),        // 75: recant.v1.ListSkipsResponse
+	(*GetSecondOperatorRequest)(nil), // 76: recant.v1.GetSecondOperatorRequest
+	(*SetSecondOperatorRequest)(nil), // 77: recant.v1.SetSecondOperatorRequest
+	(*SecondOperator)(nil),           // 78: recant.v1.SecondOperator
+	(*SetSuspensionRequest)(nil),     // 79: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 80: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 81: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 82: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 83: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 84: recant.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),            // 85: recant.v1.RevokeRequest
+	(*RotateKeysRequest)(nil),        // 86: recant.v1.RotateKeysRequest
+	(*RetireKeysRequest)(nil),        // 87: recant.v1.RetireKeysRequest
+	(*SetProviderRequest)(nil),       // 88: recant.v1.SetProviderRequest
+	(*Provider)(nil),                 // 89: recant.v1.Provider
+	(*RoleRule)(nil),                 // 90: recant.v1.RoleRule
+	(*SignInChange)(nil),             // 91: recant.v1.SignInChange
+	(*RoutesRequest)(nil),            // 92: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 93: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 94: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 95: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 96: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 97: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 98: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 99: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 100: recant.v1.StatusResponse
+	(*VouchRequest)(nil),             // 101: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 102: recant.v1.VouchResponse
+	(*CreateJoinTokenRequest)(nil),   // 103: recant.v1.CreateJoinTokenRequest
+	(*JoinToken)(nil),                // 104: recant.v1.JoinToken
+	(*ChangeNodeRequest)(nil),        // 105: recant.v1.ChangeNodeRequest
+	(*GetNodeRequest)(nil),           // 106: recant.v1.GetNodeRequest
+	(*NodeProgress)(nil),             // 107: recant.v1.NodeProgress
+	(*Settings)(nil),                 // 108: recant.v1.Settings
+	(*ConfigureRequest)(nil),         // 109: recant.v1.ConfigureRequest
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
@@ -8400,17 +8456,17 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	67,  // 69: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
 	68,  // 70: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
 	10,  // 71: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
-	72,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
-	79,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	88,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
-	89,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
-	92,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	93,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	97,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	96,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	98,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	98,  // 81: recant.v1.StatusResponse.control:type_name -> recant.v1.GroupStatus
-	107, // 82: recant.v1.StatusResponse.settings:type_name -> recant.v1.Settings
+	73,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
+	80,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	89,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
+	90,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
+	93,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	94,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	98,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	97,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	99,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	99,  // 81: recant.v1.StatusResponse.control:type_name -> recant.v1.GroupStatus
+	108, // 82: recant.v1.StatusResponse.settings:type_name -> recant.v1.Settings
 	11,  // 83: recant.v1.ChangeNodeRequest.action:type_name -> recant.v1.NodeAction
 	15,  // 84: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
 	18,  // 85: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
@@ -8432,26 +8488,26 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	60,  // 101: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
 	65,  // 102: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
 	66,  // 103: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
-	69,  // 104: recant.v1.Recant.GetResolution:input_type -> recant.v1.ResolutionRequest
-	69,  // 105: recant.v1.Recant.CancelResolution:input_type -> recant.v1.ResolutionRequest
-	70,  // 106: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
-	73,  // 107: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
-	75,  // 108: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
-	76,  // 109: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
-	78,  // 110: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	80,  // 111: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	82,  // 112: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	84,  // 113: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
-	85,  // 114: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
-	86,  // 115: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
-	87,  // 116: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
-	91,  // 117: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	95,  // 118: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	100, // 119: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	102, // 120: recant.v1.Recant.CreateJoinToken:input_type -> recant.v1.CreateJoinTokenRequest
-	104, // 121: recant.v1.Recant.ChangeNode:input_type -> recant.v1.ChangeNodeRequest
-	105, // 122: recant.v1.Recant.GetNode:input_type -> recant.v1.GetNodeRequest
-	108, // 123: recant.v1.Recant.Configure:input_type -> recant.v1.ConfigureRequest
+	69,  // 104: recant.v1.Recant.GetResolution:input_type -> recant.v1.GetResolutionRequest
+	70,  // 105: recant.v1.Recant.CancelResolution:input_type -> recant.v1.CancelResolutionRequest
+	71,  // 106: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	74,  // 107: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	76,  // 108: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	77,  // 109: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	79,  // 110: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	81,  // 111: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	83,  // 112: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	85,  // 113: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
+	86,  // 114: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
+	87,  // 115: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
+	88,  // 116: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
+	92,  // 117: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	96,  // 118: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	101, // 119: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	103, // 120: recant.v1.Recant.CreateJoinToken:input_type -> recant.v1.CreateJoinTokenRequest
+	105, // 121: recant.v1.Recant.ChangeNode:input_type -> recant.v1.ChangeNodeRequest
+	106, // 122: recant.v1.Recant.GetNode:input_type -> recant.v1.GetNodeRequest
+	109, // 123: recant.v1.Recant.Configure:input_type -> recant.v1.ConfigureRequest
 	16,  // 124: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
 	20,  // 125: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
 	22,  // 126: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
@@ -8474,24 +8530,24 @@ var file_recantpb_recant_proto_depIdxs = []int32{
 	68,  // 143: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
 	68,  // 144: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
 	68,  // 145: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
-	71,  // 146: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
-	74,  // 147: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
-	77,  // 148: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
-	77,  // 149: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
-	79,  // 150: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	81,  // 151: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	83,  // 152: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	90,  // 153: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
-	90,  // 154: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
-	90,  // 155: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
-	90,  // 156: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
-	94,  // 157: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	99,  // 158: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	101, // 159: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	103, // 160: recant.v1.Recant.CreateJoinToken:output_type -> recant.v1.JoinToken
-	106, // 161: recant.v1.Recant.ChangeNode:output_type -> recant.v1.NodeProgress
-	106, // 162: recant.v1.Recant.GetNode:output_type -> recant.v1.NodeProgress
-	107, // 163: recant.v1.Recant.Configure:output_type -> recant.v1.Settings
+	72,  // 146: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	75,  // 147: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	78,  // 148: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	78,  // 149: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	80,  // 150: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	82,  // 151: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	84,  // 152: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	91,  // 153: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
+	91,  // 154: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
+	91,  // 155: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
+	91,  // 156: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
+	95,  // 157: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	100, // 158: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	102, // 159: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	104, // 160: recant.v1.Recant.CreateJoinToken:output_type -> recant.v1.JoinToken
+	107, // 161: recant.v1.Recant.ChangeNode:output_type -> recant.v1.NodeProgress
+	107, // 162: recant.v1.Recant.GetNode:output_type -> recant.v1.NodeProgress
+	108, // 163: recant.v1.Recant.Configure:output_type -> recant.v1.Settings
 	124, // [124:164] is the sub-list for method output_type
 	84,  // [84:124] is the sub-list for method input_type
 	84,  // [84:84] is the sub-list for extension type_name
@@ -8522,7 +8578,7 @@ func file_recantpb_recant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   97,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -100,8 +100,8 @@ type RecantClient interface {
 	PreviewRollback(ctx context.Context, in *PreviewRollbackRequest, opts ...grpc.CallOption) (*Preview, error)
 	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Ref, error)
 	CreateResolution(ctx context.Context, in *CreateResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
-	GetResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
-	CancelResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
+	GetResolution(ctx context.Context, in *GetResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
+	CancelResolution(ctx context.Context, in *CancelResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
 	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
 	ListSkips(ctx context.Context, in *ListSkipsRequest, opts ...grpc.CallOption) (*ListSkipsResponse, error)
 	GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
@@ -339,7 +339,7 @@ func (c *recantClient) CreateResolution(ctx context.Context, in *CreateResolutio
 	return out, nil
 }
 
-func (c *recantClient) GetResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
+func (c *recantClient) GetResolution(ctx context.Context, in *GetResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Resolution)
 	err := c.cc.Invoke(ctx, Recant_GetResolution_FullMethodName, in, out, cOpts...)
@@ -349,7 +349,7 @@ func (c *recantClient) GetResolution(ctx context.Context, in *ResolutionRequest,
 	return out, nil
 }
 
-func (c *recantClient) CancelResolution(ctx context.Context, in *ResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
+func (c *recantClient) CancelResolution(ctx context.Context, in *CancelResolutionRequest, opts ...grpc.CallOption) (*Resolution, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Resolution)
 	err := c.cc.Invoke(ctx, Recant_CancelResolution_FullMethodName, in, out, cOpts...)
@@ -578,8 +578,8 @@ type RecantServer interface {
 	PreviewRollback(context.Context, *PreviewRollbackRequest) (*Preview, error)
 	Resolve(context.Context, *ResolveRequest) (*Ref, error)
 	CreateResolution(context.Context, *CreateResolutionRequest) (*Resolution, error)
-	GetResolution(context.Context, *ResolutionRequest) (*Resolution, error)
-	CancelResolution(context.Context, *ResolutionRequest) (*Resolution, error)
+	GetResolution(context.Context, *GetResolutionRequest) (*Resolution, error)
+	CancelResolution(context.Context, *CancelResolutionRequest) (*Resolution, error)
 	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
 	ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error)
 	GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error)
@@ -674,10 +674,10 @@ func (UnimplementedRecantServer) Resolve(context.Context, *ResolveRequest) (*Ref
 func (UnimplementedRecantServer) CreateResolution(context.Context, *CreateResolutionRequest) (*Resolution, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateResolution not implemented")
 }
-func (UnimplementedRecantServer) GetResolution(context.Context, *ResolutionRequest) (*Resolution, error) {
+func (UnimplementedRecantServer) GetResolution(context.Context, *GetResolutionRequest) (*Resolution, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetResolution not implemented")
 }
-func (UnimplementedRecantServer) CancelResolution(context.Context, *ResolutionRequest) (*Resolution, error) {
+func (UnimplementedRecantServer) CancelResolution(context.Context, *CancelResolutionRequest) (*Resolution, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelResolution not implemented")
 }
 func (UnimplementedRecantServer) ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error) {
@@ -1105,7 +1105,7 @@ func _Recant_CreateResolution_Handler(srv interface{}, ctx context.Context, dec 
 }
 
 func _Recant_GetResolution_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ResolutionRequest)
+	in := new(GetResolutionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1117,13 +1117,13 @@ func _Recant_GetResolution_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Recant_GetResolution_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RecantServer).GetResolution(ctx, req.(*ResolutionRequest))
+		return srv.(RecantServer).GetResolution(ctx, req.(*GetResolutionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Recant_CancelResolution_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ResolutionRequest)
+	in := new(CancelResolutionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1135,7 +1135,7 @@ func _Recant_CancelResolution_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: Recant_CancelResolution_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RecantServer).CancelResolution(ctx, req.(*ResolutionRequest))
+		return srv.(RecantServer).CancelResolution(ctx, req.(*CancelResolutionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

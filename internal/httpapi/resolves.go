@@ -27,7 +27,7 @@ func (h *handler) resolveCalls() []route {
 		bind(h, post, rollback+"/resolutions", aboutRollback(apijson.DecodeCreateResolution), s.CreateResolution),
 		bind(h, get, rollback+"/resolutions", fromURL(resolutionsRequest), s.ListResolutions),
 		bind(h, get, job, fromURL(resolutionRequest), s.GetResolution),
-		bind(h, post, job+"/cancel", fromURL(resolutionRequest), s.CancelResolution),
+		bind(h, post, job+"/cancel", fromURL(cancelResolutionRequest), s.CancelResolution),
 		bind(h, get, job+"/skipped", fromURL(skipsRequest), s.ListSkips),
 		bind(h, get, setting, noInput[recantpb.GetSecondOperatorRequest], s.GetSecondOperator),
 		bind(h, put, setting, fromBody(maxBodyBytes, apijson.DecodeSecondOperator), s.SetSecondOperator),
@@ -90,8 +90,12 @@ func resolutionsRequest(in *input) *recantpb.ListResolutionsRequest {
 	return &recantpb.ListResolutionsRequest{Id: in.id, Limit: in.query.limit(), Cursor: in.query.text("cursor")}
 }
 
-func resolutionRequest(in *input) *recantpb.ResolutionRequest {
-	return &recantpb.ResolutionRequest{Id: in.id, Job: in.name}
+func resolutionRequest(in *input) *recantpb.GetResolutionRequest {
+	return &recantpb.GetResolutionRequest{Id: in.id, Job: in.name}
+}
+
+func cancelResolutionRequest(in *input) *recantpb.CancelResolutionRequest {
+	return &recantpb.CancelResolutionRequest{Id: in.id, Job: in.name}
 }
 
 func skipsRequest(in *input) *recantpb.ListSkipsRequest {

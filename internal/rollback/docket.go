@@ -17,12 +17,7 @@ import (
 
 // fileTo waits, from any node, until every group's docket can be read as of a moment.
 func (s *Rollbacks) fileTo(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
-	for {
-		resp, err := s.filed.Call(ctx, s.homeGroup(p), &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
-		if err != nil || resp.GetReached() {
-			return err
-		}
-	}
+	return s.askUntilReached(ctx, s.filed, p, asOf)
 }
 
 func (s *Rollbacks) handleFiled(ctx context.Context, r *replica.Replica, req *pb.TraceRequest) (*pb.TraceResponse, error) {

@@ -177,7 +177,7 @@ func (s *Rollbacks) checkNotSuspended(ctx context.Context, by records.Author) er
 }
 
 // GetResolution returns a job's status.
-func (s *Rollbacks) GetResolution(ctx context.Context, _ records.Author, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+func (s *Rollbacks) GetResolution(ctx context.Context, _ records.Author, req *recantpb.GetResolutionRequest) (*recantpb.Resolution, error) {
 	j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
 	if err != nil {
 		return nil, err
@@ -186,7 +186,7 @@ func (s *Rollbacks) GetResolution(ctx context.Context, _ records.Author, req *re
 }
 
 // CancelResolution ends a job. Once it has returned, no group writes another of the job's resolves.
-func (s *Rollbacks) CancelResolution(ctx context.Context, by records.Author, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+func (s *Rollbacks) CancelResolution(ctx context.Context, by records.Author, req *recantpb.CancelResolutionRequest) (*recantpb.Resolution, error) {
 	for {
 		j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
 		switch {

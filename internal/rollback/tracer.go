@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -205,8 +206,12 @@ func (s *Rollbacks) handleProgress(ctx context.Context, r *replica.Replica, req 
 
 // traceTo waits, from any node and for as long as the trace is moving, until it can be read as of a moment.
 func (s *Rollbacks) traceTo(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
+	return s.askUntilReached(ctx, s.progress, p, asOf)
+}
+
+func (s *Rollbacks) askUntilReached(ctx context.Context, ask *route.Method[*pb.TraceRequest, *pb.TraceResponse], p *pb.Pass, asOf hlc.Timestamp) error {
 	for ctx.Err() == nil { // a local handler answers "not yet" even once ctx has ended
-		resp, err := s.progress.Call(ctx, s.homeGroup(p), &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
+		resp, err := ask.Call(ctx, s.homeGroup(p), &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
 		if err != nil || resp.GetReached() {
 			return err
 		}

@@ -86,6 +86,9 @@ func (l live) check(call access, who, token, want string) string {
 		want = "invalid" // it is let in, but would void the caller's own token
 	}
 	reply := l.http(token, call.http)
+	if want == "" {
+		want = call.onceAdmitted()
+	}
 	if reply.Error.Code != want {
 		l.t.Errorf("%s, %s: want %q, got %s", who, call.http, want, reply.text)
 	}
@@ -129,6 +132,7 @@ func TestEveryCallAgainstEveryKindOfToken(t *testing.T) {
 	id := l.badDay()
 	table := accessTable(id, must[hlc.Timestamp](t)(hlc.Parse(l.mustHTTP(l.Token, "GET /v1/records/p/1").Version)))
 	table = append(table, l.evidenceAccess()...)
+	table = append(table, l.resolveAccess(id)...)
 	for _, method := range allMethods() {
 		if !slices.ContainsFunc(table, func(c access) bool { return c.grpc != nil && methodOf(c.grpc) == method.MethodName }) {
 			t.Errorf("the table lacks %s", method.MethodName)

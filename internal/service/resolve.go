@@ -18,8 +18,8 @@ type Resolutions interface {
 	GetConflictPath(context.Context, records.Author, *recantpb.GetConflictPathRequest) (*recantpb.ConflictPath, error)
 	Resolve(context.Context, records.Author, *recantpb.ResolveRequest) (*recantpb.Ref, error)
 	CreateResolution(context.Context, records.Author, *recantpb.CreateResolutionRequest) (*recantpb.Resolution, error)
-	GetResolution(context.Context, records.Author, *recantpb.ResolutionRequest) (*recantpb.Resolution, error)
-	CancelResolution(context.Context, records.Author, *recantpb.ResolutionRequest) (*recantpb.Resolution, error)
+	GetResolution(context.Context, records.Author, *recantpb.GetResolutionRequest) (*recantpb.Resolution, error)
+	CancelResolution(context.Context, records.Author, *recantpb.CancelResolutionRequest) (*recantpb.Resolution, error)
 	ListResolutions(context.Context, records.Author, *recantpb.ListResolutionsRequest) (*recantpb.ListResolutionsResponse, error)
 	ListSkips(context.Context, records.Author, *recantpb.ListSkipsRequest) (*recantpb.ListSkipsResponse, error)
 	GetSecondOperator(context.Context, records.Author, *recantpb.GetSecondOperatorRequest) (*recantpb.SecondOperator, error)
@@ -138,7 +138,7 @@ func checkJob(id, job string) error {
 }
 
 // reachableResolution returns a job's status if its filter lies within the caller's prefixes.
-func (s *Service) reachableResolution(ctx context.Context, c Caller, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+func (s *Service) reachableResolution(ctx context.Context, c Caller, req *recantpb.GetResolutionRequest) (*recantpb.Resolution, error) {
 	if err := checkJob(req.Id, req.Job); err != nil {
 		return nil, err
 	}
@@ -150,18 +150,18 @@ func (s *Service) reachableResolution(ctx context.Context, c Caller, req *recant
 }
 
 // GetResolution returns a job's status.
-func (s *Service) GetResolution(ctx context.Context, c Caller, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+func (s *Service) GetResolution(ctx context.Context, c Caller, req *recantpb.GetResolutionRequest) (*recantpb.Resolution, error) {
 	return serve(ctx, s, c, rule{name: "get_resolution", anyOf: followers}, func() (*recantpb.Resolution, error) {
 		return s.reachableResolution(ctx, c, req)
 	})
 }
 
 // CancelResolution ends a job.
-func (s *Service) CancelResolution(ctx context.Context, c Caller, req *recantpb.ResolutionRequest) (*recantpb.Resolution, error) {
+func (s *Service) CancelResolution(ctx context.Context, c Caller, req *recantpb.CancelResolutionRequest) (*recantpb.Resolution, error) {
 	return serve(ctx, s, c, rule{name: "cancel_resolution", anyOf: stoppers, changes: true}, func() (*recantpb.Resolution, error) {
 		err := checkJob(req.Id, req.Job)
 		if err == nil && c.claims.Limited() {
-			_, err = s.reachableResolution(ctx, c, req)
+			_, err = s.reachableResolution(ctx, c, &recantpb.GetResolutionRequest{Id: req.Id, Job: req.Job})
 		}
 		if err != nil {
 			return nil, err

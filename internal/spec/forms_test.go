@@ -97,10 +97,15 @@ type page struct {
 	Rollbacks []status     `json:"rollbacks"`
 	Before    raw          `json:"before"`
 	Current   raw          `json:"current"`
+	Merged    raw          `json:"merged"`
+	Actors    []string     `json:"actors"`
+	Fields    []string     `json:"fields"`
+	Steps     []step       `json:"steps"`
+	Skipped   []skip       `json:"skipped"`
 }
 
 func (p page) rows() int {
-	return len(p.Records) + len(p.Changes) + len(p.Keys) + len(p.Conflicts) + len(p.Rollbacks)
+	return len(p.Records) + len(p.Changes) + len(p.Keys) + len(p.Conflicts) + len(p.Rollbacks) + len(p.Steps) + len(p.Skipped)
 }
 
 func (p *page) join(next page) {
@@ -109,5 +114,7 @@ func (p *page) join(next page) {
 	p.Keys = append(p.Keys, next.Keys...)
 	p.Conflicts = append(p.Conflicts, next.Conflicts...)
 	p.Rollbacks = append(p.Rollbacks, next.Rollbacks...)
+	p.Steps = append(p.Steps, next.Steps...)
+	p.Skipped = append(p.Skipped, next.Skipped...)
 	p.Cursor = next.Cursor
 }

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -15,11 +16,17 @@ import (
 //	LABEL = ACTOR put|patch|delete KEY [blind] [reads=REF,…] [run=NAME] [via=NAME]
 //	NAME = rollback|plan [actor=NAME,…] [via=] [run=] [keys=KEY,…] [prefix=] [from=LABEL] [to=LABEL] [changes=REF,…] [rollback=NAME]
 //	start NAME
+//	LABEL = keep|restore|merge|set NAME KEY
+//	JOB = bulk keep|restore|merge NAME [as_of=LABEL] [dry]
+//	refused merge NAME KEY
+//	value KEY
+//	path NAME KEY
 //	history KEY
 //	report NAME
 //
 // A write is conditional unless it is blind. A REF is a label, or KEY@LABEL+N for the version N ticks
-// after a label's, which need not exist. The revert that the rollback R made to x has the label R.x.
+// after a label's, which need not exist. The revert that the rollback R made to x has the label R.x,
+// and the resolve that the job J made has J.x.
 // The indented lines after a command are what it must print. Every report is also checked against
 // the model, so the scenarios test the model too.
 func testScenarios(c caller) {
@@ -68,21 +75,53 @@ func (s scenario) step(words []string) []string {
 		r := s.report(m.id, s.pageRows)
 		s.check(r, m)
 		return s.showReport(r)
+	case words[0] == "value":
+		return []string{cmp.Or(string(s.get(s.name(words[1])).Value), "absent")}
+	case words[0] == "path":
+		return []string{strings.Join(each(s.checkPath(s.rollbacks[words[1]], s.name(words[2])), func(st step) string { return s.label(st.ref()) }), " ")}
+	case words[0] == "refused":
+		if _, done := s.resolve(s.rollbacks[words[2]], s.name(words[3]), words[1]); done {
+			s.Fatal("it was not refused")
+		}
 	case words[0] == "start":
 		s.start(s.rollbacks[words[1]])
 	case words[2] == "rollback" || words[2] == "plan":
 		s.rollbacks[words[0]] = s.create(s.parseSelector(words[3:]), words[2] == "plan")
+	case words[2] == "bulk":
+		return s.runJob(words[0], s.rollbacks[words[4]], words[3], words[5:])
+	case slices.Contains([]string{"keep", "restore", "merge", "set"}, words[2]):
+		c, done := s.resolve(s.rollbacks[words[3]], s.name(words[4]), words[2])
+		if s.labels[words[0]] = c.ref(); !done {
+			s.Fatal("it was refused")
+		}
 	default:
 		s.labels[words[0]] = s.write(s.parseWrite(words)).ref()
 	}
 	for name, m := range s.rollbacks {
 		for _, c := range s.log.all() {
-			if c.Rollback == m.id {
+			if c.Op == "revert" && c.Rollback == m.id {
 				s.labels[name+"."+s.short(c.Key)] = c.ref()
 			}
 		}
 	}
 	return nil
+}
+
+// runJob prints what became of each key that the job matched.
+func (s scenario) runJob(name string, m *model, action string, options []string) (lines []string) {
+	order := jobOrder{action: action, asOf: s.latest, dry: slices.Contains(options, "dry")}
+	for _, option := range options {
+		if label, ok := strings.CutPrefix(option, "as_of="); ok {
+			order.asOf = s.parseRef(label).Version
+		}
+	}
+	for key, fate := range s.resolveAll(m, order) {
+		if lines = append(lines, s.short(key)+": "+fate); fate == "resolved" && !order.dry {
+			s.labels[name+"."+s.short(key)] = s.log.newest(key).ref()
+		}
+	}
+	slices.Sort(lines)
+	return lines
 }
 
 func (s scenario) parseWrite(words []string) write {

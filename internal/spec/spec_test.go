@@ -30,6 +30,8 @@ func TestSpec(t *testing.T) {
 		"grpc":             testGRPC,
 		"scenarios":        testScenarios,
 		"rollbacks":        testRollbacks,
+		"resolves":         testResolves,
+		"random resolves":  testRandomResolves,
 		"random histories": testRandomHistories,
 		"wide history":     testWideHistory,
 		"racing histories": testRacingHistories,

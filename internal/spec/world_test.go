@@ -136,7 +136,7 @@ func (w *world) settle(m *model, reverts bool) {
 			})
 		}
 	}
-	got := w.audit(filter{Rollback: m.id})
+	got := slices.DeleteFunc(w.audit(filter{Rollback: m.id}), m.resolves)
 	slices.SortStableFunc(got, func(a, b change) int { return strings.Compare(a.Key, b.Key) })
 	same(w.T, "the reverts", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time", "Reads", "Reason"))
 	for _, revert := range got {
@@ -214,6 +214,7 @@ func (c caller) check(r report, m *model) {
 		}
 		same(c.T, "the flagged changes of "+entry.Key, detail.Changes, f.flagged)
 		same(c.T, "the current value of "+entry.Key, detail.Current, m.history.newest(entry.Key).Value)
+		c.checkReview(detail, m, entry.Key)
 		if f.first.Version != "" {
 			before, _ := m.history.find(ref{entry.Key, f.first.Prev})
 			same(c.T, "the earlier value of "+entry.Key, detail.Before, before.Value)

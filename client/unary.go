@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -60,7 +61,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		if key == "" {
 			key = rand.Text()
 		}
-		ctx = metadata.AppendToOutgoingContext(withActorHeader(ctx), idempotencyHeader, key)
+		ctx = withText(withActorHeader(ctx), idempotencyHeader, key)
 	}
 	retry, unsure := c.newRetrier(), false
 	for {
@@ -104,9 +105,17 @@ func (c *Client) withHeaders(ctx context.Context) context.Context {
 
 func withActorHeader(ctx context.Context) context.Context {
 	if actor := actorOf(ctx); actor != "" {
-		return metadata.AppendToOutgoingContext(ctx, actorHeader, actor)
+		return withText(ctx, actorHeader, actor)
 	}
 	return ctx
+}
+
+// withText adds a header. Only one whose name ends in "-bin" can hold more than printable ASCII.
+func withText(ctx context.Context, header, text string) context.Context {
+	if strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		header += "-bin"
+	}
+	return metadata.AppendToOutgoingContext(ctx, header, text)
 }
 
 // invoke makes one attempt. Pages can be megabytes, so these calls use the bulk lane.

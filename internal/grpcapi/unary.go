@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -101,7 +102,8 @@ func unary[Req any, PReq interface {
 
 func (a *api) authenticate(ctx context.Context) (service.Caller, error) {
 	md, _ := metadata.FromIncomingContext(ctx)
-	return a.service.Authenticate(md.Get)
+	// Text that is not ASCII can travel only under a name that ends in "-bin".
+	return a.service.Authenticate(func(name string) []string { return slices.Concat(md.Get(name), md.Get(name+"-bin")) })
 }
 
 func connOf(ctx context.Context) *admit.Conn {

@@ -143,7 +143,7 @@ func (n *node) invoke(ctx context.Context, method string, req, reply any, opts [
 		return l.failure(sent)
 	case failure.Code() == codes.ResourceExhausted: // gRPC's own limit on a message's size
 		return recantpb.Errorf(CodeTooLarge, "%s", failure.Message())
-	case failure.Code() == codes.Internal && !sent: // gRPC refused to send it, as with a header that is not ASCII
+	case failure.Code() == codes.Internal && !sent: // gRPC refused to send it, as with a token that is not ASCII
 		return recantpb.Invalidf("%s", failure.Message())
 	case failure.Code() == codes.Unavailable:
 		l.fail(err)

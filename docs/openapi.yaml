@@ -573,6 +573,83 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/join-tokens:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: createJoinToken
+      tags: [membership]
+      summary: Issue a token with which a node can join
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NewJoinToken"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/JoinToken"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/nodes/{node}:
+    parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getNode
+      tags: [membership]
+      summary: Read a node's state and how many shards it holds
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeProgress"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/nodes/{node}/drain:
+    parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: drainNode
+      tags: [membership]
+      summary: Move a node's shards to others
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeProgress"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/nodes/{node}/undrain:
+    parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: undrainNode
+      tags: [membership]
+      summary: Let a drained node hold shards again
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeProgress"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/nodes/{node}/remove:
+    parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: removeNode
+      tags: [membership]
+      summary: Take a node out of the cluster
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeProgress"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/settings:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    put:
+      operationId: configure
+      tags: [membership]
+      summary: Set how long a dead node is waited for
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Configure"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/failure"}
 
 components:
   securitySchemes:
@@ -1119,6 +1196,11 @@ components:
         stored_bytes: {type: integer, format: int64}
         cpu_s: {type: number}
         elections: {type: integer, format: int64}
+        machine: {type: string}
+        state: {type: string}
+        dead: {type: boolean}
+        shards_held: {type: integer, format: int64}
+        peers: {type: integer, format: int64}
     ReplicaStatus:
       type: object
       required: [node, state, term, applied_index]
@@ -1136,6 +1218,8 @@ components:
         last_shard: {type: integer, format: int64}
         leader: {type: string}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+        moving: {type: boolean}
+        shares_machine: {type: boolean}
     Status:
       type: object
       required: [cluster, shards, shards_available, nodes, groups]
@@ -1145,6 +1229,9 @@ components:
         shards_available: {type: integer, format: int64}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+        control: {$ref: "#/components/schemas/ControlStatus"}
+        layout_version: {type: integer, format: int64}
+        settings: {$ref: "#/components/schemas/Settings"}
     NodeAddress:
       type: object
       required: [name, grpc, http]
@@ -1177,3 +1264,43 @@ components:
       required: [status]
       properties:
         status: {type: string, enum: [ok]}
+    NewJoinToken:
+      type: object
+      properties:
+        ttl_s: {type: integer, format: int64}
+        reason: {type: string}
+    JoinToken:
+      type: object
+      required: [token, id, expires, addresses]
+      properties:
+        token: {type: string}
+        id: {type: string}
+        expires: {$ref: "#/components/schemas/Time"}
+        addresses: {type: array, items: {type: string}}
+    Configure:
+      type: object
+      required: [replace_after_s]
+      properties:
+        replace_after_s: {type: integer, format: int64}
+        reason: {type: string}
+    Settings:
+      type: object
+      required: [replace_after_s]
+      properties:
+        replace_after_s: {type: integer, format: int64}
+    NodeProgress:
+      type: object
+      required: [node, state, dead, shards_held]
+      properties:
+        node: {type: string}
+        state: {type: string}
+        dead: {type: boolean}
+        shards_held: {type: integer, format: int64}
+    ControlStatus:
+      type: object
+      required: [replicas]
+      properties:
+        leader: {type: string}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+        moving: {type: boolean}
+        shares_machine: {type: boolean}

@@ -57,7 +57,7 @@ func NewServer(s *service.Service, opts ...grpc.ServerOption) *Server {
 	server.RegisterService(a.describe(), nil)
 	server.RegisterService(a.describeEvidence(), nil)
 	server.RegisterService(a.describeBackups(), nil)
-	grpc_health_v1.RegisterHealthServer(server, health{api: a})
+	grpc_health_v1.RegisterHealthServer(server, health{api: a, server: server})
 	reflection.Register(server)
 	return &Server{Server: server, drain: drain}
 }
@@ -84,11 +84,12 @@ type api struct {
 // health answers as /readyz does. It has no Watch, which would hold up GracefulStop.
 type health struct {
 	grpc_health_v1.UnimplementedHealthServer
-	api *api
+	api    *api
+	server *grpc.Server
 }
 
 func (h health) Check(_ context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if req.Service != "" && req.Service != recantpb.Recant_ServiceDesc.ServiceName {
+	if _, served := h.server.GetServiceInfo()[req.Service]; req.Service != "" && !served {
 		return nil, status.Error(codes.NotFound, "unknown service")
 	}
 	state := grpc_health_v1.HealthCheckResponse_SERVING

@@ -116,9 +116,11 @@ func TestUndecodableRequests(t *testing.T) {
 
 func TestHealthAndReflection(t *testing.T) {
 	r := start(t, nil)
-	health, err := grpc_health_v1.NewHealthClient(r.conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
-	if health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
-		t.Error(health, err)
+	for _, name := range []string{"", pb.Recant_ServiceDesc.ServiceName, pb.Evidence_ServiceDesc.ServiceName} {
+		health, err := grpc_health_v1.NewHealthClient(r.conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: name})
+		if health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+			t.Error(name, health, err)
+		}
 	}
 	stream, err := grpc_reflection_v1.NewServerReflectionClient(r.conn).ServerReflectionInfo(t.Context())
 	check(t, err)

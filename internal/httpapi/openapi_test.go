@@ -212,7 +212,7 @@ func (t *tour) knowsInputs(route string, operation *openapi3.Operation) {
 }
 
 func TestOpenAPIHoldsForEveryCall(t *testing.T) {
-	doc, cluster := loadDescription(t), nodetest.Start(t, 3)
+	doc, cluster := loadDescription(t), nodetest.Start(t, 4)
 	router, err := legacy.NewRouter(doc)
 	noError(t, err)
 	tour := &tour{t, cluster.Layout.Nodes[0].URL(), cluster.Token, router, map[*openapi3.Operation]bool{}}

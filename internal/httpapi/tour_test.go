@@ -8,7 +8,7 @@ import (
 )
 
 // visits must make each described call succeed at least once. They run in order, on one cluster.
-var visits = []func(*tour){visitRecords, visitRollbacks, visitPause, visitEvidence, visitOperations, visitSignIn}
+var visits = []func(*tour){visitRecords, visitRollbacks, visitPause, visitEvidence, visitOperations, visitSignIn, visitMembership}
 
 func visitRecords(t *tour) {
 	rate := t.call(`PUT /v1/records/rate {"value":null}`)["version"]
@@ -105,4 +105,14 @@ func visitSignIn(t *tour) {
 	t.call("POST /v1/signin/rotate")
 	t.token = t.call(`POST /v1/tokens {"subject":"next","roles":["operator"]}`)["token"].(string)
 	t.call("POST /v1/signin/retire")
+}
+
+func visitMembership(t *tour) {
+	t.call(`POST /v1/join-tokens {"ttl_s":60}`)
+	t.call(`PUT /v1/settings {"replace_after_s":600}`)
+	for _, action := range []string{"drain", "undrain", "remove"} {
+		t.call("POST /v1/nodes/n4/%s", action)
+		t.call("GET /v1/status")
+	}
+	t.call("GET /v1/nodes/n2")
 }

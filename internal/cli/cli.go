@@ -156,7 +156,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 	section("History and undo", a.historyCommand(), a.auditCommand(), a.rollbackCommand(), a.conflictsCommand())
 	section("Operations", a.tokenCommand(), a.actorCommand(), a.clusterCommand())
 	section("Evidence and backups", a.checkpointCommand(), a.verifyCommand(), a.exportCommand(), a.backupCommand(), a.restoreCommand())
-	section("Running a cluster", a.drillCommand(), a.localCommand(), a.initCommand(), a.nodeCommand())
+	section("Running a cluster", a.drillCommand(), a.localCommand(), a.initCommand(), a.nodeCommand(), a.authorityCommand())
 	root.AddCommand(a.versionCommand())
 	return root
 }

@@ -29,6 +29,8 @@ type Identity struct {
 	AuthorityKey string `json:"authority_key"`
 	Certificate  string `json:"certificate"`
 	Key          string `json:"key"`
+	// AlsoTrusted has the certificates of other authorities, while one is being replaced.
+	AlsoTrusted string `json:"also_trusted,omitempty"`
 	// TokenKey signs callers' tokens. Every node has the same one.
 	TokenKey ed25519.PrivateKey `json:"token_key"`
 }
@@ -39,18 +41,11 @@ func NewIdentities(l *Layout) ([]*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, keyText, err := NewKey()
+	authority, err := NewAuthority("Recant cluster " + l.ID)
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Recant cluster " + l.ID},
-		IsCA:    true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
-	}
-	founder := &Identity{AuthorityKey: keyText, TokenKey: tokenKey}
-	if founder.Authority, err = sign(template, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key}); err != nil {
-		return nil, err
-	}
+	founder := &Identity{Authority: authority.Certificate, AuthorityKey: authority.Key, TokenKey: tokenKey}
 	identities := make([]*Identity, len(l.Nodes))
 	for i, n := range l.Nodes {
 		key, keyText, err := NewKey()
@@ -92,7 +87,7 @@ func (id *Identity) Certify(l *Layout, node NodeID, key crypto.PublicKey) (*Iden
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's authority: %w", err)
 	}
-	other := &Identity{Self: node, Layout: l, Authority: id.Authority, AuthorityKey: id.AuthorityKey, TokenKey: id.TokenKey}
+	other := &Identity{Self: node, Layout: l, Authority: id.Authority, AuthorityKey: id.AuthorityKey, AlsoTrusted: id.AlsoTrusted, TokenKey: id.TokenKey}
 	other.Certificate, err = sign(nodeTemplate(l.Node(node)), key, authority)
 	return other, err
 }
@@ -136,7 +131,7 @@ func (id *Identity) TLS() (*tls.Config, error) {
 		return nil, fmt.Errorf("the node's certificate: %w", err)
 	}
 	authority := x509.NewCertPool()
-	if !authority.AppendCertsFromPEM([]byte(id.Authority)) {
+	if !authority.AppendCertsFromPEM([]byte(id.Authority + id.AlsoTrusted)) {
 		return nil, errors.New("the cluster's authority is not a PEM certificate")
 	}
 	return &tls.Config{

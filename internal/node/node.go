@@ -46,6 +46,7 @@ type node struct {
 	host     *replica.Host
 	router   *route.Router
 	service  *service.Service
+	tokens   *auth.Signer
 	signIn   *signin.Follower
 	watch    *evidence.Watch
 	backups  *source.Source
@@ -123,13 +124,13 @@ func (n *node) assemble(st *store.Store) error {
 	notary := evidence.NewNotary(signer, n.watch)
 	n.backups = source.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
-	tokens := auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
-	if n.signIn, err = signin.New(tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
+	n.tokens = auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
+	if n.signIn, err = signin.New(n.tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
 		return err
 	}
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	n.service = service.New(service.Deps{
-		Signer: tokens,
+		Signer: n.tokens,
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
@@ -153,6 +154,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { return n.tend(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
+	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error {
 		select {
 		case <-n.Crash:

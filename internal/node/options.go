@@ -24,7 +24,9 @@ type Options struct {
 	// that holds a duration takes its place while the node runs.
 	ClockOffset time.Duration
 	CacheBytes  int64
-	Log         *slog.Logger
+	// Rescue makes the node write an operator's token for itself in Dir.
+	Rescue bool
+	Log    *slog.Logger
 
 	// The rest replace the machine and its sizes, for tests.
 	FS vfs.FS

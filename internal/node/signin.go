@@ -2,13 +2,16 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 )
 
@@ -38,20 +41,31 @@ func (c policyCopy) Load() (hlc.Timestamp, []byte, error) {
 }
 
 func (c policyCopy) Save(version hlc.Timestamp, value []byte) error {
-	return replaceFile(c.fs, c.dir, policyFile, fmt.Appendf(nil, "%s\n%s", version, value))
+	return writeSynced(c.fs, c.dir, policyFile, fmt.Appendf(nil, "%s\n%s", version, value))
 }
 
-// replaceFile leaves the old content or the new, whenever the power fails.
-func replaceFile(fs vfs.FS, dir, name string, data []byte) error {
-	if err := writeSynced(fs, dir, name+".new", data); err != nil {
-		return err
+// rescueFile holds the token that Options.Rescue asks for.
+const rescueFile = "rescue.token"
+
+// offerRescue writes a rescue token once the node knows the time, by which it will expire.
+func (n *node) offerRescue(ctx context.Context) error {
+	for ; n.Rescue && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if n.host.Clock.Known() {
+			n.Log.Warn("this node accepts a rescue token for an hour", "file", n.FS.PathJoin(n.Dir, rescueFile))
+			return writeSynced(n.FS, n.Dir, rescueFile, []byte(n.tokens.Rescue()+"\n"))
+		}
 	}
-	if err := fs.Rename(fs.PathJoin(dir, name+".new"), fs.PathJoin(dir, name)); err != nil {
-		return err
-	}
-	folder, err := fs.OpenDir(dir)
+	return nil
+}
+
+// EditIdentity changes the identity in a node's folder, for its next start.
+func EditIdentity(fs vfs.FS, dir string, edit func(*cluster.Identity) error) error {
+	id, err := ReadIdentity(fs, dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	if err := edit(id); err != nil {
+		return err
+	}
+	return writeIdentity(fs, dir, id)
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/console"
 	"github.com/harbor-mutual/recant/internal/drill/check"
 	"github.com/harbor-mutual/recant/internal/drill/policy"
 )
@@ -93,6 +94,7 @@ func (d *drill) cleanUp(failed bool) error {
 		return nil
 	case started && d.Keep:
 		d.story.say("The cluster is still running. Stop it with: recant local down --dir %s", dir)
+		d.story.say("This link opens its console and signs in with every role: %s", console.SignInURL(d.cluster.processes.Nodes[0].HTTP, d.cluster.processes.Token))
 		return nil
 	case started && failed:
 		d.story.say("The nodes' logs are kept in %s", dir)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/console"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -29,7 +30,7 @@ type route struct {
 
 type pathVars struct{ id, name string }
 
-// New returns the handler for a node's client port. It serves metrics at /metrics.
+// New returns the handler for a node's client port. It serves metrics at /metrics, and the console.
 func New(s *service.Service, metrics http.Handler) http.Handler {
 	h := &handler{service: s}
 	h.routes = append(slices.Concat(h.calls(), h.resolveCalls()),
@@ -44,6 +45,10 @@ func New(s *service.Service, metrics http.Handler) http.Handler {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if console.Serves(r) {
+		console.Serve(w, r)
+		return
+	}
 	var allowed []string
 	for _, route := range h.routes {
 		vars, ok := match(route.pattern, r.URL.Path)

@@ -128,7 +128,7 @@ func TestRefusals(t *testing.T) {
 			`POST /v1/audit {"from":"0000000000000002","to":` + v1 + `}`, `GET /v1/rollbacks/r1/keys?outcome=lost`,
 			`POST /v1/rollbacks/r1/start {"dry_run":true}`, `GET /v1/status?verbose`,
 		},
-		http.StatusNotFound:         {`GET /`, `GET /v2/status`, `GET /v1/status/`, `GET //v1/status`, `GET /v1/rollbacks/`, `POST /v1/rollbacks/r1/finish`},
+		http.StatusNotFound:         {`POST /`, `GET /v1`, `GET /v2/status`, `GET /v1/status/`, `GET //v1/status`, `GET /v1/rollbacks/`, `POST /v1/rollbacks/r1/finish`},
 		http.StatusMethodNotAllowed: {`POST /v1/records/k`, `GET /v1/write`, `DELETE /v1/rollbacks/r1`, `POST /healthz`},
 	} {
 		for _, request := range requests {

@@ -129,6 +129,15 @@ func TestPauseAndCancelStopEveryGroup(t *testing.T) {
 	d := h.badDay("job", crashRecords)
 	id, stopped := h.halfDone(d)
 	reverted := stopped.GetCounts().GetReverted()
+	var keys, nextShard uint64
+	for _, g := range stopped.GetGroups() {
+		if uint64(g.GetFirstShard()) == nextShard {
+			keys, nextShard = keys+g.GetKeys(), uint64(g.GetLastShard())+1
+		}
+	}
+	if keys != stopped.GetCounts().GetKeys() || nextShard != uint64(stopped.GetShards()) {
+		t.Errorf("the groups do not cover the shards in order and add up to the counts: %v", stopped)
+	}
 	h.Kill(h.driverOf(id))
 	h.eventually("the trace has counted the targets", func() bool { return h.status(id).GetCounts().GetTargets() == crashRecords })
 	if status := h.status(id); status.GetState() != paused || status.GetCounts().GetReverted() != reverted {

@@ -1,0 +1,34 @@
+// Numbers and times as people read and type them. Times are in UTC, so that two readers agree.
+
+export const count = (n = 0) => n.toLocaleString('en-US');
+
+export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`;
+
+export const clip = (text, length) => (text.length > length ? text.slice(0, length).toWellFormed() + '…' : text);
+
+export const words = (name) => name.replaceAll('_', ' ');
+
+export function bytes(n) {
+  const units = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
+  const power = Math.min(Math.floor(Math.log2(n || 1) / 10), units.length - 1);
+  return `${(n / 1024 ** power).toFixed(power ? 1 : 0)} ${units[power]}`;
+}
+
+/** The time of a version, which counts nanoseconds, to the millisecond. */
+export const timeOf = (version) => new Date(Number(BigInt('0x' + version) / 1_000_000n)).toISOString().replace('T', ' ').slice(0, -1);
+
+/** A JSON Pointer as a path with dots. A name that would be ambiguous there is quoted. */
+export function fieldName(pointer) {
+  const names = pointer.split('/').slice(1).map((name) => name.replaceAll('~1', '/').replaceAll('~0', '~'));
+  return names.map((name) => (/^[^."]+$/.test(name) ? name : JSON.stringify(name))).join('.') || '(whole value)';
+}
+
+const TIME = /^(\d{4}-\d\d)(-\d\d)?(?:[T ](\d\d:\d\d)(:\d\d(?:\.\d+)?)?)? ?(Z|[+-]\d\d:\d\d)?$/;
+
+/** Completes a month, a day or a time to RFC 3339. Anything else is left for the node to judge. */
+export function instant(text) {
+  const match = text?.trim().match(TIME);
+  if (!match) return text?.trim() || undefined;
+  const [, month, day = '-01', minute = '00:00', second = ':00', zone = 'Z'] = match;
+  return `${month}${day}T${minute}${second}${zone}`;
+}

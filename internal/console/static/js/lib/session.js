@@ -1,0 +1,30 @@
+// Holds the token for this tab. The claims only decide which controls to offer; the nodes enforce them.
+
+const STORED = 'recant.token';
+
+export const token = () => sessionStorage.getItem(STORED);
+
+/** The token's sub, roles, prefixes and exp, or undefined if it is not a JWT. */
+export function claims(jwt = token()) {
+  try {
+    const bytes = atob(jwt.match(/^[\w-]+\.([\w-]+)\.[\w-]+$/)[1].replaceAll('-', '+').replaceAll('_', '/'));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0))));
+  } catch {
+    return undefined;
+  }
+}
+
+/** Only the nodes know what roles an identity provider's token maps to, so it is offered everything. */
+export const fromProvider = () => claims()?.iss !== undefined;
+
+export const hasRole = (...anyOf) => fromProvider() || anyOf.some((role) => claims()?.roles?.includes(role));
+
+export function signIn(jwt) {
+  sessionStorage.setItem(STORED, jwt);
+}
+
+/** Forgets the token, and has the sign-in page say why, if there is a reason. */
+export function signOut(reason) {
+  sessionStorage.removeItem(STORED);
+  dispatchEvent(new CustomEvent('signout', { detail: reason }));
+}

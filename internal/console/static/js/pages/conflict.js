@@ -1,0 +1,95 @@
+// One conflict: before, bad and current side by side, how it came about, and the ways to settle it.
+
+import * as api from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { plural } from '../lib/format.js';
+import { typedDoc } from '../lib/json.js';
+import { versionLink } from '../ui/changes.js';
+import { dialog } from '../ui/dialog.js';
+import { load, paged } from '../ui/load.js';
+import { actor, badge, button, card, field, recordLink, table, time, toast } from '../ui/parts.js';
+import { sideBySide } from '../ui/values.js';
+import { rollbackHeading } from './rollback.js';
+
+const KINDS = {
+  edited: 'Someone changed this record after the bad change, so the rollback left it alone.',
+  derived: 'This record was built on a bad value that was read from elsewhere or kept from earlier.',
+};
+
+/** What each action does, in words that fit one conflict or many. */
+export const ACTIONS = {
+  keep: 'Keep the current value',
+  restore: 'Restore the value from before, and drop the later edits',
+  merge: 'Put back the fields that the bad change wrote, and keep the later edits',
+};
+
+export const conflictPage = ({ id = '', key = '' }) => [rollbackHeading(id, 'conflicts'), conflictDetail(id, key)];
+
+export function conflictDetail(id, key, onResolved) {
+  const fetchPage = (cursor) => api.get(api.path`/v1/rollbacks/${id}/conflicts/${key}`, { limit: 20, cursor });
+  const region = load(async () => {
+    const conflict = await fetchPage();
+    const tried = (done) => {
+      region.reload();
+      if (done) onResolved?.();
+    };
+    return [
+      card([recordLink(key), badge(conflict.kind), badge(conflict.state)],
+        [h('p.caption', KINDS[conflict.kind]), comparison(conflict), conflict.state === 'open' && choices(id, conflict, tried)]),
+      card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
+      conflict.because && card('The path back to the bad change',
+        paged('steps', (cursor) => api.get(api.path`/v1/rollbacks/${id}/path/${key}`, { limit: 20, cursor }), path, h('p.caption', 'None'))),
+    ];
+  });
+  return region;
+}
+
+function comparison(conflict) {
+  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[`${name}_version`] && time(conflict[`${name}_version`]) });
+  return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
+}
+
+const laterChanges = (changes) => table([
+  { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'Actor', cell: actor, style: 'name' },
+  { title: 'Operation', cell: ({ op }) => badge(op), style: 'tight' },
+  { title: 'Run and reason', cell: ({ run, reason }) => [run, reason].filter(Boolean).join(': ') },
+], changes);
+
+const path = (steps) => h('ol.timeline', steps.map((step) => h('li', { 'data-op': step.target && 'target' },
+  h('div.line', versionLink(step), h('strong', actor(step)), step.target && h('span.badge', { 'data-tone': 'bad' }, 'the bad change')),
+  step.omitted > 0 && h('p.muted', `Through ${plural(step.omitted, 'more version')} of this record`))));
+
+/** onTried(done) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
+function choices(id, conflict, onTried) {
+  const { key, current } = conflict;
+  const resolve = async (action, { reason, value }) => {
+    await api.send('POST', api.path`/v1/rollbacks/${id}/resolve`, {
+      key, action, if_version: conflict.current_version, reason: reason || undefined, value: value === undefined ? undefined : typedDoc(value),
+    });
+    toast(`Resolved ${key} by ${action}`);
+  };
+  const ask = (label, action, shortcut, body, disabled) => button(`${label}…`, () => {
+    let done;
+    const box = dialog({
+      title: [label, ' ', h('span.mono', key)], verb: label, wide: action !== 'keep',
+      body: [body(), field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
+      async act(fields) {
+        done = false;
+        await resolve(action, fields);
+        done = true;
+      },
+    });
+    box.addEventListener('close', () => done !== undefined && onTried(done));
+  }, { role: 'resolver', shortcut, disabled });
+  const outcome = (action, doc) => () =>
+    [h('p', ACTIONS[action], '.'), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
+  const editor = () => h('label.field', h('span', 'The new value, as JSON'),
+    h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.merged ?? current)?.lines().join('\n') ?? '')));
+  return h('footer.choices',
+    ask('Keep', 'keep', '1', () => h('p', ACTIONS.keep, ', and close the conflict.')),
+    ask('Restore', 'restore', '2', outcome('restore', conflict.before)),
+    ask('Merge', 'merge', '3', outcome('merge', conflict.merged), conflict.no_merge),
+    ask('Set', 'set', '4', editor),
+    conflict.no_merge && h('span.muted', 'No merge: ', conflict.no_merge));
+}

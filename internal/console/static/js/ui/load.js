@@ -1,0 +1,111 @@
+// Regions that fill themselves from the API: once, again and again, or a page at a time.
+
+import { fill, h } from '../lib/dom.js';
+import { count } from '../lib/format.js';
+import { visitSignal } from '../lib/route.js';
+import { button } from './parts.js';
+
+const ADVICE = {
+  invalid: ['The request was refused'],
+  forbidden: ['Your token does not allow this', 'An operator can issue one that does.'],
+  not_found: ['Not found'],
+  version_mismatch: ['The record has changed since you looked', 'Nothing was written. Review it again.'],
+  overloaded: ['The cluster is busy', 'Nothing was changed. Try again in a moment.'],
+  unavailable: ['Part of the cluster is unavailable', 'Recant gives no answer rather than a partial one. The Cluster page shows what is down.'],
+  outcome_unknown: ['This may or may not have been applied', 'It is safe to try again.'],
+  unreachable: ['This node cannot be reached', 'Every node serves the console, so you can open another.'],
+};
+
+/** Says what went wrong and what to do about it. */
+export function problem(error, retry) {
+  const [title, advice] = ADVICE[error.code] ?? ['That did not work'];
+  const passing = !['invalid', 'forbidden', 'not_found'].includes(error.code);
+  return h('div.notice', { role: 'alert', 'data-tone': 'bad' },
+    h('div', h('strong', title), h('p', error.message), advice && h('p.muted', advice)),
+    retry && passing && button('Try again', retry));
+}
+
+/**
+ * A region that shows what draw() resolves to, or its error. Its reload() draws it again, and the
+ * old content stays meanwhile. Only the latest draw is shown.
+ */
+export function load(draw) {
+  const region = h('div.region', h('div.loading', 'Loading…'));
+  let latest;
+  region.reload = async () => {
+    const mine = (latest = Symbol());
+    region.ariaBusy = 'true';
+    const content = await draw().catch((error) => error.name !== 'AbortError' && problem(error, region.reload));
+    if (mine !== latest) return;
+    fill(region, content);
+    region.ariaBusy = null;
+  };
+  region.reload();
+  return region;
+}
+
+/**
+ * A region that fetches again every pause(reply) milliseconds while its tab is visible, and stops
+ * if that is undefined. A failure is shown above the last good content.
+ */
+export function live(fetchReply, draw, pause) {
+  const left = visitSignal();
+  const trouble = h('div.region');
+  const content = h('div.region', h('div.loading', 'Loading…'));
+  const region = h('div.region', trouble, content);
+  let timer, latest, shown;
+  region.reload = async () => {
+    clearTimeout(timer);
+    if (left.aborted) return;
+    const mine = (latest = Symbol());
+    let wait = 2000;
+    try {
+      const reply = await fetchReply();
+      if (mine !== latest) return;
+      // Redrawing what has not changed would drop the reader's selection.
+      const fresh = h('div', draw(reply));
+      if (!shown?.isEqualNode(fresh)) {
+        shown = fresh.cloneNode(true);
+        fill(content, [...fresh.childNodes]);
+      }
+      fill(trouble);
+      wait = pause(reply);
+    } catch (error) {
+      if (mine !== latest || left.aborted) return;
+      if (!shown) fill(content);
+      fill(trouble, problem(error));
+      if (['forbidden', 'not_found', 'invalid'].includes(error.code)) return;
+    }
+    if (wait !== undefined) timer = setTimeout(() => requestAnimationFrame(region.reload), wait);
+  };
+  region.reload();
+  return region;
+}
+
+/**
+ * A region that holds one page of a list, so a million rows cost no more than fifty. fetchPage(cursor)
+ * gives the reply, and draw(rows, reply) shows the rows under its member `name`.
+ */
+export function paged(name, fetchPage, draw, whenEmpty) {
+  const trail = [{ cursor: undefined, before: 0 }];
+  const region = load(async () => {
+    const here = trail.at(-1);
+    let reply = await fetchPage(here.cursor);
+    // A narrow filter can leave a page empty with more to come.
+    while (reply[name].length === 0 && reply.cursor) reply = await fetchPage(reply.cursor);
+    const rows = reply[name];
+    if (trail.length === 1 && !reply.cursor) return rows.length ? draw(rows, reply) : whenEmpty;
+    const turn = (move) => async () => {
+      if (trail.at(-1) !== here) return;
+      move();
+      await region.reload();
+      region.querySelector('[data-row]')?.focus();
+    };
+    return [draw(rows, reply), h('footer.pager',
+      h('span.muted', rows.length ? `Rows ${count(here.before + 1)}–${count(here.before + rows.length)}` : 'No more rows'),
+      button('Previous', turn(() => trail.pop()), { shortcut: '[', disabled: trail.length === 1 && 'This is the first page' }),
+      button('Next', turn(() => trail.push({ cursor: reply.cursor, before: here.before + rows.length })),
+        { shortcut: ']', disabled: !reply.cursor && 'This is the last page' }))];
+  });
+  return region;
+}

@@ -266,29 +266,23 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/KeyOutcomes"}}}
         default: {$ref: "#/components/responses/failure"}
-  /v1/rollbacks/{id}/conflicts:
+  /v1/rollbacks/{id}/preview:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
     get:
-      operationId: listConflicts
+      operationId: previewRollback
       tags: [rollbacks]
-      summary: List conflicts in key order
-      parameters:
-        - $ref: "#/components/parameters/kind"
-        - $ref: "#/components/parameters/state"
-        - $ref: "#/components/parameters/prefix"
-        - $ref: "#/components/parameters/limit"
-        - $ref: "#/components/parameters/cursor"
+      summary: Show samples of what a rollback does
       responses:
         "200":
           description: Done
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
         default: {$ref: "#/components/responses/failure"}
   /v1/rollbacks/{id}/conflicts/{key}:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/after"}]
     get:
       operationId: getConflict
-      tags: [rollbacks]
+      tags: [conflicts]
       summary: Read one conflict with its values
       parameters:
         - $ref: "#/components/parameters/limit"
@@ -298,6 +292,151 @@ paths:
           description: Done
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ConflictDetail"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/conflicts:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listConflicts
+      tags: [conflicts]
+      summary: List conflicts in key order
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/later_actor"
+        - $ref: "#/components/parameters/field"
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/mergeable"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/groups:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: groupConflicts
+      tags: [conflicts]
+      summary: Count conflicts in groups
+      parameters:
+        - $ref: "#/components/parameters/by"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/later_actor"
+        - $ref: "#/components/parameters/field"
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/mergeable"
+        - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConflictGroups"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/path/{key}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getConflictPath
+      tags: [conflicts]
+      summary: Follow a conflict back to the bad change
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Path"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resolve:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: resolve
+      tags: [conflicts]
+      summary: Settle one conflict
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Resolve"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resolutions:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: createResolution
+      tags: [conflicts]
+      summary: Settle conflicts in bulk
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewResolution"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
+        default: {$ref: "#/components/responses/failure"}
+    get:
+      operationId: listResolutions
+      tags: [conflicts]
+      summary: List bulk resolutions
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Resolutions"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resolutions/{job}:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/job"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: getResolution
+      tags: [conflicts]
+      summary: Read a bulk resolution's status
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resolutions/{job}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/job"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: cancelResolution
+      tags: [conflicts]
+      summary: End a bulk resolution
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/resolutions/{job}/skipped:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/job"}, {$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listSkips
+      tags: [conflicts]
+      summary: List the keys that a bulk resolution skipped
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Skips"}}}
         default: {$ref: "#/components/responses/failure"}
   /v1/signing-key:
     parameters: [{$ref: "#/components/parameters/after"}]
@@ -537,41 +676,28 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Vouched"}}}
         default: {$ref: "#/components/responses/failure"}
-  /healthz:
+  /v1/settings/second_operator:
+    parameters: [{$ref: "#/components/parameters/after"}]
     get:
-      operationId: health
-      tags: [probes]
-      summary: Succeed while the node listens
-      security: []
+      operationId: getSecondOperator
+      tags: [operations]
+      summary: Say whether a rollback needs a second operator
       responses:
         "200":
           description: Done
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SecondOperator"}}}
         default: {$ref: "#/components/responses/failure"}
-  /readyz:
-    get:
-      operationId: ready
-      tags: [probes]
-      summary: Succeed once the node knows the time and its shards' leaders
-      security: []
+    put:
+      operationId: setSecondOperator
+      tags: [operations]
+      summary: Set whether a rollback needs a second operator
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SetSecondOperator"}}}}
       responses:
         "200":
           description: Done
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
-        default: {$ref: "#/components/responses/failure"}
-  /metrics:
-    get:
-      operationId: metrics
-      tags: [probes]
-      summary: Read Prometheus metrics
-      security: []
-      responses:
-        "200":
-          description: Done
-          headers: {Recant-After: {$ref: "#/components/headers/after"}}
-          content: {text/plain: {schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SecondOperator"}}}
         default: {$ref: "#/components/responses/failure"}
   /v1/join-tokens:
     parameters: [{$ref: "#/components/parameters/after"}]
@@ -650,6 +776,42 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
         default: {$ref: "#/components/responses/failure"}
+  /healthz:
+    get:
+      operationId: health
+      tags: [probes]
+      summary: Succeed while the node listens
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /readyz:
+    get:
+      operationId: ready
+      tags: [probes]
+      summary: Succeed once the node knows the time and its shards' leaders
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [probes]
+      summary: Read Prometheus metrics
+      security: []
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/failure"}
 
 components:
   securitySchemes:
@@ -681,6 +843,12 @@ components:
     outcome: {name: outcome, in: query, schema: {$ref: "#/components/schemas/Outcome"}}
     kind: {name: kind, in: query, schema: {$ref: "#/components/schemas/ConflictKind"}}
     state: {name: state, in: query, schema: {$ref: "#/components/schemas/ConflictState"}}
+    job: {name: job, in: path, required: true, schema: {type: string}, description: "A bulk resolution's ID."}
+    later_actor: {name: actor, in: query, schema: {type: array, items: {type: string}}}
+    field: {name: field, in: query, schema: {type: array, items: {type: string}}}
+    match: {name: match, in: query, schema: {$ref: "#/components/schemas/Match"}}
+    mergeable: {name: mergeable, in: query, schema: {type: boolean}}
+    by: {name: by, in: query, schema: {type: string}, description: "Any of kind, state, prefix, actors, fields, target_fields and mergeable, with commas between them."}
 
   schemas:
     Version: {type: string, pattern: "^[0-9a-f]{16}$", description: "Names one change, or a moment. Versions sort as text in time order."}
@@ -711,6 +879,7 @@ components:
       properties:
         error: {$ref: "#/components/schemas/Error"}
         version: {$ref: "#/components/schemas/Version"}
+        open_conflicts: {type: array, items: {type: string}}
     Ref:
       type: object
       required: [key, version]
@@ -728,6 +897,7 @@ components:
         actor: {type: string}
         value: {$ref: "#/components/schemas/Value"}
         error: {$ref: "#/components/schemas/Error"}
+        open_conflicts: {type: array, items: {type: string}}
     Records:
       type: object
       required: [as_of, records]
@@ -970,6 +1140,7 @@ components:
         shards: {type: integer, format: int64}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupProgress"}}
         traced_to: {$ref: "#/components/schemas/Version"}
+        planned_by: {type: string}
     Rollbacks:
       type: object
       required: [rollbacks]
@@ -1018,6 +1189,13 @@ components:
         current: {$ref: "#/components/schemas/Value"}
         current_version: {$ref: "#/components/schemas/Version"}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        bad: {$ref: "#/components/schemas/Value"}
+        bad_version: {$ref: "#/components/schemas/Version"}
+        merged: {$ref: "#/components/schemas/Value"}
+        no_merge: {type: string}
+        actors: {type: array, items: {type: string}}
+        fields: {type: array, items: {type: string}}
+        target_fields: {type: array, items: {type: string}}
     SigningKey:
       type: object
       required: [cluster, key]
@@ -1304,3 +1482,167 @@ components:
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
         moving: {type: boolean}
         shares_machine: {type: boolean}
+    Match: {type: string, enum: [any, only, exact], description: "How the lists of actors and fields apply."}
+    Action: {type: string, enum: [keep, restore, merge, set]}
+    ConflictFilter:
+      type: object
+      properties:
+        kind: {$ref: "#/components/schemas/ConflictKind"}
+        state: {$ref: "#/components/schemas/ConflictState"}
+        prefix: {type: string}
+        actor: {$ref: "#/components/schemas/Names"}
+        field: {$ref: "#/components/schemas/Names"}
+        match: {$ref: "#/components/schemas/Match"}
+        mergeable: {type: boolean}
+    ConflictGroup:
+      type: object
+      required: [count, example]
+      properties:
+        kind: {$ref: "#/components/schemas/ConflictKind"}
+        state: {$ref: "#/components/schemas/ConflictState"}
+        prefix: {type: string}
+        actors: {type: array, items: {type: string}}
+        fields: {type: array, items: {type: string}}
+        target_fields: {type: array, items: {type: string}}
+        mergeable: {type: boolean}
+        count: {type: integer, format: int64}
+        example: {$ref: "#/components/schemas/Key"}
+    ConflictGroups:
+      type: object
+      required: [as_of, total, other, groups]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        total: {type: integer, format: int64}
+        other: {type: integer, format: int64}
+        groups: {type: array, items: {$ref: "#/components/schemas/ConflictGroup"}}
+    PathStep:
+      type: object
+      required: [key, version, time, actor, op]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string}
+        op: {$ref: "#/components/schemas/Op"}
+        run: {type: string}
+        omitted: {type: integer, format: int64}
+        target: {type: boolean}
+    Path:
+      type: object
+      required: [as_of, steps]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        steps: {type: array, items: {$ref: "#/components/schemas/PathStep"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Difference:
+      type: object
+      required: [field]
+      properties:
+        field: {type: string}
+        before: {$ref: "#/components/schemas/Value"}
+        after: {$ref: "#/components/schemas/Value"}
+    Sample:
+      type: object
+      required: [key, version, time, actor, outcome, differences]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
+    NameCount:
+      type: object
+      required: [name, count]
+      properties:
+        name: {type: string}
+        count: {type: integer, format: int64}
+    Preview:
+      type: object
+      required: [rollback, as_of, samples, sampled, target_fields, later_actors, later_fields, mergeable]
+      properties:
+        rollback: {$ref: "#/components/schemas/Rollback"}
+        as_of: {$ref: "#/components/schemas/Version"}
+        samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+        sampled: {type: integer, format: int64}
+        target_fields: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        later_actors: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        later_fields: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        mergeable: {type: integer, format: int64}
+    Resolve:
+      type: object
+      description: The value is for the action set.
+      required: [key, action, if_version]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        action: {$ref: "#/components/schemas/Action"}
+        if_version: {$ref: "#/components/schemas/Version"}
+        value: {$ref: "#/components/schemas/Value"}
+        reason: {type: string}
+    NewResolution:
+      type: object
+      required: [action]
+      properties:
+        filter: {$ref: "#/components/schemas/ConflictFilter"}
+        action: {$ref: "#/components/schemas/Action"}
+        as_of: {$ref: "#/components/schemas/Bound"}
+        dry_run: {type: boolean}
+        reason: {type: string}
+    ResolutionCounts:
+      type: object
+      required: [matched, resolved, skipped, changed, not_mergeable]
+      properties:
+        matched: {type: integer, format: int64}
+        resolved: {type: integer, format: int64}
+        skipped: {type: integer, format: int64}
+        changed: {type: integer, format: int64}
+        not_mergeable: {type: integer, format: int64}
+    Resolution:
+      type: object
+      required: [id, rollback, state, action, as_of, dry_run, started_by, counts, shards_done, shards]
+      properties:
+        id: {type: string}
+        rollback: {type: string}
+        state: {type: string, enum: [planning, planned, running, complete, cancelled]}
+        filter: {$ref: "#/components/schemas/ConflictFilter"}
+        action: {$ref: "#/components/schemas/Action"}
+        as_of: {$ref: "#/components/schemas/Version"}
+        dry_run: {type: boolean}
+        started_by: {type: string}
+        reason: {type: string}
+        counts: {$ref: "#/components/schemas/ResolutionCounts"}
+        shards_done: {type: integer, format: int64}
+        shards: {type: integer, format: int64}
+    Resolutions:
+      type: object
+      required: [resolutions]
+      properties:
+        resolutions: {type: array, items: {$ref: "#/components/schemas/Resolution"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Skip:
+      type: object
+      required: [key, reason]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        reason: {type: string, enum: [changed, not_mergeable]}
+    Skips:
+      type: object
+      required: [skipped]
+      properties:
+        skipped: {type: array, items: {$ref: "#/components/schemas/Skip"}}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    SetSecondOperator:
+      type: object
+      required: [required]
+      properties:
+        required: {type: boolean}
+        reason: {type: string}
+    SecondOperator:
+      type: object
+      required: [required]
+      properties:
+        required: {type: boolean}
+        reason: {type: string}
+        by: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        time: {$ref: "#/components/schemas/Time"}

@@ -58,18 +58,45 @@ func visitRollbacks(t *tour) {
 	t.call("GET %s/conflicts?state=open", rollback)
 	t.call("GET %s/conflicts/edited", rollback)
 	t.call(`POST /v1/audit {"keys":["untouched"]}`)
+	visitConflicts(t, rollback)
 }
 
-// A rollback can be complete before a pause reaches it, so this takes the first that is not.
-func visitPause(t *tour) {
+func visitConflicts(t *tour, rollback string) {
+	t.call("GET %s/preview", rollback)
+	t.call("GET %s/groups?by=kind,state,prefix,actors,fields,target_fields,mergeable&actor=admin&match=only", rollback)
+	t.call("GET %s/path/derived", rollback)
+	t.call(`POST %s/resolve {"key":"edited","action":"merge","if_version":%q,"reason":"checked"}`, rollback, t.call("GET /v1/records/edited")["version"])
+
+	resolve := func() string {
+		job := t.call(`POST %s/resolutions {"filter":{"kind":"derived"},"action":"merge","reason":"checked"}`, rollback)
+		return fmt.Sprint(rollback, "/resolutions/", job["id"])
+	}
+	job := resolve()
+	t.await(job, "complete")
+	t.call("GET %s/skipped", job)
+	t.call("GET %s/resolutions", rollback)
+	t.beforeItEnds(resolve, "cancel")
+	t.call(`PUT /v1/settings/second_operator {"required":false,"reason":"a rehearsal"}`)
+	t.call("GET /v1/settings/second_operator")
+}
+
+// beforeItEnds acts on the first job that is not already complete when the action reaches it.
+func (t *tour) beforeItEnds(start func() string, action string) (path string) {
 	for range 50 {
-		rollback := fmt.Sprint("/v1/rollbacks/", t.call(`POST /v1/rollbacks {"select":{"run":"none"}}`)["id"])
-		if _, resp, _ := t.send("POST " + rollback + "/pause"); resp.StatusCode == http.StatusOK { //nolint:bodyclose // send closes it
-			t.call("POST %s/pause", rollback)
-			t.call("POST %s/resume", rollback)
-			return
+		path = start()
+		if _, resp, _ := t.send("POST " + path + "/" + action); resp.StatusCode == http.StatusOK { //nolint:bodyclose // send closes it
+			break
 		}
 	}
+	t.call("POST %s/%s", path, action)
+	return path
+}
+
+func visitPause(t *tour) {
+	start := func() string {
+		return fmt.Sprint("/v1/rollbacks/", t.call(`POST /v1/rollbacks {"select":{"run":"none"}}`)["id"])
+	}
+	t.call("POST %s/resume", t.beforeItEnds(start, "pause"))
 }
 
 func visitEvidence(t *tour) {

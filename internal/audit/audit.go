@@ -156,7 +156,7 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 	defer job.Pause()
 	matcher := filterOf(req.Query).Compile()
 	rows, size, seen, began := &wire.AuditRows{Covered: req.UpTo}, 0, 0, time.Now()
-	for c, err := range matcher.candidates(ctx, job, r.Store(), span) {
+	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
 		if err != nil {
 			return nil, err
 		}

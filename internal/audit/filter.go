@@ -66,7 +66,7 @@ func (m *Matcher) Groups(layout *cluster.Layout) []cluster.GroupID {
 // Changes yields a group's matches in a range, oldest first. It steps the job for each change that it reads.
 func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
-		for c, err := range m.candidates(ctx, job, g, span) {
+		for c, err := range m.Candidates(ctx, job, g, span) {
 			if (err != nil || m.Matches(c)) && !yield(c, err) {
 				return
 			}
@@ -74,8 +74,8 @@ func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, 
 	}
 }
 
-// candidates yields all the matches and as little else as the indexes allow. It ends at an error.
-func (m *Matcher) candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
+// Candidates yields all the matches and as little else as the indexes allow. It ends at an error.
+func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		if span.After >= span.UpTo {
 			return

@@ -93,7 +93,7 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	matcher, counts, covered, began := filterOf(req.Query).Compile(), newCounter(req.By), span.UpTo, time.Now()
-	for c, err := range matcher.candidates(ctx, job, r.Store(), span) {
+	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
 		if err == nil && matcher.Matches(c) {
 			err = counts.add(r.Store(), c)
 		}

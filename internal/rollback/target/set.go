@@ -25,8 +25,7 @@ type Set struct {
 	// Either the targets are listed, by key, or they match.
 	listed  map[string][]hlc.Timestamp
 	matcher *audit.Matcher
-	wider   *audit.Matcher // without the prefix, which has no index
-	reverts bool           // the matcher picks reverts and nothing else; otherwise it picks none
+	reverts bool // the matcher picks reverts and nothing else; otherwise it picks none
 }
 
 // NewSet returns the targets of a selector that has passed Validate.
@@ -44,8 +43,6 @@ func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
 			Keys: sel.GetKeys(), Prefix: sel.GetPrefix(),
 		}
 		s.matcher = filter.Compile()
-		filter.Prefix = ""
-		s.wider = filter.Compile()
 		return s
 	}
 	s.listed = map[string][]hlc.Timestamp{}
@@ -92,7 +89,7 @@ func (s *Set) Candidates(ctx context.Context, job *budget.Job, g *store.Group, h
 		return s.listedChanges(g, holds, after)
 	}
 	upTo := min(s.cut, s.window.UpTo)
-	return s.wider.Changes(ctx, job, g, store.Range{After: min(max(after, s.window.After), upTo), UpTo: upTo})
+	return s.matcher.Candidates(ctx, job, g, store.Range{After: min(max(after, s.window.After), upTo), UpTo: upTo})
 }
 
 func (s *Set) listedChanges(g *store.Group, holds func(key string) bool, after hlc.Timestamp) iter.Seq2[*change.Change, error] {

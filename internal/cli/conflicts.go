@@ -12,11 +12,12 @@ import (
 )
 
 func (a *app) conflictsCommand() *cobra.Command {
-	return parent("conflicts", "Review the changes that were built on a rollback's targets", a.conflictListCommand(), a.conflictShowCommand())
+	return parent("conflicts", "Review and settle the changes that were built on a rollback's targets",
+		a.groupsCommand(), a.conflictListCommand(), a.conflictShowCommand(), a.pathCommand(),
+		a.resolveCommand(), a.jobsCommand(), a.jobCommand(), a.skippedCommand(), a.cancelJobCommand())
 }
 
 func (a *app) conflictListCommand() *cobra.Command {
-	var req recantpb.ListConflictsRequest
 	cmd := &cobra.Command{
 		Use: "list ID|last", Short: "List a rollback's conflicts, in key order", Args: takes(1, 1),
 		Long: `List a rollback's conflicts, in key order.
@@ -26,16 +27,16 @@ key has a change that was built on a bad value, directly or through other record
 		Example: `  recant conflicts list last
   recant conflicts list ID --kind derived --state open --format csv > derived.csv`,
 	}
-	enumFlag(cmd.Flags(), &req.Kind, "kind", "only this `kind`: edited or derived")
-	enumFlag(cmd.Flags(), &req.State, "state", "only this `state`: open or resolved")
-	cmd.Flags().StringVar(&req.Prefix, "prefix", "", "only keys that begin with this `text`")
-	options := listFlags(cmd)
+	var asOf uint64
+	boundFlag(cmd.Flags(), &asOf, "as-of", "the conflicts as they were at this `time` or version")
+	filter, options := conflictFilterFlags(cmd), listFlags(cmd)
 	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		return printList(a, options, list[*recantpb.Conflict]{
 			name: "conflicts",
 			fetch: func(cursor string, limit uint32) (page[*recantpb.Conflict], error) {
-				req.Id, req.Cursor, req.Limit = args[0], cursor, limit
-				reply, err := c.ConflictsPage(ctx, &req)
+				req := filter.ListRequest(args[0])
+				req.AsOf, req.Cursor, req.Limit = asOf, cursor, limit
+				reply, err := c.ConflictsPage(ctx, req)
 				return page[*recantpb.Conflict]{reply.GetAsOf(), reply.GetConflicts(), reply.GetCursor()}, err
 			},
 			columns: []string{"key", "kind", "state", "because"},
@@ -73,6 +74,10 @@ func (a *app) conflictShowCommand() *cobra.Command {
 			a.printTable(slices.Insert(changes, 0, heading(changeTableColumns...)))
 		}
 		a.noteCursor(detail.Cursor)
+		if detail.Conflict.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN {
+			a.notef("Settle it with: recant conflicts resolve %s %s --if-version %s --action ACTION",
+				shellWord(req.Id), shellWord(req.Key), versionText(detail.Current.GetVersion()))
+		}
 		return nil
 	})
 }
@@ -83,9 +88,14 @@ func (a *app) printConflict(d *recantpb.ConflictDetail) {
 	if conflict.GetBecause() != nil {
 		rows = append(rows, []string{"Built on", refText(conflict.GetBecause())})
 	}
+	merged := valueText(d.Merged, tableValueChars)
+	if len(d.Merged) == 0 {
+		merged = "not offered: " + d.NoMerge
+	}
 	a.printTable(append(rows,
 		[]string{"Before", valueText(before, tableValueChars)},
 		[]string{"Current", valueText(current, tableValueChars)},
 		[]string{"Difference", differences(before, current)},
+		[]string{"Merged", merged},
 	))
 }

@@ -13,7 +13,14 @@ import (
 const progressBarChars = 20
 
 // follow prints a rollback's status: as it is, or once the rollback has come to rest.
-func (a *app) follow(ctx context.Context, c *client.Client, status *recantpb.Rollback, wait bool) (err error) {
+func (a *app) follow(ctx context.Context, c *client.Client, status *recantpb.Rollback, wait bool) error {
+	return a.followWith(ctx, c, status, wait, func(r *recantpb.Rollback) {
+		a.printStatus(r)
+		a.noteNextSteps(r)
+	})
+}
+
+func (a *app) followWith(ctx context.Context, c *client.Client, status *recantpb.Rollback, wait bool, show func(*recantpb.Rollback)) (err error) {
 	if id := status.Id; wait {
 		a.showProgress(status)
 		if status, err = c.WaitRollback(ctx, id, a.showProgress); err != nil {
@@ -21,7 +28,7 @@ func (a *app) follow(ctx context.Context, c *client.Client, status *recantpb.Rol
 			return err
 		}
 	}
-	if err := a.result(status, func() { a.printRollback(status) }); err != nil {
+	if err := a.result(status, func() { show(status) }); err != nil {
 		return err
 	}
 	switch {
@@ -34,14 +41,17 @@ func (a *app) follow(ctx context.Context, c *client.Client, status *recantpb.Rol
 	return nil
 }
 
+func shardsBar(done, shards uint32) string {
+	filled := int(progressBarChars * min(done, shards) / max(shards, 1))
+	return fmt.Sprintf("[%s%s] %d/%d shards", strings.Repeat("#", filled), strings.Repeat(".", progressBarChars-filled), done, shards)
+}
+
 func (a *app) showProgress(r *recantpb.Rollback) {
-	done := int(progressBarChars * min(r.ShardsDone, r.Shards) / max(r.Shards, 1))
-	a.progressf("%s %s [%s%s] %d/%d shards, %d reverted, %d conflicts", r.Id, apijson.Name(r.State),
-		strings.Repeat("#", done), strings.Repeat(".", progressBarChars-done), r.ShardsDone, r.Shards,
+	a.progressf("%s %s %s, %d reverted, %d conflicts", r.Id, apijson.Name(r.State), shardsBar(r.ShardsDone, r.Shards),
 		r.Counts.GetReverted(), r.Counts.GetConflict()+r.Counts.GetDerived())
 }
 
-func (a *app) printRollback(r *recantpb.Rollback) {
+func (a *app) printStatus(r *recantpb.Rollback) {
 	counts, state, reverted := r.Counts, apijson.Name(r.State), "Reverted"
 	if r.ShardsDone < r.Shards {
 		state += fmt.Sprintf(" (%d of %d shards done)", r.ShardsDone, r.Shards)
@@ -55,6 +65,7 @@ func (a *app) printRollback(r *recantpb.Rollback) {
 			rows = append(rows, []string{label, fmt.Sprintf(format, args...)})
 		}
 	}
+	add(r.PlannedBy != "" && r.PlannedBy != r.StartedBy, "Planned by", "%s", r.PlannedBy)
 	add(r.Reason != "", "Reason", "%s", r.Reason)
 	add(true, "Targets", "%s to %s, up to %s", counted(counts.GetTargets(), "change"), counted(counts.GetKeys(), "key"), timeText(r.Cut))
 	add(counts.GetAfterCut() > 0, "After that", "%s, not undone by this rollback", counted(counts.GetAfterCut(), "matching change"))
@@ -62,9 +73,11 @@ func (a *app) printRollback(r *recantpb.Rollback) {
 	add(counts.GetAlreadyUndone() > 0, "Already undone", "%s", counted(counts.GetAlreadyUndone(), "key"))
 	add(true, "Conflicts", "%d edited since, %d derived from bad values; %d open", counts.GetConflict(), counts.GetDerived(), counts.GetOpen())
 	a.printTable(rows)
+}
 
+func (a *app) noteNextSteps(r *recantpb.Rollback) {
 	id := shellWord(r.Id)
-	if counts.GetOpen() > 0 {
+	if r.Counts.GetOpen() > 0 {
 		a.notef("Review the conflicts with: recant conflicts list %s", id)
 	}
 	switch r.State {

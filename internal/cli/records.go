@@ -25,10 +25,10 @@ func (a *app) getCommand() *cobra.Command {
 	boundFlag(cmd.Flags(), &asOf, "as-of", "read it as it was at this `time` or version")
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		r, err := c.GetAsOf(ctx, args[0], client.Version(asOf))
-		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value}
+		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value, OpenConflicts: r.OpenConflicts}
 		if client.CodeOf(err) == client.CodeNotFound {
 			failure := apijson.NotFound(record)
-			if err := a.result(failure, func() {}); err != nil {
+			if err := a.result(failure, func() { a.noteConflicts(record) }); err != nil {
 				return err
 			}
 			return failure.Error
@@ -38,6 +38,7 @@ func (a *app) getCommand() *cobra.Command {
 		return a.result(record, func() {
 			a.printRaw(r.Value, "\n")
 			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(record.Version))
+			a.noteConflicts(record)
 		})
 	})
 }

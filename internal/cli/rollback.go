@@ -24,10 +24,11 @@ actor or prefix must be bounded by --run or --from, or say --all-time.`
 
 func (a *app) rollbackCommand() *cobra.Command {
 	return parent("rollback", "Undo a chosen set of changes",
-		a.planCommand(), a.startCommand(), a.rollbackStatusCommand(), a.rollbackListCommand(), a.rollbackKeysCommand(),
+		a.planCommand(), a.previewCommand(), a.startCommand(), a.rollbackStatusCommand(), a.rollbackListCommand(), a.rollbackKeysCommand(),
 		a.controlCommand(recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE, "Stop a rollback's reverts until it is resumed"),
 		a.controlCommand(recantpb.RollbackAction_ROLLBACK_ACTION_RESUME, "Continue a paused rollback"),
 		a.controlCommand(recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL, "End a rollback; the reverts made so far stay"),
+		a.secondOperatorCommand(),
 	)
 }
 
@@ -72,7 +73,10 @@ func (a *app) planCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.follow(ctx, c, status, !*noWait)
+		if *noWait {
+			return a.follow(ctx, c, status, false)
+		}
+		return a.followPlan(ctx, c, status)
 	})
 }
 

@@ -76,11 +76,12 @@ func match(pattern, path string) (vars pathVars, ok bool) {
 	for pattern != "{name...}" {
 		want, restOfPattern, patternGoesOn := strings.Cut(pattern, "/")
 		got, restOfPath, pathGoesOn := strings.Cut(path, "/")
-		if want == "{id}" && got != "" {
+		switch {
+		case want == "{id}" && got != "":
 			vars.id = got
-		} else if want == "{name}" && got != "" {
+		case want == "{name}" && got != "":
 			vars.name = got
-		} else if want != got {
+		case want != got:
 			return vars, false
 		}
 		if !patternGoesOn || !pathGoesOn {

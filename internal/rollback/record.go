@@ -109,7 +109,7 @@ func (s *Rollbacks) load(ctx context.Context, id string) (*record, error) {
 	if err := target.CheckText("rollback", id, recantpb.MaxNameBytes); err != nil {
 		return nil, err
 	}
-	stored, err := s.read(ctx, recordPrefix+id, 0)
+	stored, err := s.read(ctx, recordPrefix+id)
 	if err != nil {
 		return nil, err
 	}

@@ -81,7 +81,7 @@ func parseResolution(value []byte, version hlc.Timestamp) (*resolution, error) {
 }
 
 func (s *Rollbacks) loadResolution(ctx context.Context, rollback, job string) (*resolution, error) {
-	stored, err := s.read(ctx, resolutionKey(rollback, job), 0)
+	stored, err := s.read(ctx, resolutionKey(rollback, job))
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (s *Rollbacks) newResolution(ctx context.Context, by records.Author, req *r
 // checkNotSuspended gives a clear answer at the start. The groups check again as they write.
 func (s *Rollbacks) checkNotSuspended(ctx context.Context, by records.Author) error {
 	for _, name := range []string{by.Subject, cmp.Or(by.Actor, by.Subject)} {
-		stored, err := s.read(ctx, suspensionPrefix+name, 0)
+		stored, err := s.read(ctx, suspensionPrefix+name)
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ type secondOperator struct {
 
 // GetSecondOperator returns the setting, which is off until someone sets it.
 func (s *Rollbacks) GetSecondOperator(ctx context.Context, _ records.Author, _ *recantpb.GetSecondOperatorRequest) (*recantpb.SecondOperator, error) {
-	stored, err := s.read(ctx, secondOperatorKey, 0)
+	stored, err := s.read(ctx, secondOperatorKey)
 	var doc secondOperator
 	if err == nil && stored.GetVersion() != 0 {
 		err = json.Unmarshal(stored.GetValue(), &doc)

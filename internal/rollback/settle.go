@@ -46,10 +46,14 @@ func (s *Rollbacks) handleSettle(ctx context.Context, r *replica.Replica, req *p
 		return settled, err
 	}
 	w := &settler{docket: d, req: req, settled: settled, unmergeable: map[string]bool{}}
-	if err = w.run(); errors.Is(err, errSuperseded) {
-		err = nil
+	if err := w.run(); !errors.Is(err, errSuperseded) {
+		return w.settled, err
 	}
-	return w.settled, err
+	// An empty update returns once the other call's chunk has been applied.
+	if err := r.Update(ctx, replica.Bulk, func(*store.Writer) error { return nil }); err != nil {
+		return nil, err
+	}
+	return readSettled(r.Store(), req.GetJob())
 }
 
 func (w *settler) run() error {

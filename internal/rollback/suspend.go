@@ -54,7 +54,7 @@ func (s *Rollbacks) SetSuspension(ctx context.Context, by records.Author, req *r
 func (s *Rollbacks) recordSuspension(ctx context.Context, by *pb.Author, doc suspension) (*recantpb.Suspension, error) {
 	key := suspensionPrefix + doc.Actor
 	for {
-		stored, err := s.read(ctx, key, 0)
+		stored, err := s.read(ctx, key)
 		if err != nil {
 			return nil, err
 		}

@@ -23,9 +23,9 @@ func authorOf(by records.Author) *pb.Author {
 	return &pb.Author{Actor: by.Subject, After: uint64(by.After)}
 }
 
-// read returns a record as of a moment or, given zero, linearizably.
-func (s *Rollbacks) read(ctx context.Context, key string, asOf hlc.Timestamp) (*recantpb.Record, error) {
-	resp, err := s.records.Get(ctx, &recantpb.GetRequest{Keys: []string{key}, AsOf: uint64(asOf)})
+// read returns a record linearizably.
+func (s *Rollbacks) read(ctx context.Context, key string) (*recantpb.Record, error) {
+	resp, err := s.records.Get(ctx, &recantpb.GetRequest{Keys: []string{key}})
 	if err != nil {
 		return nil, err
 	}

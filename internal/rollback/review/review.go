@@ -161,7 +161,7 @@ func (e *examiner) take(l link, before, after []byte) {
 			paths.Add(leaf.Path)
 		}
 	}
-	if e.bad != 0 && !(isObject(before) && isObject(after)) {
+	if e.bad != 0 && (!isObject(before) || !isObject(after)) {
 		e.objects = false
 	}
 }

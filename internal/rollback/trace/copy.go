@@ -13,8 +13,8 @@ func Touches(row store.Row) string {
 	if row.Key == checkpointRow {
 		return ""
 	}
-	for h := range histories(func(yield func(store.Row, error) bool) { yield(row, nil) }, hlc.Max) {
-		if h != nil && (h.spans[0].jumps || h.firstListed() >= 0) {
+	for h, err := range histories(func(yield func(store.Row, error) bool) { yield(row, nil) }, hlc.Max) {
+		if err == nil && (h.spans[0].jumps || h.firstListed() >= 0) {
 			return h.Key
 		}
 	}

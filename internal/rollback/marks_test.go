@@ -1,0 +1,52 @@
+package rollback
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestMarksIgnoreOlderNews(t *testing.T) {
+	m := newMarks()
+	for i, step := range []struct {
+		asOf hlc.Timestamp
+		kind markKind
+		want bool
+	}{
+		{10, filedOpen, true},
+		{9, filedClosed, true},
+		{20, settledHere, false},
+		{15, filedOpen, false}, // a delivery that began before the resolve
+		{25, filedOpen, true},
+		{30, filedClosed, false},
+	} {
+		m.set("rb", step.asOf, step.kind, "k")
+		records := []*recantpb.Record{{Key: "k"}, {Key: "other"}}
+		if m.annotate(records); (len(records[0].OpenConflicts) == 1) != step.want || records[1].OpenConflicts != nil {
+			t.Errorf("after step %d the records are %v", i, records)
+		}
+	}
+	if len(m.byRollback) != 0 {
+		t.Errorf("with nothing open, reads still look in %v", m.byRollback)
+	}
+}
+
+// BenchmarkUnmarkedRead is what marks add to the read of one key that has no conflict.
+func BenchmarkUnmarkedRead(b *testing.B) {
+	for _, marked := range []int{0, 1_000_000} {
+		b.Run(fmt.Sprint(marked), func(b *testing.B) {
+			m, records := newMarks(), make([]*recantpb.Record, 1<<16)
+			for i := range marked {
+				m.set("rb", 1, filedOpen, fmt.Sprint("policy/", i))
+			}
+			for i := range records {
+				records[i] = &recantpb.Record{Key: fmt.Sprint("claim/", i)}
+			}
+			for i := 0; b.Loop(); i = (i + 1) % len(records) {
+				m.annotate(records[i : i+1])
+			}
+		})
+	}
+}

@@ -29,7 +29,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "the node's `folder`")
-	flags.Func("cache", "memory for caches, as a `size` such as 4GiB", func(text string) (err error) {
+	flags.Func("cache", "memory for caches, as a `size` such as 8GiB (default a quarter of the memory, up to 4GiB)", func(text string) (err error) {
 		o.CacheBytes, err = parseBytes(text)
 		return err
 	})
@@ -43,6 +43,12 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		o.ClockOffset, o.Log = *offset, slog.New(slog.NewTextHandler(a.stderr, nil))
 		if a.json {
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
+		}
+		if o.CacheBytes == 0 {
+			var err error
+			if o.CacheBytes, err = node.DefaultCacheBytes(1); err != nil {
+				return err
+			}
 		}
 		if *profileAddr != "" {
 			server, err := serveProfiles(*profileAddr, o.Log)

@@ -14,18 +14,22 @@ import (
 // one array element is rarely taken for another.
 const anchorBytes = 16
 
+// rewrittenBytes is the length up to which a patched field is taken to be written afresh. Searching
+// such fields for what they share with their old text would cost more than the rest of the patch.
+const rewrittenBytes = 512
+
 // Diff returns a small delta that turns from into exactly to, in linear time. It may overwrite buf.
 // It compares bytes, so its inputs need not be JSON, and text that moved is inserted again.
 func Diff(buf, from, to []byte) delta.Delta {
 	var out delta.Builder
 	out.Reset(buf)
-	diff(&out, from, to)
+	diff(&out, from, to, anchorBytes)
 	return out.Delta()
 }
 
 // diff writes the edits from one side to the other. It returns the length of their common tail,
-// which is left for the caller to keep.
-func diff(out *delta.Builder, from, to []byte) (tail int) {
+// which is left for the caller to keep. It looks for matches only in a difference longer than searchAbove.
+func diff(out *delta.Builder, from, to []byte, searchAbove int) (tail int) {
 	head := commonHead(from, to)
 	out.Keep(head)
 	from, to = from[head:], to[head:]
@@ -33,7 +37,7 @@ func diff(out *delta.Builder, from, to []byte) (tail int) {
 	from, to = from[:len(from)-tail], to[:len(to)-tail]
 
 	f, t := 0, 0
-	if min(len(from), len(to)) > anchorBytes {
+	if min(len(from), len(to)) > searchAbove {
 		m := matchers.Get().(*matcher)
 		m.from.reset(from)
 		m.to.reset(to)

@@ -87,7 +87,7 @@ func (p *patcher) merge(self, start int) (at, open int) {
 		p.insert(self)
 	} else {
 		p.drop(start, start)
-		p.done = end - diff(&p.out, p.doc[start:end], value)
+		p.done = end - diff(&p.out, p.doc[start:end], value, rewrittenBytes)
 	}
 	return end, 0
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harbor-mutual/recant/internal/node"
 )
 
 const (
@@ -110,7 +112,11 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 			return nil, err
 		}
 	}
-	args := []string{"node", "--dir", filepath.Join(c.Dir, name)}
+	cache, err := node.DefaultCacheBytes(len(c.Nodes))
+	if err != nil {
+		return nil, err
+	}
+	args := []string{"node", "--dir", filepath.Join(c.Dir, name), fmt.Sprint("--cache=", cache)}
 	if clockOffset != 0 {
 		args = append(args, "--clock-offset="+clockOffset.String())
 	}

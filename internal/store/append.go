@@ -82,6 +82,10 @@ func (w *Writer) Append(c *change.Change, content Content) error {
 	s := step{kind: stepChange, version: c.Version, records: w.encoded}
 	w.open.bytes = s.append(w.open.bytes)
 	w.heads[c.Key] = c.Version
+	if c.Op != change.Revert && content.Value != nil {
+		hash, _ := w.group.cacheKey(c.Key)
+		w.group.store.values.put(hash, Record{c.Version, c.Actor, content.Value}, w.id, w.id)
+	}
 	return nil
 }
 
@@ -91,7 +95,10 @@ func (w *Writer) linkAfter(key string) (link, error) {
 	if err != nil || head == 0 {
 		return link{}, err
 	}
-	before, err := w.reader.link(head)
+	if err := w.reader.loadChain(head, head); err != nil {
+		return link{}, err
+	}
+	before := w.reader.chain[0]
 	l := link{ordinal: before.ordinal + 1, prev: head, skip: head}
 	// From n-1, each skip pointer clears one of the low ones, until n&(n-1) is left.
 	for hops := bits.TrailingZeros64(l.ordinal); err == nil && hops > 0; hops-- {
@@ -121,9 +128,6 @@ func (w *Writer) restore(l *link, version hlc.Timestamp) error {
 // hold gives l a value: as a delta if that pays, and otherwise whole.
 func (w *Writer) hold(l *link, content Content) error {
 	if content.Delta != nil && l.prev != 0 {
-		if err := w.reader.loadChain(l.prev); err != nil {
-			return dangling(err)
-		}
 		if ok, err := w.fold(l, content); ok || err != nil {
 			return err
 		}
@@ -145,6 +149,9 @@ func (w *Writer) fold(l *link, content Content) (ok bool, err error) {
 	downTo, limit := l.skip, len(content.Value)/deltaGain
 	if l.ordinal%rebaseEvery == 0 {
 		downTo, limit = 0, len(content.Value)/rebaseGain
+	}
+	if err := w.reader.loadChain(l.prev, downTo); err != nil {
+		return false, dangling(err)
 	}
 	chain := w.reader.chain
 	if chain[0].form == formAbsent {

@@ -147,5 +147,8 @@ func (g *Group) publish(steps []step, at Position) {
 	for _, row := range g.derived {
 		g.dirty.Set(row.key, row.value)
 	}
+	if at.Term != g.applied.Term {
+		g.trusted = 0
+	}
 	g.applied = at
 }

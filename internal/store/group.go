@@ -61,6 +61,9 @@ type Group struct {
 	// suspensions is that whole table, which every write consults.
 	suspensions map[string]string
 	headSeeds   headSeeds
+	// trusted is the Writer whose cached values may be read. It is the last one made, for as long as
+	// the entries applied are of the term in which it was made, and so are its own. It needs only mu.
+	trusted writerID
 }
 
 // ID returns the group's number.
@@ -91,7 +94,7 @@ func (g *Group) open(reached uint64) error {
 	for i := range g.columns {
 		opts := column.Options{
 			Dir: g.dir, Name: columnNames[i], BlockBytes: s.opts.BlockBytes, SegmentBytes: s.opts.SegmentBytes,
-			Compress: i != copyColumn, Cache: s.valueCache, Files: s.files,
+			Compress: i != copyColumn, Cache: s.blockCache, Files: s.files,
 			Arrivals: func() map[int]column.Segment { return g.arrived.Load()[i] },
 		}
 		if i == metaColumn {
@@ -114,6 +117,7 @@ func (g *Group) adopt(state *groupState) error {
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.epoch++
+	g.trusted = 0
 
 	rows, err := g.store.db.NewCursor(g.space())
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/arena"
 )
 
 // head returns a key's newest applied version, or zero.
@@ -50,13 +51,19 @@ func (s headSeeds) hash(key string) keyHash {
 	return keyHash{maphash.String(s[0], key), maphash.String(s[1], key)}
 }
 
-// headCache maps keys to their newest versions. It has no pointers, so the collector skips it.
-type headCache struct{ sets []headSet }
+// headCache maps keys to their newest versions.
+type headCache struct {
+	sets  []headSet
+	locks [64]struct {
+		sync.Mutex
+		_ [lineBytes - 8]byte
+	}
+}
 
 // headSet fills two cache lines. Its entries are in order of last write.
 type headSet struct {
-	mu      sync.Mutex
 	entries [5]headEntry
+	_       uint64
 }
 
 type headEntry struct {
@@ -65,18 +72,20 @@ type headEntry struct {
 }
 
 func newHeadCache(bytes int64) *headCache {
-	return &headCache{sets: make([]headSet, max(bytes/int64(unsafe.Sizeof(headSet{})), 1))}
+	c := new(headCache)
+	c.sets = arena.Make[headSet](c, max(int(bytes)/int(unsafe.Sizeof(headSet{})), 1))
+	return c
 }
 
-func (c *headCache) setOf(hash keyHash) *headSet {
+func (c *headCache) setOf(hash keyHash) (*headSet, *sync.Mutex) {
 	i, _ := bits.Mul64(hash[0], uint64(len(c.sets)))
-	return &c.sets[i]
+	return &c.sets[i], &c.locks[i%uint64(len(c.locks))].Mutex
 }
 
 func (c *headCache) get(hash keyHash) (_ hlc.Timestamp, known bool) {
-	set := c.setOf(hash)
-	set.mu.Lock()
-	defer set.mu.Unlock()
+	set, mu := c.setOf(hash)
+	mu.Lock()
+	defer mu.Unlock()
 	for i := range set.entries {
 		if set.entries[i].hash == hash {
 			return set.entries[i].version, true
@@ -86,9 +95,9 @@ func (c *headCache) get(hash keyHash) (_ hlc.Timestamp, known bool) {
 }
 
 func (c *headCache) put(hash keyHash, version hlc.Timestamp) {
-	set := c.setOf(hash)
-	set.mu.Lock()
-	defer set.mu.Unlock()
+	set, mu := c.setOf(hash)
+	mu.Lock()
+	defer mu.Unlock()
 	i := 0
 	for i < len(set.entries)-1 && set.entries[i].hash != hash {
 		i++

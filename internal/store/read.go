@@ -46,9 +46,27 @@ func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, e
 func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
-	record, err := r.recordAt(key, asOf)
+	version, _, err := r.seek(key, asOf)
+	if err != nil || version == 0 {
+		return Record{}, g.notice(err)
+	}
+	// Trust is read after the version, so it has seen whichever entry applied that version.
+	hash, trusted := g.cacheKey(key)
+	if record, ok := g.store.values.get(nil, hash, version, trusted); ok {
+		return record, nil
+	}
+	record, err := r.recordOf(version)
+	if record.Value != nil && asOf == hlc.Max { // a scan would only flush the cache
+		g.store.values.put(hash, record, 0, trusted)
+	}
 	record.Value = bytes.Clone(record.Value)
 	return record, g.notice(err)
+}
+
+func (g *Group) cacheKey(key string) (hash keyHash, trusted writerID) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.headSeeds.hash(key), g.trusted
 }
 
 // VersionAt returns a key's last version at or below asOf, or zero.

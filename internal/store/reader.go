@@ -23,7 +23,7 @@ type source interface {
 // reader follows links, with buffers that it reuses. What it returns lasts until its next call.
 type reader struct {
 	source source
-	// chain is the links from one version down to a whole value. It is kept, since the same version
+	// chain is the links from one version down towards a whole value. It is kept, since the same version
 	// is often wanted twice in a row.
 	chain      []link
 	chainBytes []byte
@@ -69,32 +69,35 @@ func (r *reader) seek(key string, asOf hlc.Timestamp) (at, next hlc.Timestamp, e
 	return at, next, dangling(err)
 }
 
-// loadChain makes r.chain start at version.
-func (r *reader) loadChain(version hlc.Timestamp) error {
-	if len(r.chain) > 0 && r.chain[0].version == version {
-		return nil
+// loadChain makes r.chain start at version, and reach down through all its links above downTo.
+func (r *reader) loadChain(version, downTo hlc.Timestamp) error {
+	if len(r.chain) == 0 || r.chain[0].version != version {
+		r.chain, r.chainBytes = r.chain[:0], r.chainBytes[:0]
+		if err := r.extendChain(version); err != nil {
+			return err
+		}
 	}
-	chain, buf := r.chain[:0], r.chainBytes[:0]
-	r.chain = chain
 	for {
-		start := len(buf)
-		var err error
-		if buf, err = r.source.record(buf, dataColumn, version); err != nil {
-			if len(chain) > 0 {
-				return dangling(err)
-			}
-			return err
-		}
-		l, err := decodeLink(version, buf[start:])
-		if err != nil {
-			return err
-		}
-		if chain = append(chain, l); l.form != formDelta {
-			r.chain, r.chainBytes = chain, buf
+		last := &r.chain[len(r.chain)-1]
+		if last.form != formDelta || last.base <= downTo {
 			return nil
 		}
-		version = l.base
+		if err := r.extendChain(last.base); err != nil {
+			return dangling(err)
+		}
 	}
+}
+
+func (r *reader) extendChain(version hlc.Timestamp) error {
+	buf, err := r.source.record(r.chainBytes, dataColumn, version)
+	if err != nil {
+		return err
+	}
+	l, err := decodeLink(version, buf[len(r.chainBytes):])
+	if err == nil {
+		r.chain, r.chainBytes = append(r.chain, l), buf
+	}
+	return err
 }
 
 // valueOf returns a version's value, or nil if it is absent or the version is zero.
@@ -102,7 +105,7 @@ func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
 	if version == 0 {
 		return nil, nil
 	}
-	err := r.loadChain(version)
+	err := r.loadChain(version, 0)
 	if err != nil || r.chain[0].form == formAbsent {
 		return nil, err
 	}
@@ -140,12 +143,8 @@ func (r *reader) loadCopy(version hlc.Timestamp) (err error) {
 	return nil
 }
 
-// recordAt returns a key's state as of a time.
-func (r *reader) recordAt(key string, asOf hlc.Timestamp) (Record, error) {
-	version, _, err := r.seek(key, asOf)
-	if err != nil || version == 0 {
-		return Record{}, err
-	}
+// recordOf returns the state that a version left its key in.
+func (r *reader) recordOf(version hlc.Timestamp) (Record, error) {
 	value, err := r.valueOf(version)
 	if err != nil {
 		return Record{}, dangling(err)

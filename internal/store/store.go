@@ -82,7 +82,9 @@ type Store struct {
 	groups atomic.Pointer[[]*Group]
 
 	files                 *column.Files
-	valueCache, metaCache *column.Cache
+	blockCache, metaCache *column.Cache
+	values                *valueCache
+	writers               atomic.Uint64
 	heads                 *headCache
 
 	// syncMu admits one checkpoint, writeback or import commit at a time. It is taken before any
@@ -104,11 +106,12 @@ type Store struct {
 // ErrDamaged, the rows cannot be read, and the cure is Wipe.
 func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store, error) {
 	opts = opts.withDefaults()
-	share := opts.CacheBytes / 16
+	share := opts.CacheBytes / 32
 	s := &Store{
 		fs: fs, dir: dir, opts: opts,
 		files:      column.NewFiles(fs, opts.OpenSegments),
-		valueCache: column.NewCache(11*share, opts.BlockBytes),
+		values:     newValueCache(22 * share),
+		blockCache: column.NewCache(5*share, opts.BlockBytes),
 		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
 		heads:      newHeadCache(2 * share),
 		writeback:  make(chan *Group, queuedWritebacks),

@@ -17,6 +17,7 @@ import (
 type Writer struct {
 	group  *Group
 	reader reader
+	id     writerID
 
 	// committed is the last fragment's stamp. In the open fragment, taken is the last stamp given
 	// out, or zero, and next is the lowest that may be.
@@ -63,7 +64,19 @@ func (g *Group) NewWriter() *Writer {
 		heads: map[string]hlc.Timestamp{}, rows: map[rowID]pendingRow{}, newRows: map[rowID][]byte{},
 	}
 	w.reader.source = w
+	w.renew()
 	return w
+}
+
+// renew disowns the values that the Writer has cached so far.
+func (w *Writer) renew() {
+	g := w.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	previous := w.id
+	if w.id = writerID(g.store.writers.Add(1)); previous == 0 || g.trusted == previous {
+		g.trusted = w.id
+	}
 }
 
 // Begin starts a fragment. Its stamps are at or above floor, and above all earlier ones.
@@ -144,6 +157,9 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 
 // Discard forgets everything since Begin.
 func (w *Writer) Discard() {
+	if len(w.open.changes) > 0 {
+		w.renew()
+	}
 	for _, c := range slices.Backward(w.open.changes) {
 		if _, pending := w.find(c.prev); pending {
 			w.heads[c.key] = c.prev
@@ -197,7 +213,16 @@ func (w *Writer) record(dst []byte, column int, version hlc.Timestamp) ([]byte, 
 // Record is Group.Record over the Writer's view. The value lasts until the next call of Record or
 // Value, and must not be changed.
 func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
-	record, err := w.reader.recordAt(key, asOf)
+	version, _, err := w.reader.seek(key, asOf)
+	if err != nil || version == 0 {
+		return Record{}, w.group.notice(err)
+	}
+	hash, _ := w.group.cacheKey(key)
+	if record, ok := w.group.store.values.get(w.reader.value[:0], hash, version, w.id); ok {
+		w.reader.value = record.Value
+		return record, nil
+	}
+	record, err := w.reader.recordOf(version)
 	return record, w.group.notice(err)
 }
 

@@ -90,10 +90,20 @@ func (rs *records) next() bool {
 
 // appendRecord appends the raw block's record for version, if it has one.
 func appendRecord(dst, raw []byte, version hlc.Timestamp) ([]byte, bool) {
-	for rs := recordsOf(raw); rs.next() && rs.version <= version; {
-		if rs.version == version {
-			return append(dst, rs.record...), true
+	// Every read runs this loop over half a block, so it does not go through records.
+	for at := hlc.Timestamp(0); len(raw) > 0 && at < version; {
+		gap, n := binary.Uvarint(raw)
+		if n <= 0 {
+			break
 		}
+		length, m := binary.Uvarint(raw[n:])
+		if m <= 0 || length > uint64(len(raw)-n-m) {
+			break
+		}
+		if at, raw = at+hlc.Timestamp(gap), raw[n+m:]; at == version {
+			return append(dst, raw[:length]...), true
+		}
+		raw = raw[length:]
 	}
 	return dst, false
 }

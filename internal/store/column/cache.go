@@ -2,18 +2,23 @@ package column
 
 import (
 	"math/bits"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/arena"
 )
 
 const cacheWays = 8
 
-// Cache holds raw blocks for any number of columns. A slot allocates its buffer on first use and
+// Cache holds raw blocks for any number of columns. A slot takes its buffer on first use and
 // keeps it, and readers copy their record out under the set's lock, so it makes no garbage.
 type Cache struct {
 	slotBytes int
 	sets      []cacheSet
+	memory    []byte
+	allocated atomic.Int64
 }
 
 type blockID struct {
@@ -32,7 +37,9 @@ type cacheSet struct {
 // NewCache returns a cache of about totalBytes, for blocks of up to slotBytes.
 func NewCache(totalBytes int64, slotBytes int) *Cache {
 	sets := max(totalBytes/int64(slotBytes*cacheWays), 1)
-	return &Cache{slotBytes: slotBytes, sets: make([]cacheSet, sets)}
+	c := &Cache{slotBytes: slotBytes, sets: make([]cacheSet, sets)}
+	c.memory = arena.Make[byte](c, len(c.sets)*cacheWays*slotBytes)
+	return c
 }
 
 func (c *Cache) setOf(id blockID) *cacheSet {
@@ -44,6 +51,7 @@ func (c *Cache) setOf(id blockID) *cacheSet {
 
 // get appends a record from a cached block.
 func (c *Cache) get(dst []byte, id blockID, version hlc.Timestamp) (_ []byte, found, cached bool) {
+	defer runtime.KeepAlive(c)
 	set := c.setOf(id)
 	set.mu.Lock()
 	defer set.mu.Unlock()
@@ -62,6 +70,7 @@ func (c *Cache) put(id blockID, raw []byte) {
 	if len(raw) > c.slotBytes {
 		return
 	}
+	defer runtime.KeepAlive(c)
 	set := c.setOf(id)
 	set.mu.Lock()
 	defer set.mu.Unlock()
@@ -72,7 +81,8 @@ func (c *Cache) put(id blockID, raw []byte) {
 	way := set.hand
 	set.hand = (way + 1) % cacheWays
 	if set.blocks[way] == nil {
-		set.blocks[way] = make([]byte, 0, c.slotBytes)
+		end := int(c.allocated.Add(int64(c.slotBytes)))
+		set.blocks[way] = c.memory[end-c.slotBytes : end : end]
 	}
 	set.ids[way], set.blocks[way] = id, append(set.blocks[way][:0], raw...)
 }

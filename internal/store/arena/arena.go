@@ -1,0 +1,26 @@
+// Package arena hands out memory for caches. It lies outside Go's heap, so a large cache does not
+// raise the collector's target, and it is backed by huge pages, since a cache is read at random and
+// a page-table walk costs more than the read. Pages take no memory until they are touched.
+package arena
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Make returns n zero values of a type that has no pointers. They last as long as owner is
+// reachable, so code that uses them must use owner afterwards: unlocking its mutex will do.
+func Make[T, Owner any](owner *Owner, n int) []T {
+	var zero T
+	size := n * int(unsafe.Sizeof(zero))
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Sprintf("cannot reserve %d bytes for a cache: %v", size, err))
+	}
+	adviseHugePages(memory)
+	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
+}

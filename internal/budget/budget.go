@@ -1,6 +1,6 @@
 // Package budget keeps background work from starving writes. Go has no goroutine priorities, so
 // audits, traces, reverts and copies run in slices of about a millisecond, and a node hands out
-// only so much slice time a second. That share shrinks when goroutines start to wait for a core,
+// only so much slice time a second. That share shrinks when requests start to queue,
 // has a floor so that work finishes, and is divided fairly between classes and callers.
 package budget
 
@@ -55,6 +55,7 @@ const (
 // Budget is one node's allowance for background work.
 type Budget struct {
 	slots int
+	bulk  bulkGate
 
 	mu       sync.Mutex
 	share    share
@@ -80,7 +81,11 @@ type account struct {
 // New returns a budget of at most half the process's cores.
 func New() *Budget {
 	cores := runtime.GOMAXPROCS(0)
-	return &Budget{slots: max(1, cores/2), share: newShare(cores), accounts: map[accountKey]*account{}}
+	b := &Budget{slots: max(1, cores/2), accounts: map[accountKey]*account{}}
+	b.share.total, b.share.spare = float64(cores), mostSpare/2
+	b.share.adjust(false, 0)
+	b.bulk.slots = make(chan struct{}, max(1, cores*2/3))
+	return b
 }
 
 // Cores returns the present allowance.
@@ -159,7 +164,7 @@ func (b *Budget) enqueue(j *Job) {
 	j.account.used = max(j.account.used, b.level-sliceLength)
 	j.account.lastUsed = time.Now()
 	b.waiting = append(b.waiting, j)
-	b.watchDelay()
+	b.keepAdjusting()
 	b.dispatch()
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // work runs jobs for ten seconds of fake time, and returns how long each worked.
@@ -30,7 +32,7 @@ func work(t *testing.T, b *Budget, keys ...accountKey) []time.Duration {
 
 func fixed(cores float64) *Budget {
 	b := New()
-	b.slots, b.share = 1, share{cores: cores, floor: cores, ceiling: cores}
+	b.slots, b.share.cores, b.share.adjusting = 1, cores, true
 	return b
 }
 
@@ -55,18 +57,37 @@ func TestARollbackOutweighsAnExport(t *testing.T) {
 	})
 }
 
-func TestTheShareFollowsDelayBetweenItsBounds(t *testing.T) {
-	s := newShare(4)
+func TestTheShareFollowsPressureBetweenItsBounds(t *testing.T) {
+	s := share{total: 10, spare: mostSpare}
 	for range 100 {
-		s.adjust(2 * lateProbe)
+		s.adjust(true, 0.1)
 	}
-	if s.cores != s.floor {
-		t.Errorf("under pressure it is %v, not the floor %v", s.cores, s.floor)
+	if s.cores < 1 || s.cores > 1.1 {
+		t.Errorf("under pressure it is %v cores, not the floor of 1", s.cores)
 	}
 	for range 1000 {
-		s.adjust(0)
+		s.adjust(false, 0.1)
 	}
-	if s.cores != s.ceiling {
-		t.Errorf("at ease it is %v, not the ceiling %v", s.cores, s.ceiling)
+	if s.cores != 5 {
+		t.Errorf("at ease it is %v cores, not half of 10", s.cores)
 	}
+}
+
+func TestBatchesPastTheQueuesBoundAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, release := New(), make(chan struct{})
+		for range cap(b.bulk.slots) * (1 + maxBulkWaiting) {
+			go func() {
+				if err := b.Bulk(t.Context(), func() error { <-release; return nil }); err != nil {
+					t.Error(err)
+				}
+			}()
+			synctest.Wait()
+		}
+		if err := b.Bulk(t.Context(), func() error { return nil }); recantpb.CodeOf(err) != recantpb.Code_CODE_OVERLOADED {
+			t.Errorf("one more gets %v", err)
+		}
+		close(release)
+		synctest.Wait()
+	})
 }

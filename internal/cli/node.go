@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -15,6 +17,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// gcPercent spaces out the collector's cycles. The caches lie outside the heap, so it is small.
+const gcPercent = 300
 
 func (a *app) nodeCommand() *cobra.Command {
 	var o node.Options
@@ -43,6 +48,9 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		o.ClockOffset, o.Log = *offset, slog.New(slog.NewTextHandler(a.stderr, nil))
 		if a.json {
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(gcPercent)
 		}
 		if o.CacheBytes == 0 {
 			var err error

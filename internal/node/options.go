@@ -47,7 +47,7 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, "/dev/shm")
-	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 64<<20), cmp.Or(o.RetainBytes, 128<<20)
+	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
 	if o.Listen == nil {
 		o.Listen = listenTCP

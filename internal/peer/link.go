@@ -16,7 +16,7 @@ const (
 	// maxQueuedBytes bounds the frames that wait for a slow peer. Later ones are dropped, and Raft resends them.
 	maxQueuedBytes = 64 << 20
 	// lingerFor is how long a frame that is not urgent waits for company.
-	lingerFor = 2 * time.Millisecond
+	lingerFor = 5 * time.Millisecond
 )
 
 // link sends frames to one peer, on a connection that this node dials. The peer's own link carries the other direction.
@@ -30,6 +30,7 @@ type link struct {
 	// needed says that this node's layout calls for the link. lastNeeded is when either end's last did.
 	needed     atomic.Bool
 	lastNeeded atomic.Pointer[time.Time]
+	unflushed  atomic.Bool
 	// inbound counts the peer's connections, so that an old one's end is not taken for news.
 	inbound atomic.Uint64
 	// heard is when the peer's last hello arrived, and echoed when the last one that it heard was sent.
@@ -52,6 +53,23 @@ func (t *Transport) Send(to cluster.NodeID, kind Kind, encode Encoder) {
 	l := t.linkTo(to)
 	if queued, _ := l.enqueue(kind, encode); queued {
 		l.nudge()
+	}
+}
+
+// Queue is Send for a caller that has more to send, and will then call Flush.
+func (t *Transport) Queue(to cluster.NodeID, kind Kind, encode Encoder) {
+	l := t.linkTo(to)
+	if queued, _ := l.enqueue(kind, encode); queued {
+		l.unflushed.Store(true)
+	}
+}
+
+// Flush sends what Queue was given.
+func (t *Transport) Flush() {
+	for _, l := range *t.links.Load() {
+		if l.unflushed.Load() && l.unflushed.Swap(false) {
+			l.nudge()
+		}
 	}
 }
 

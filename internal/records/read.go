@@ -71,7 +71,7 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 	for fetched := 0; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; {
 		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
 		for g, items := range todo {
-			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo))}
+			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: len(keys) > bulkItems}
 			for n, i := range items {
 				reqs[g].Keys[n] = keys[i]
 			}
@@ -123,8 +123,20 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	if err != nil {
 		return nil, err
 	}
+	resp := &recantpb.GetResponse{}
+	read := func() (err error) {
+		resp.Records, err = s.readKeys(r, req, asOf)
+		return err
+	}
+	if req.Bulk {
+		return resp, s.budget.Bulk(ctx, read)
+	}
+	return resp, read()
+}
+
+func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timestamp) ([]*recantpb.Record, error) {
 	records := make([]recantpb.Record, len(req.Keys))
-	resp := &recantpb.GetResponse{Records: make([]*recantpb.Record, 0, len(records))}
+	read := make([]*recantpb.Record, 0, len(records))
 	for i, size := 0, 0; i < len(records) && size <= int(req.MaxBytes); i++ {
 		stored, err := r.Store().Record(req.Keys[i], asOf)
 		if err != nil {
@@ -133,10 +145,10 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 		s.router.Clock().Observe(stored.Version)
 		record := &records[i]
 		record.Key, record.Version, record.Actor, record.Value = req.Keys[i], uint64(stored.Version), stored.Actor, stored.Value
-		resp.Records, size = append(resp.Records, record), size+len(stored.Value)
+		read, size = append(read, record), size+len(stored.Value)
 	}
 	if req.AsOf == 0 && s.mark != nil {
-		s.mark(r.ID(), resp.Records)
+		s.mark(r.ID(), read)
 	}
-	return resp, nil
+	return read, nil
 }

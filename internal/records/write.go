@@ -17,8 +17,8 @@ const (
 	// A transaction holds its group's write lock, so it ends after about a millisecond's work.
 	maxTransactionWrites = 256
 	maxTransactionBytes  = 1 << 20
-	// A call with more than bulkWrites is a job's. Fewer are people's edits that a client has gathered.
-	bulkWrites = 64
+	// A call with more than bulkItems is a job's. Fewer are people's edits that a client has gathered.
+	bulkItems = 64
 )
 
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
@@ -64,7 +64,7 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, items []int) *wire.Writes {
 	n := min(len(items), maxTransactionWrites)
 	req := &wire.Writes{
-		Subject: by.Subject, After: uint64(by.After), Bulk: len(writes) > bulkWrites,
+		Subject: by.Subject, After: uint64(by.After), Bulk: len(writes) > bulkItems,
 		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
 	}
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {

@@ -7,15 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/peer"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
-
-// probeGap is the least time between probes on a busy node, where waking up for each read would
-// cost more than the reads.
-const probeGap = time.Millisecond
 
 // readWork is a read's weight in a replica's load, in bytes of log.
 const readWork = 256
@@ -23,17 +20,16 @@ const readWork = 256
 // probes lets a leader check that it still leads. One numbered probe to each peer covers all the
 // groups that this node leads and all the reads that are waiting. Peers answer outside their loop.
 type probes struct {
-	wanted chan struct{}
-	sent   *atomic.Uint64
+	sent atomic.Uint64
+	// sentAt holds the recent probes' times, by nonce.
+	sentAt [64]atomic.Int64
+	// trips holds a *budget.Trips for each peer.
+	trips sync.Map
 	// fullPeers holds the peers whose last answer said that their disk is nearly full.
-	fullPeers *sync.Map
+	fullPeers sync.Map
 }
 
-func newProbes() probes {
-	return probes{make(chan struct{}, 1), new(atomic.Uint64), new(sync.Map)}
-}
-
-func (p probes) diskFull(node cluster.NodeID) bool {
+func (p *probes) diskFull(node cluster.NodeID) bool {
 	_, full := p.fullPeers.Load(node)
 	return full
 }
@@ -46,7 +42,7 @@ func (r *Replica) Confirm(ctx context.Context) (hlc.Timestamp, error) {
 		return 0, ErrNotLeader
 	}
 	commit, probe := r.commit.Load(), r.host.probes.sent.Load()+1
-	nudge(r.host.probes.wanted)
+	r.host.wantProbe()
 	r.work.Add(readWork)
 	if !l.await(ctx, &l.confirmed, func() bool { return l.confirms(probe) }) ||
 		!l.await(ctx, &r.changed, func() bool { return r.store.Applied().Index >= commit }) {
@@ -95,33 +91,24 @@ func (l *leadership) confirms(probe uint64) bool {
 	return count > len(roster.voters)/2
 }
 
-func (h *Host) sendProbes(ctx context.Context) error {
-	for {
-		select {
-		case <-h.probes.wanted:
-		case <-ctx.Done():
-			return nil
+func (h *Host) sendProbes() {
+	nonce, probes := h.probes.sent.Add(1), termsByNode{}
+	h.probes.timeOf(nonce).Store(int64(time.Since(h.opened)))
+	for _, r := range h.Replicas() {
+		l := r.lead.Load()
+		if l == nil {
+			continue
 		}
-		nonce, probes := h.probes.sent.Add(1), termsByNode{}
-		for _, r := range h.Replicas() {
-			l := r.lead.Load()
-			if l == nil {
-				continue
-			}
-			for _, id := range l.roster.Load().voters {
-				if id != h.Self {
-					probes.add(id, r.id, l.term)
-				}
-			}
-			for _, learner := range r.members().GetLearners() { // only for news of its disk
-				probes.add(cluster.NodeID(learner.Node), r.id, l.term)
+		for _, id := range l.roster.Load().voters {
+			if id != h.Self {
+				probes.add(id, r.id, l.term)
 			}
 		}
-		probes.send(h, peer.Probe, nonce)
-		if h.busy.Load() {
-			time.Sleep(probeGap)
+		for _, learner := range r.members().GetLearners() { // only for news of its disk
+			probes.add(cluster.NodeID(learner.Node), r.id, l.term)
 		}
 	}
+	probes.send(h, peer.Probe, nonce)
 }
 
 func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
@@ -135,6 +122,7 @@ func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
 }
 
 func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
+	h.timeProbe(from, answer.Nonce)
 	if answer.DiskFull {
 		h.probes.fullPeers.Store(from, nil)
 	} else if h.probes.diskFull(from) {
@@ -151,4 +139,15 @@ func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
 			l.confirmed.fire()
 		}
 	}
+}
+
+func (p *probes) timeOf(nonce uint64) *atomic.Int64 { return &p.sentAt[nonce%uint64(len(p.sentAt))] }
+
+// timeProbe tells the budget about a probe's round trip, which meets every queue that a person's request does.
+func (h *Host) timeProbe(from cluster.NodeID, nonce uint64) {
+	trips, ok := h.probes.trips.Load(from)
+	if !ok {
+		trips, _ = h.probes.trips.LoadOrStore(from, new(budget.Trips))
+	}
+	h.Budget.NoteTrip(trips.(*budget.Trips), time.Since(h.opened)-time.Duration(h.probes.timeOf(nonce).Load()))
 }

@@ -205,7 +205,7 @@ func (h *Host) Resign(ctx context.Context) {
 	}
 }
 
-// termsByNode gathers one message for each peer.
+// termsByNode gathers one message for each peer, in the loop.
 type termsByNode map[cluster.NodeID][]*wire.GroupTerm
 
 func (t termsByNode) add(node cluster.NodeID, group cluster.GroupID, term uint64) {
@@ -214,6 +214,6 @@ func (t termsByNode) add(node cluster.NodeID, group cluster.GroupID, term uint64
 
 func (t termsByNode) send(h *Host, kind peer.Kind, nonce uint64) {
 	for node, groups := range t {
-		h.Peers.Send(node, kind, peer.Encode(&wire.Terms{Nonce: nonce, Groups: groups}))
+		h.Peers.Queue(node, kind, peer.Encode(&wire.Terms{Nonce: nonce, Groups: groups}))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,19 +57,18 @@ type Host struct {
 	inbox    mailbox[func()]
 	journal  *journal
 	probes   probes
+	beats    beats
+	opened   time.Time
 	disk     diskSpace
 	stopping atomic.Bool
-	// busy says that the last tick applied enough to make batching worth a short wait.
-	busy atomic.Bool
 	// proposedBytes counts the fragments that are proposed and not yet applied.
 	proposedBytes atomic.Int64
 	epoch         atomic.Uint64
 	elections     atomic.Uint64
 
 	// The rest belongs to the loop.
-	ticks        int
-	appliedBytes int // since the last tick
-	touched      []*Replica
+	ticks   int
+	touched []*Replica
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int
 	// tombstones has what each replica that was dropped last knew.
@@ -81,8 +81,8 @@ func Open(c Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: c, tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
-	h.journal, h.probes = newJournal(h, log), newProbes()
+	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
+	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -112,7 +112,7 @@ func (h *Host) OnLeadControl(run func(ctx context.Context, r *Replica)) {
 // more is acknowledged: the kernel may have dropped the pages, and a second sync would not say so.
 func (h *Host) Run(ctx context.Context) error {
 	h.tasks, h.ctx = errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.sendProbes, h.checkpoints, h.watchDisk, h.scrub, h.followLayout} {
+	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.checkpoints, h.watchDisk, h.scrub, h.followLayout} {
 		h.tasks.Go(func() error { return task(h.ctx) })
 	}
 	return errors.Join(h.tasks.Wait(), h.journal.log.Close())

@@ -63,6 +63,7 @@ func (j *journal) write(items []journalItem) error {
 	for _, item := range items {
 		item.then()
 	}
+	j.host.Peers.Flush()
 	return j.log.Release(func(id cluster.GroupID) uint64 {
 		if r := j.host.Replica(id); r != nil {
 			return r.store.Durable().Index

@@ -120,9 +120,8 @@ func (l *leadership) enqueue() (*Proposal, error) {
 	p := &Proposal{replica: r, done: make(chan struct{})}
 	p.fragment, p.stamp = l.writer.Commit()
 	r.host.proposedBytes.Add(p.bytes())
-	if l.proposals = append(l.proposals, p); len(l.proposals) == l.sent+1 {
-		r.host.inbox.put(r.touch)
-	}
+	l.proposals = append(l.proposals, p)
+	r.host.wantBeat()
 	return p, nil
 }
 
@@ -148,9 +147,10 @@ func (r *Replica) proposeQueued() {
 			entry = bytes.Join(fragments, nil)
 		}
 		if r.raft.Propose(entry) != nil {
-			return // they stay queued, in order, for the next turn
+			return // they stay queued, in order, for the next beat
 		}
 		l.sent += len(fragments)
+		r.touch()
 	}
 }
 

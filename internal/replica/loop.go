@@ -14,11 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/peer"
 )
 
-const (
-	tickEvery = 50 * time.Millisecond
-	// busyBytes a tick is about 4,000 changes a second.
-	busyBytes = 64 << 10
-)
+const tickEvery = 50 * time.Millisecond
 
 // loop owns all Raft state. It never waits for a sync or for the network.
 func (h *Host) loop(ctx context.Context) error {
@@ -31,6 +27,8 @@ func (h *Host) loop(ctx context.Context) error {
 	for {
 		select {
 		case <-h.inbox.ready:
+		case <-h.beats.timer.C:
+			h.beat()
 		case <-ticker.C:
 			h.inbox.put(h.tick) // behind the messages that are waiting, which may be the heartbeats that it would miss
 		case <-ctx.Done():
@@ -51,19 +49,19 @@ func (h *Host) loop(ctx context.Context) error {
 			r.touched = false
 		}
 		h.touched = h.touched[:0]
+		h.Peers.Flush()
 	}
 }
 
 func (h *Host) tick() {
 	h.ticks++
-	h.busy.Store(h.appliedBytes > busyBytes)
-	h.appliedBytes = 0
+	h.beats.tick()
 	for _, r := range h.Replicas() {
 		r.tick()
 	}
 	if h.ticks%heartbeatTicks == 0 {
 		h.poll()
-		nudge(h.probes.wanted) // makes up for a lost probe, and brings news of full disks
+		h.wantProbe() // makes up for a lost probe, and brings news of full disks
 	}
 	if h.ticks%balanceTicks == 0 {
 		h.askForLeadership()
@@ -131,7 +129,7 @@ func (h *Host) receiveRaft(from cluster.NodeID, payload []byte) error {
 	return nil
 }
 
-// send is safe outside the loop.
+// send is safe outside the loop. An urgent message goes out at the caller's next Flush.
 func (r *Replica) send(m *raftpb.Message, urgent bool) {
 	encode := func(buf []byte) []byte {
 		buf, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(buf, uint32(r.id)), m)
@@ -141,7 +139,7 @@ func (r *Replica) send(m *raftpb.Message, urgent bool) {
 		return buf
 	}
 	if urgent {
-		r.host.Peers.Send(cluster.NodeID(m.GetTo()), peer.Raft, encode)
+		r.host.Peers.Queue(cluster.NodeID(m.GetTo()), peer.Raft, encode)
 	} else {
 		r.host.Peers.SendSoon(cluster.NodeID(m.GetTo()), peer.Raft, encode)
 	}

@@ -111,7 +111,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) error {
 	if l := r.lead.Load(); l != nil {
 		l.changing = false
 		l.roster.Store(newRoster(m))
-		nudge(r.host.probes.wanted)
+		r.host.wantProbe()
 		r.host.Log.Info("changed members", "shards", r, "change", change.GetType(), "peer", r.host.Layout().Node(cluster.NodeID(change.GetNodeId())).Name)
 	}
 	r.raft.ApplyConfChange(change)

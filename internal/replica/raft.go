@@ -169,7 +169,6 @@ func (r *Replica) advance() error {
 	if r.raft == nil {
 		return nil
 	}
-	r.proposeQueued()
 	for applied := 0; r.raft != nil && r.raft.HasReady(); {
 		if applied >= maxApplyBytes {
 			r.host.inbox.put(r.touch)
@@ -270,7 +269,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 	defer r.changed.fire()
 	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
 	bytes := bytesOf(entries)
-	r.host.appliedBytes += bytes
+	r.host.beats.appliedBytes += bytes
 	r.work.Add(uint64(bytes))
 	for _, e := range entries {
 		var err error

@@ -76,13 +76,19 @@ func (r *Replica) Propose(ctx context.Context, priority Priority, fn func(w *sto
 		err.RetryAfterMs = overloadRetryMs
 		return nil, err
 	}
-	if priority == Bulk {
+	if priority == Foreground {
+		return l.transact(ctx, fn)
+	}
+	var p *Proposal
+	err := r.host.Budget.Bulk(ctx, func() (err error) {
 		if err := l.acquire(ctx, l.bulkTurn); err != nil {
-			return nil, err
+			return err
 		}
 		defer func() { <-l.bulkTurn }()
-	}
-	return l.transact(ctx, fn)
+		p, err = l.transact(ctx, fn)
+		return err
+	})
+	return p, err
 }
 
 func (l *leadership) transact(ctx context.Context, fn func(w *store.Writer) error) (*Proposal, error) {

@@ -13,7 +13,7 @@ import (
 const (
 	// A checkpoint lets the log be cut, and bounds both a restart's replay and the rows in memory.
 	checkpointEvery      = 30 * time.Second
-	checkpointDirtyBytes = 64 << 20
+	checkpointDirtyBytes = 128 << 20
 	checkpointLogFiles   = 2
 
 	firstScrubAfter = time.Minute

@@ -33,7 +33,7 @@ func (db *DB) NewBatch() (*Batch, error) {
 		db.users.Done()
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	file = vfs.NewSyncingFile(db.paced(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	opts := db.opts.MakeWriterOptions(0, db.pebble.TableFormat())
 	return &Batch{db: db, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
 }
@@ -69,6 +69,7 @@ func (b *Batch) Finish() error {
 
 // Commit adds the batch to the DB, atomically and durably.
 func (b *Batch) Commit() error {
+	b.db.behind.Store(b.db.pebble.Metrics().Levels[0].Sublevels >= behindSublevels)
 	return classify(b.db.pebble.Ingest(context.Background(), []string{b.path}))
 }
 

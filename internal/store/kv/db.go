@@ -52,6 +52,7 @@ type DB struct {
 	opts     *pebble.Options
 	pebble   *pebble.DB
 	tables   atomic.Uint64
+	behind   atomic.Bool
 
 	// Pebble panics when it is used during or after Close, so Close waits for its users.
 	mu     sync.RWMutex
@@ -89,6 +90,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.EnsureDefaults()
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	opts.FS = pacedFS{opts.FS, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {
 		return nil, err

@@ -29,14 +29,14 @@ import (
 func checkSeries(t *testing.T, to shelf.Shelf) {
 	original, ctx := start(t, 3), t.Context()
 	empty, _ := original.take(to)
-	original.put("loader", 0, 3000)
+	original.put("loader", 3000)
 	repeated := client.Write{Key: policy(1), Value: []byte(`{"seen":true}`), Unconditional: true, IdempotencyKey: "once"}
 	version := must(original.Patch(ctx, repeated))
 	first, _ := original.take(to)
 	if _, sent := original.take(to); sent.Changes.Load() != 0 || sent.Bytes.Load() != 0 {
 		t.Errorf("with nothing new, %d changes were read and %d bytes written", sent.Changes.Load(), sent.Bytes.Load())
 	}
-	original.put("job", 0, 100)
+	original.put("job", 100)
 	last, sent := original.take(to)
 	if changes, _ := last.Size(); changes != 3101 || sent.Changes.Load() != 100 {
 		t.Errorf("the last backup has %d changes, and read %d", changes, sent.Changes.Load())
@@ -64,7 +64,7 @@ func checkSeries(t *testing.T, to shelf.Shelf) {
 		t.Error("the restored cluster trusts the old nodes' certificates")
 	}
 	restored.Kill(0)
-	restored.put("staff", 0, 200)
+	restored.put("staff", 200)
 	if _, err := backup.Take(ctx, restored.Backups(), to, false, &backup.Progress{}); client.CodeOf(err) != client.CodeInvalid {
 		t.Errorf("backing up to another cluster's place: %v", err)
 	}
@@ -92,12 +92,12 @@ func (c troubled) ReadBackupHistory(ctx context.Context, req *recantpb.ReadBacku
 
 func TestABackupUnderLoadOutlivesNodes(t *testing.T) {
 	original := start(t, 3)
-	original.put("loader", 0, 2000)
+	original.put("loader", 2000)
 	load, stop := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for load.Err() == nil {
-			original.put("job", 0, 20)
+			original.put("job", 20)
 		}
 	})
 	b := must(backup.Take(t.Context(), troubled{
@@ -127,7 +127,7 @@ func (f *filling) Put(ctx context.Context, name string, data []byte) error {
 
 func TestAFailedBackupIsNotListedAndLostPiecesAreSentAgain(t *testing.T) {
 	original, ctx, dir := start(t, 1), t.Context(), t.TempDir()
-	original.put("loader", 0, 1000)
+	original.put("loader", 1000)
 	full := &filling{Shelf: folderShelf(dir)}
 	full.room.Store(5)
 	if _, err := backup.Take(ctx, original.Backups(), full, false, &backup.Progress{}); !errors.Is(err, errFull) || len(must(backup.List(ctx, full))) != 0 {
@@ -157,7 +157,7 @@ func TestAFailedBackupIsNotListedAndLostPiecesAreSentAgain(t *testing.T) {
 
 func TestAlteredHistoryIsNeitherRestoredNorBackedUp(t *testing.T) {
 	original, ctx, dir := start(t, 1), t.Context(), t.TempDir()
-	original.put("loader", 0, 100)
+	original.put("loader", 100)
 	to := folderShelf(dir)
 	b, _ := original.take(to)
 

@@ -70,9 +70,9 @@ func (s *site) take(to shelf.Shelf) (*backup.Backup, *backup.Progress) {
 
 func policy(i int) string { return fmt.Sprint("policy/", i) }
 
-// put overwrites the policies from first up to end, in the name of an actor.
-func (s *site) put(actor string, first, end int) {
-	for ; first < end; first += 5000 {
+// put overwrites the policies below end, in the name of an actor.
+func (s *site) put(actor string, end int) {
+	for first := 0; first < end; first += 5000 {
 		var writes []client.Write
 		for i := first; i < min(end, first+5000); i++ {
 			value := fmt.Appendf(nil, `{"premium":%d,"by":%q}`, i, actor)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// CheckpointFile, beside a restored cluster's nodes, is the backup's signed checkpoint.
+	// CheckpointFile is the backup's signed checkpoint, beside a restored cluster's nodes.
 	CheckpointFile = "checkpoint.json"
 	// stagingDir holds the nodes' folders until they are whole, so that no part of a backup is ever started.
 	stagingDir = ".restoring"

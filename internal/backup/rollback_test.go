@@ -63,8 +63,8 @@ func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 
 func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
 	original, ctx := start(t, 3), t.Context()
-	original.put("loader", 0, policies)
-	original.put("job", 0, policies)
+	original.put("loader", policies)
+	original.put("job", policies)
 	load, stop := context.WithCancel(ctx)
 	var staff sync.WaitGroup
 	for i := range uint64(8) {

@@ -100,7 +100,8 @@ func fragmentEnds(entry []byte) iter.Seq2[hlc.Timestamp, int] {
 
 // StampOf returns the stamp that applying an entry will reach, or zero if it has no fragment.
 func StampOf(entry []byte) (last hlc.Timestamp) {
-	for last = range fragmentEnds(entry) {
+	for stamp := range fragmentEnds(entry) {
+		last = stamp
 	}
 	return last
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -200,4 +202,18 @@ func TestBadRequestsForABackupAreRefused(t *testing.T) {
 			t.Errorf("%v: %v", req, err)
 		}
 	}
+}
+
+func TestALongHistoryIsCutIntoPieces(t *testing.T) {
+	original, dice := start(t, 1), rand.NewChaCha8([32]byte{})
+	noise := make([]byte, 700<<10)
+	for range 45 {
+		must(dice.Read(noise))
+		must(original.Put(t.Context(), client.Write{Key: "scan", Value: must(json.Marshal(noise)), Overwrite: true}))
+	}
+	b, _ := original.take(folderShelf(t.TempDir()))
+	if runs := b.Groups[original.Layout.GroupOf("scan")].History; len(runs) != 2 {
+		t.Errorf("41 MiB of history are in %d pieces", len(runs))
+	}
+	restore(t, b, 1).wantCopyOf(original, b)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/backup"
+	"github.com/harbor-mutual/recant/internal/backup/shelf"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -36,25 +37,26 @@ func (s *site) staff(stop context.Context, name string, dice *rand.Rand) {
 }
 
 // backUpThroughout takes backups in three series at once, from before work begins until it has ended.
+// They start out of step, so that their cuts spread over even a short rollback.
 func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
+	shelves := []shelf.Shelf{folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir())}
+	for _, to := range shelves {
+		s.take(to)
+	}
 	working, stop := context.WithCancel(s.t.Context())
 	var mu sync.Mutex
-	var started, takers sync.WaitGroup
-	for range 3 {
-		started.Add(1)
+	var takers sync.WaitGroup
+	for i, to := range shelves {
 		takers.Go(func() {
-			to := folderShelf(s.t.TempDir())
-			s.take(to)
-			for started.Done(); working.Err() == nil; {
+			for time.Sleep(time.Duration(i) * 45 * time.Millisecond); working.Err() == nil; {
 				b, _ := s.take(to)
 				mu.Lock()
 				backups = append(backups, b)
 				mu.Unlock()
 			}
 		})
-		time.Sleep(40 * time.Millisecond)
 	}
-	started.Wait()
+	time.Sleep(45 * time.Millisecond)
 	work()
 	stop()
 	takers.Wait()
@@ -84,7 +86,7 @@ func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
 	backups = slices.DeleteFunc(backups, func(b *backup.Backup) bool {
 		return uint64(b.Cut()) < reverts[0].Version || uint64(b.Cut()) >= reverts[len(reverts)-1].Version
 	})
-	if len(backups) == 0 {
+	if t.Logf("%d backups fell among the reverts", len(backups)); len(backups) == 0 {
 		t.Fatal("no backup fell among the reverts")
 	}
 	for i, nodes := range []int{5, 1} {

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Plants each bug of scripts/planted in a scratch copy, and requires the simulation's seeds to catch it.
-# A seed counts only if the checker names a promise that the patch's "Breaks:" line lists.
+# Plants each bug of scripts/planted in a scratch copy, and requires the simulation to catch it: by the
+# test on the patch's "Scenario:" line, or with none, by a seed that breaks a promise on its "Breaks:" line.
 #
-#   scripts/planted.sh [NAME...]      SEEDS=n tries more or fewer than 500 seeds for each
+#   scripts/planted.sh [NAME...]      SEEDS=n leaves all of them to the first n seeds
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scratch=$(mktemp -d)
@@ -16,10 +16,15 @@ for name; do
 	git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$scratch/tree"
 	patch -s -p1 -d "$scratch/tree" <"$bug"
 	promises=$(sed -n 's/^Breaks: //p' "$bug" | tr ' ' '|')
-	# grep ends the run at the first catch, so the pipeline's status says nothing.
-	caught=$("$scratch/tree/internal/sim/run.sh" 1 "${SEEDS:-500}" 2>"$scratch/errors" | grep -m1 -E "^FAIL.* ($promises):" || true)
+	scenario=$(sed -n 's/^Scenario: //p' "$bug")
+	# The tests are meant to fail, so only grep's output says anything.
+	if [ -n "$scenario" ] && [ -z "${SEEDS:-}" ]; then
+		caught=$(CGO_ENABLED=0 go test -C "$scratch/tree" -trimpath -vet=off -run "^$scenario\$" ./internal/sim 2>"$scratch/errors" | grep -m1 -A1 '^--- FAIL' || true)
+	else
+		caught=$("$scratch/tree/internal/sim/run.sh" 1 "${SEEDS:-500}" 2>"$scratch/errors" | grep -m1 -E "^FAIL.* ($promises):" || true)
+	fi
 	if [ -n "$caught" ]; then
-		echo "caught $name: seed ${caught#FAIL }"
+		echo "caught $name: $caught"
 	else
 		echo "MISSED $name"
 		cat "$scratch/errors"

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -77,5 +78,32 @@ func TestADeposedLeaderServesNoStaleRead(t *testing.T) {
 			t.Errorf("a read through the deposed leader gave %v, %v", record, err)
 		}
 		heal()
+	})
+}
+
+// Any one replica can answer for a cursor's cut, so a group is out of reach only with all three gone.
+func TestAnAuditFailsRatherThanSkipAShard(t *testing.T) {
+	sh := oneGroup(3)
+	sh.nodes, sh.groups = 4, 4
+	runScenario(t, sh, func(s *scenario) {
+		via := s.machines[0]
+		s.write(via, 30)
+		query := &recantpb.AuditRequest{Prefix: "policy/", Limit: 1}
+		first, err := call(via, recantpb.RecantClient.Audit, query)
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		for _, m := range s.except(via) {
+			m.kill()
+		}
+		query.Cursor, query.Limit = first.Cursor, 100
+		rest, err := call(via, recantpb.RecantClient.Audit, query)
+		if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE || !strings.Contains(err.Error(), "shards ") {
+			t.Errorf("the audit should fail and name the shards, and gave %d of %d changes and %v", len(rest.GetChanges()), len(s.acked)-1, err)
+		}
+		for _, m := range s.except(via) {
+			m.start()
+		}
 	})
 }

@@ -96,7 +96,7 @@ func (c *Conn) add(counter *int64, n int64) {
 	}
 	c.mu.Unlock()
 	if n > 0 {
-		g.shedWhile("too many bytes are waiting", func() bool { return g.waiting.Load() > g.maxWaitingBytes }, 0, (*Conn).waiting)
+		g.shedPast(g.maxWaitingBytes, g.waiting.Load, "too many bytes are waiting", 0, (*Conn).waiting)
 	}
 }
 

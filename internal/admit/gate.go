@@ -27,7 +27,7 @@ type Gate struct {
 	waiting                   atomic.Int64
 	shed                      atomic.Uint64
 
-	// shedding makes goroutines that all see one excess close one connection.
+	// shedding makes goroutines that all see one excess shed it once.
 	shedding sync.Mutex
 	mu       sync.Mutex
 	conns    map[*Conn]struct{}
@@ -72,35 +72,52 @@ func (l listener) Accept() (net.Conn, error) {
 	g.accepted++
 	c.number, g.conns[c] = g.accepted, struct{}{}
 	g.mu.Unlock()
-	g.shedWhile("too many connections", func() bool { return g.Conns() > g.maxConns }, -newcomers, func(*Conn) int64 { return 1 })
+	g.shedPast(g.maxConns, g.Conns, "too many connections", -newcomers, func(*Conn) int64 { return 1 })
 	return c, nil
 }
 
-// shedWhile closes the heaviest, then oldest, connection of the heaviest caller until the excess is gone.
-func (g *Gate) shedWhile(why string, excess func() bool, strangersWeight int64, weigh func(*Conn) int64) {
-	if !excess() {
+// shedPast closes connections if total is over the limit: the heaviest, then oldest, of the heaviest
+// caller. Ranking them takes milliseconds, so it frees a 64th of the limit more than it must.
+func (g *Gate) shedPast(limit int64, total func() int64, why string, strangersWeight int64, weigh func(*Conn) int64) {
+	if total() <= limit {
 		return
 	}
 	g.shedding.Lock()
 	defer g.shedding.Unlock()
-	for excess() {
-		g.mu.Lock()
-		conns := slices.Collect(maps.Keys(g.conns))
-		g.mu.Unlock()
-		if len(conns) == 0 {
-			return
+	excess := total() - limit
+	if excess <= 0 {
+		return
+	}
+	g.mu.Lock()
+	conns := slices.Collect(maps.Keys(g.conns))
+	g.mu.Unlock()
+
+	// A connection's rank is what its caller would still have when its turn came to be closed.
+	type ranked struct {
+		*Conn
+		weight, rank int64
+	}
+	all := make([]ranked, len(conns))
+	for i, c := range conns {
+		all[i] = ranked{Conn: c, weight: weigh(c)}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(b.number, a.number)) })
+	held := map[string]int64{"": strangersWeight}
+	for i, c := range all {
+		held[c.caller()] += c.weight
+		all[i].rank = held[c.caller()]
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.number, b.number)) })
+
+	closed := 0
+	for excess += limit / 64; excess > 0 && closed < len(all); closed++ {
+		if all[closed].weight > 0 {
+			_ = all[closed].Close() // it is gone either way
+			g.shed.Add(1)
 		}
-		weights := map[string]int64{"": strangersWeight}
-		for _, c := range conns {
-			weights[c.caller()] += weigh(c)
-		}
-		victim := slices.MaxFunc(conns, func(a, b *Conn) int {
-			return cmp.Or(cmp.Compare(weights[a.caller()], weights[b.caller()]), cmp.Compare(weigh(a), weigh(b)), cmp.Compare(b.number, a.number))
-		})
-		_ = victim.Close() // it is gone either way
-		// A flood of connections must not become a flood of lines.
-		if n := g.shed.Add(1); n <= 100 || n%1000 == 0 {
-			g.log.Warn("closed a connection", "why", why, "caller", victim.caller(), "from", victim.RemoteAddr().String(), "so_far", n)
-		}
+		excess -= all[closed].weight
+	}
+	if closed > 0 {
+		g.log.Warn("closed connections", "why", why, "count", closed, "caller", all[0].caller(), "from", all[0].RemoteAddr().String())
 	}
 }

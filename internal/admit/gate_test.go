@@ -44,7 +44,7 @@ func TestLeakedConnectionsAreTheOnesClosed(t *testing.T) {
 		}
 		newcomer := accept(t, g, "")
 		accept(t, g, leaker)
-		if cut(staff) || cut(newcomer) || !cut(oldest) || g.Conns() != g.maxConns {
+		if cut(staff) || cut(newcomer) || !cut(oldest) || g.Conns() > g.maxConns || g.Conns() < g.maxConns-g.maxConns/64-1 {
 			t.Errorf("with %q leaking, %d are open; closed: staff %v, a newcomer %v, the oldest leak %v", leaker, g.Conns(), cut(staff), cut(newcomer), cut(oldest))
 		}
 	}

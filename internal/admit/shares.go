@@ -79,6 +79,16 @@ func (t *Ticket) Hold(size int64) error {
 	return nil
 }
 
+// HoldReply counts a reply of records or changes at its true size. Only reads have such replies, so
+// one that does not fit can be dropped, before encoding multiplies it.
+func (t *Ticket) HoldReply(reply any) error {
+	switch reply.(type) {
+	case *recantpb.Record, interface{ GetRecords() []*recantpb.Record }, interface{ GetChanges() []*recantpb.Change }:
+		return t.Hold(int64(reply.(interface{ SizeVT() int }).SizeVT()))
+	}
+	return nil
+}
+
 // Release gives back whatever the ticket holds.
 func (t *Ticket) Release() {
 	if t.held.requests == 0 {

@@ -92,6 +92,9 @@ func unary[Req any, PReq interface {
 			return nil, a.service.Refuse(err)
 		}
 		resp, err := call(ctx, caller, req)
+		if err == nil {
+			err = in.ticket.HoldReply(resp)
+		}
 		if err == nil && ctx.Err() == nil {
 			conn.Owe(any(resp).(message).SizeVT()) // gRPC queues the reply, and the call is over
 		}

@@ -72,6 +72,9 @@ func bind[Req, Resp any](
 			return
 		}
 		resp, err := call(r.Context(), caller, req)
+		if err == nil {
+			err = in.body.ticket.HoldReply(resp)
+		}
 		if err != nil {
 			h.fail(w, err)
 			return

@@ -6,6 +6,7 @@
 package admit
 
 import (
+	"context"
 	"sync"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -55,6 +56,22 @@ type Ticket struct {
 
 // Ticket returns a ticket that holds nothing yet.
 func (s *Shares) Ticket(caller string) Ticket { return Ticket{shares: s, caller: caller} }
+
+// Caller returns whose ticket it is.
+func (t *Ticket) Caller() string { return t.caller }
+
+type ticketKey struct{}
+
+// WithTicket lends a ticket to the code that reads for its request.
+func WithTicket(ctx context.Context, t *Ticket) context.Context {
+	return context.WithValue(ctx, ticketKey{}, t)
+}
+
+// TicketOf returns the ticket that was lent, or nil.
+func TicketOf(ctx context.Context) *Ticket {
+	t, _ := ctx.Value(ticketKey{}).(*Ticket)
+	return t
+}
 
 // Hold counts the request, at no less than size bytes, or fails at once with the code "overloaded".
 func (t *Ticket) Hold(size int64) error {

@@ -84,7 +84,7 @@ func New() *Budget {
 	b := &Budget{slots: max(1, cores/2), accounts: map[accountKey]*account{}}
 	b.share.total, b.share.spare = float64(cores), mostSpare/2
 	b.share.adjust(false, 0)
-	b.bulk.slots = make(chan struct{}, max(1, cores*2/3))
+	b.bulk.slots, b.bulk.queues = max(1, cores*2/3), map[string]*bulkQueue{}
 	return b
 }
 

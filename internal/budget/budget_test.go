@@ -76,7 +76,7 @@ func TestTheShareFollowsPressureBetweenItsBounds(t *testing.T) {
 func TestBatchesPastTheQueuesBoundAreRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, release := New(), make(chan struct{})
-		for range cap(b.bulk.slots) * (1 + maxBulkWaiting) {
+		for range b.bulk.slots * (1 + maxBulkWaiting) {
 			go func() {
 				if err := b.Bulk(t.Context(), func() error { <-release; return nil }); err != nil {
 					t.Error(err)

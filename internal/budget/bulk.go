@@ -3,7 +3,8 @@ package budget
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -20,33 +21,123 @@ const (
 // bulkGate limits how many goroutines work on jobs' batches at once. Go looks at the network only
 // when a processor has nothing to run, so without one kept free, a person's request is not even
 // noticed until a burst of batches has been worked off.
+//
+// Callers take turns, so a job that sends more waits longer for it, and others do not.
 type bulkGate struct {
-	slots   chan struct{}
-	waiting atomic.Int32
+	slots int
+
+	mu sync.Mutex
+	// Invariant: nothing waits unless every slot is busy.
+	busy, waiting int
+	// rota has each of queues once, in the order of their next turns. No queue is empty.
+	rota   []*bulkQueue
+	queues map[string]*bulkQueue
 }
 
-// Bulk runs about a millisecond's work for a job's batch, in its turn. If too many wait already,
-// it refuses at once with the code "overloaded".
+type bulkQueue struct {
+	caller string
+	// Each turn is sent nil with a slot, or its refusal.
+	turns []chan error
+}
+
+type callerKey struct{}
+
+// ForCaller returns a context whose batches take a caller's turns. All other work shares one caller's.
+func ForCaller(ctx context.Context, caller string) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+var errBulkFull = &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "this node has too many batches waiting", RetryAfterMs: bulkRetryMs}
+
+// Bulk runs about a millisecond's work for a job's batch, in its turn. If too many wait already, the
+// newest of the caller who has most waiting is refused with the code "overloaded".
 func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 	g := &b.bulk
-	if g.waiting.Add(1) > int32(maxBulkWaiting*cap(g.slots)) {
-		g.waiting.Add(-1)
-		err := recantpb.Errorf(recantpb.Code_CODE_OVERLOADED, "this node has too many batches waiting")
-		err.RetryAfterMs = bulkRetryMs
-		return err
+	caller, _ := ctx.Value(callerKey{}).(string)
+	if turn := g.enter(caller); turn != nil {
+		began := time.Now()
+		select {
+		case err := <-turn:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			if !g.withdraw(caller, turn) && <-turn == nil {
+				g.leave()
+			}
+			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node was too busy to start on the batch in time")
+		}
+		if time.Since(began) > longBulkWait {
+			b.share.pressed.Store(true)
+		}
 	}
-	began := time.Now()
-	select {
-	case g.slots <- struct{}{}:
-		g.waiting.Add(-1)
-	case <-ctx.Done():
-		g.waiting.Add(-1)
-		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node was too busy to start on the batch in time")
-	}
-	defer func() { <-g.slots }()
-	if time.Since(began) > longBulkWait {
-		b.share.pressed.Store(true)
-	}
+	defer g.leave()
 	runtime.Gosched() // a turn that is handed over would otherwise run ahead of all that is waiting
 	return work()
+}
+
+// enter takes a slot and returns nil, or returns a turn to wait for.
+func (g *bulkGate) enter(caller string) chan error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.busy < g.slots {
+		g.busy++
+		return nil
+	}
+	q := g.queues[caller]
+	if q == nil {
+		q = &bulkQueue{caller: caller}
+		g.queues[caller], g.rota = q, append(g.rota, q)
+	}
+	turn := make(chan error, 1)
+	q.turns = append(q.turns, turn)
+	if g.waiting++; g.waiting > maxBulkWaiting*g.slots {
+		for _, other := range g.rota {
+			if len(other.turns) > len(q.turns) {
+				q = other
+			}
+		}
+		q.turns[len(q.turns)-1] <- errBulkFull
+		g.remove(q, len(q.turns)-1)
+	}
+	return turn
+}
+
+// leave hands a slot to the next caller in the rota.
+func (g *bulkGate) leave() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.rota) == 0 {
+		g.busy--
+		return
+	}
+	q := g.rota[0]
+	q.turns[0] <- nil
+	g.waiting, q.turns, g.rota = g.waiting-1, q.turns[1:], g.rota[1:]
+	if len(q.turns) > 0 {
+		g.rota = append(g.rota, q)
+	} else {
+		delete(g.queues, q.caller)
+	}
+}
+
+// withdraw gives up a turn, and returns false if it has had its answer.
+func (g *bulkGate) withdraw(caller string, turn chan error) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if q := g.queues[caller]; q != nil {
+		if i := slices.Index(q.turns, turn); i >= 0 {
+			g.remove(q, i)
+			return true
+		}
+	}
+	return false
+}
+
+func (g *bulkGate) remove(q *bulkQueue, i int) {
+	g.waiting, q.turns = g.waiting-1, slices.Delete(q.turns, i, i+1)
+	if len(q.turns) == 0 {
+		delete(g.queues, q.caller)
+		g.rota = slices.DeleteFunc(g.rota, func(other *bulkQueue) bool { return other == q })
+	}
 }

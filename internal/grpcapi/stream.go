@@ -167,6 +167,7 @@ func (s *stream) call(req *request, resp *recantpb.StreamResponse) error {
 		return s.service.Refuse(req.incoming.err)
 	}
 	caller := req.caller
+	caller.Ticket = &req.incoming.ticket
 	caller.After = max(caller.After, hlc.Timestamp(req.After))
 	switch call := req.Call.(type) {
 	case *recantpb.StreamRequest_Get:

@@ -91,6 +91,7 @@ func unary[Req any, PReq interface {
 		if err := cmp.Or(in.err, in.ticket.Hold(in.size+admit.GuessReply(req))); err != nil {
 			return nil, a.service.Refuse(err)
 		}
+		caller.Ticket = &in.ticket
 		resp, err := call(ctx, caller, req)
 		if err == nil {
 			err = in.ticket.HoldReply(resp)

@@ -71,6 +71,7 @@ func bind[Req, Resp any](
 			h.fail(w, h.service.Refuse(err))
 			return
 		}
+		caller.Ticket = &in.body.ticket
 		resp, err := call(r.Context(), caller, req)
 		if err == nil {
 			err = in.body.ticket.HoldReply(resp)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/admit"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
@@ -15,6 +17,9 @@ import (
 // maxRoundBytes is what one round of a read may fetch, over all its groups, so that a request for
 // gigabytes is refused before they are in memory.
 const maxRoundBytes = 16 << 20
+
+// firstRoundKeyBytes is what a caller's read may fetch for each key before it has reserved memory for more.
+const firstRoundKeyBytes = 16 << 10
 
 // Get reads each key on its own: linearizably, or as of a time.
 func (s *Records) Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
@@ -68,10 +73,24 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		method = s.readPast
 	}
 	records := make([]*recantpb.Record, len(keys))
-	for fetched := 0; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; {
+	ticket := admit.TicketOf(ctx)
+	for fetched, first := 0, true; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; first = false {
+		if ticket != nil && !first {
+			if err := ticket.Hold(int64(min(fetched+maxRoundBytes, len(keys)*recantpb.MaxValueBytes, recantpb.MaxBatchBytes))); err != nil {
+				for _, items := range todo {
+					failReads(records, keys, items, err)
+				}
+				break
+			}
+		}
 		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
 		for g, items := range todo {
 			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: len(keys) > bulkItems}
+			if ticket != nil {
+				if reqs[g].Caller = ticket.Caller(); first {
+					reqs[g].MaxBytes = min(reqs[g].MaxBytes, uint32(len(items)*firstRoundKeyBytes))
+				}
+			}
 			for n, i := range items {
 				reqs[g].Keys[n] = keys[i]
 			}
@@ -79,9 +98,7 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		for g, result := range method.CallEach(ctx, reqs) {
 			items := todo[g]
 			if result.Err != nil {
-				for _, i := range items {
-					records[i] = &recantpb.Record{Key: keys[i], Error: recantpb.AsError(result.Err, recantpb.Code_CODE_UNAVAILABLE)}
-				}
+				failReads(records, keys, items, result.Err)
 				delete(todo, g)
 				continue
 			}
@@ -95,6 +112,12 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 	}
 	capSize(keys, records)
 	return records
+}
+
+func failReads(records []*recantpb.Record, keys []string, items []int, err error) {
+	for _, i := range items {
+		records[i] = &recantpb.Record{Key: keys[i], Error: recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)}
+	}
 }
 
 // capSize gives an error to the keys that were not fetched, and to those past the limit of a reply.
@@ -129,7 +152,7 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 		return err
 	}
 	if req.Bulk {
-		return resp, s.budget.Bulk(ctx, read)
+		return resp, s.budget.Bulk(budget.ForCaller(ctx, req.Caller), read)
 	}
 	return resp, read()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
@@ -94,7 +95,7 @@ func failAll(results []*recantpb.WriteResult, items []int, sent int, err error) 
 func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wire.Writes) (*recantpb.WriteResponse, error) {
 	priority := replica.Foreground
 	if req.Bulk {
-		priority = replica.Bulk
+		priority, ctx = replica.Bulk, budget.ForCaller(ctx, req.Subject)
 	}
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}

@@ -28,6 +28,8 @@ type Caller struct {
 	// After is the causal token, not yet checked against the clock.
 	After          hlc.Timestamp
 	IdempotencyKey string
+	// Ticket is the request's part of the caller's share, if the transport has taken one.
+	Ticket *admit.Ticket
 }
 
 // Authenticate finds the caller from a request's headers. Transports call it before they read a body.

@@ -111,11 +111,13 @@ func (x *Writes) GetFollowed() []uint32 {
 
 // Reads are keys of one group, to be read as of a time or, with none, now.
 type Reads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keys     []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	AsOf     uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	MaxBytes uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Bulk     bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// Whose turn a bulk read takes.
+	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Reads) GetBulk() bool {
 		return x.Bulk
 	}
 	return false
+}
+
+func (x *Reads) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 // ScanPart asks a group for its records under a prefix, from a key on.
@@ -559,12 +568,13 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"a\n" +
+	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"y\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"\xac\x01\n" +
+	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\"\xac\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x13\n" +

@@ -81,27 +81,20 @@ func (p *Paths) Restore(current, old []byte) []byte {
 	if p.whole {
 		return old
 	}
-	// was has the old values of the members that the set names, and returning those that current lacks.
-	was, has := map[string][]byte{}, map[string]bool{}
-	for m := range eachMember(current) {
-		has[string(m.name)] = true
-	}
-	returning, previous := map[place][]member{}, place{}
+	was := map[string][]byte{}
 	for m := range eachMember(old) {
-		named := p.members[string(m.name)] != nil
-		if named {
+		if p.members[string(m.name)] != nil {
 			was[string(m.name)] = m.value
 		}
-		if has[string(m.name)] {
-			previous = place{true, string(m.name)}
-		} else if named {
-			returning[previous] = append(returning[previous], m)
-		}
 	}
+	returning := placeMissing(current, old, was)
 
 	out := append(make([]byte, 0, len(current)+16), '{')
 	add := func(m member, value []byte) {
-		if value = p.members[string(m.name)].Restore(value, was[string(m.name)]); value != nil {
+		if inner := p.members[string(m.name)]; inner != nil {
+			value = inner.Restore(value, was[string(m.name)])
+		}
+		if value != nil {
 			out = append(append(append(append(out, m.quoted...), ':'), value...), ',')
 		}
 	}
@@ -121,6 +114,32 @@ func (p *Paths) Restore(current, old []byte) []byte {
 		return nil
 	}
 	return append(out, '}')
+}
+
+// placeMissing finds the places for the members of was, which are old's, that current lacks.
+func placeMissing(current, old []byte, was map[string][]byte) map[place][]member {
+	lacking := len(was)
+	for m := range eachMember(current) {
+		if was[string(m.name)] != nil {
+			lacking--
+		}
+		if lacking == 0 {
+			return nil
+		}
+	}
+	has := map[string]bool{}
+	for m := range eachMember(current) {
+		has[string(m.name)] = true
+	}
+	returning, previous := map[place][]member{}, place{}
+	for m := range eachMember(old) {
+		if has[string(m.name)] {
+			previous = place{true, string(m.name)}
+		} else if was[string(m.name)] != nil {
+			returning[previous] = append(returning[previous], m)
+		}
+	}
+	return returning
 }
 
 // place is where in an object a member goes: first, or after another.

@@ -92,7 +92,8 @@ func (s *Rollbacks) openDocket(ctx context.Context, r *replica.Replica, scope *p
 		return nil, err
 	}
 	e := examiner{ctx, s.budget.Start(class, scope.GetCaller()), r.Store(), targetSet(scope.GetTargets())}
-	return &docket{e, h, scope.GetPass(), asOf, review.NewFilter(scope.GetFilter())}, nil
+	defer e.job.Pause()
+	return &docket{e, h, scope.GetPass(), asOf, review.NewFilter(scope.GetFilter())}, h.heads.Advance(asOf, e.changes)
 }
 
 // keys yields, in order, the keys that have been listed and have the filter's prefix.
@@ -110,7 +111,7 @@ func (d *docket) keys(from string) iter.Seq2[*trace.History, error] {
 }
 
 func (d *docket) caseOf(h *trace.History, c *recantpb.Conflict) (review.Case, error) {
-	head, err := d.group.VersionAt(h.Key, d.asOf)
+	head, err := d.home.heads.At(h.Key, d.asOf, d.group.VersionAt)
 	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.asOf), Flagged: h.Flagged(d.asOf)}, err
 }
 

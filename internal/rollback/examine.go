@@ -3,6 +3,7 @@ package rollback
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/change"
@@ -35,6 +36,16 @@ func (e examiner) Value(version hlc.Timestamp) ([]byte, error) {
 		return nil, err
 	}
 	return e.group.Value(version)
+}
+
+func (e examiner) changes(r store.Range) iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range e.group.Changes(r) {
+			if !yield(c, cmp.Or(err, e.job.Step(e.ctx))) {
+				return
+			}
+		}
+	}
 }
 
 func (e examiner) examine(c review.Case) (*review.Findings, error) {
@@ -72,7 +83,7 @@ func (s *Rollbacks) handleExamine(ctx context.Context, r *replica.Replica, req *
 	if err != nil {
 		return nil, err
 	}
-	detail.Merged, detail.NoMerge = found.Merged, found.NoMerge
+	detail.Merged, detail.NoMerge = found.Merged(), found.NoMerge
 	detail.Actors, detail.Fields, detail.TargetFields = found.Actors, found.Fields, found.TargetFields
 	if found.Bad != 0 {
 		detail.Bad = recordAt(found.Bad)

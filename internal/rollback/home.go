@@ -31,6 +31,7 @@ type home struct {
 
 	marks    *marks
 	profiles review.Cache
+	heads    review.Heads
 
 	mu      sync.Mutex
 	tracers map[string]*tracer // by their rows' prefix; nil once the term is over

@@ -186,7 +186,7 @@ func (e examiner) plan(c review.Case, action recantpb.ResolveAction, value []byt
 		if err != nil {
 			return nil, "", err
 		}
-		current, value, r.source, noMerge = found.Current, found.Merged, found.Base, found.NoMerge
+		current, value, r.source, noMerge = found.Current, found.Merged(), found.Base, found.NoMerge
 	} else if current, err = e.Value(c.Head); err != nil {
 		return nil, "", err
 	}

@@ -1,7 +1,7 @@
 package review
 
 import (
-	"fmt"
+	"encoding/binary"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -33,6 +33,17 @@ type caseID struct {
 
 func (c Case) id() caseID { return caseID{c.Head, c.GetKind(), c.GetState()} }
 
+// appendTo appends bytes that differ for any two profiles that do.
+func (p *Profile) appendTo(buf []byte) []byte {
+	for _, names := range [...][]string{p.Actors, p.Fields, p.TargetFields} {
+		buf = binary.AppendUvarint(buf, uint64(len(names)))
+		for _, name := range names {
+			buf = append(binary.AppendUvarint(buf, uint64(len(name))), name...)
+		}
+	}
+	return append(buf, p.NoMerge...)
+}
+
 // Get returns the profile of a rollback's conflict, or nil.
 func (m *Cache) Get(rollback string, c Case) *Profile {
 	m.mu.Lock()
@@ -42,7 +53,7 @@ func (m *Cache) Get(rollback string, c Case) *Profile {
 
 // Put remembers a profile and returns the shared copy. A full cache starts again.
 func (m *Cache) Put(rollback string, c Case, p Profile) *Profile {
-	text := fmt.Sprintf("%q", p)
+	text := p.appendTo(make([]byte, 0, 256))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byCase == nil || m.bytes > maxCacheBytes {
@@ -51,10 +62,10 @@ func (m *Cache) Put(rollback string, c Case, p Profile) *Profile {
 	if m.byCase[rollback] == nil {
 		m.byCase[rollback] = map[caseID]*Profile{}
 	}
-	shared := m.distinct[text]
+	shared := m.distinct[string(text)]
 	if shared == nil {
 		shared = new(p)
-		m.distinct[text], m.bytes = shared, m.bytes+4*len(text)
+		m.distinct[string(text)], m.bytes = shared, m.bytes+4*len(text)
 	}
 	m.byCase[rollback][c.id()], m.bytes = shared, m.bytes+caseBytes
 	return shared

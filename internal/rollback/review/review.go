@@ -45,8 +45,19 @@ type Findings struct {
 	Profile
 	// Bad is the newest target on the line from the onset on, and Base the version before the oldest.
 	Bad, Base hlc.Timestamp
-	// Current is the value at the head, and Merged what a merge would make of it.
-	Current, Merged []byte
+	// Current is the value at the head.
+	Current []byte
+
+	baseValue []byte
+	spoilt    jsondoc.Paths
+}
+
+// Merged returns what a merge would write, or nil if none is offered.
+func (f *Findings) Merged() []byte {
+	if f.NoMerge != "" {
+		return nil
+	}
+	return f.spoilt.Restore(f.Current, f.baseValue)
 }
 
 // The reasons for offering no merge.
@@ -106,11 +117,14 @@ func Examine(h History, isTarget func(*change.Change) bool, c Case) (*Findings, 
 		}
 		e.take(l, before, after)
 	}
-	f := &Findings{Bad: e.bad, Base: e.base, Profile: Profile{Actors: e.actors.sorted(), Fields: e.fields.sorted(), TargetFields: e.targetFields.sorted()}}
+	f := &Findings{
+		Bad: e.bad, Base: e.base, baseValue: e.baseValue, spoilt: e.spoilt,
+		Profile: Profile{Actors: e.actors.sorted(), Fields: e.fields.sorted(), TargetFields: e.targetFields.sorted()},
+	}
 	if f.Current, err = values.at(c.Head); err != nil {
 		return nil, err
 	}
-	f.Merged, f.NoMerge = e.merge(c, f.Current)
+	f.NoMerge = e.whyNoMerge(c, f)
 	return f, nil
 }
 
@@ -168,19 +182,18 @@ func (e *examiner) take(l link, before, after []byte) {
 
 func isObject(value []byte) bool { return len(value) > 0 && value[0] == '{' }
 
-func (e *examiner) merge(c Case, current []byte) (merged []byte, whyNot string) {
+func (e *examiner) whyNoMerge(c Case, f *Findings) string {
 	switch {
 	case c.GetKind() != recantpb.ConflictKind_CONFLICT_KIND_EDITED:
-		return nil, notEdited
+		return notEdited
 	case e.bad == 0 || c.GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN:
-		return nil, noTarget
+		return noTarget
 	case !e.objects:
-		return nil, notObjects
+		return notObjects
 	case e.spoilt.Overlaps(&e.edited):
-		return nil, overlap
+		return overlap
+	case len(f.Current)+len(e.baseValue) > recantpb.MaxValueBytes && len(f.Merged()) > recantpb.MaxValueBytes:
+		return tooLarge
 	}
-	if merged = e.spoilt.Restore(current, e.baseValue); len(merged) > recantpb.MaxValueBytes {
-		return nil, tooLarge
-	}
-	return merged, ""
+	return ""
 }

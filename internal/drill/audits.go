@@ -23,8 +23,8 @@ const (
 type listing struct {
 	check.Listing
 	request recantpb.AuditRequest
-	// onRevert, if set, is given each revert.
-	onRevert func(check.Change)
+	// learn says that the log takes the reverts and resolves from this listing.
+	learn bool
 }
 
 func (d *drill) newListing(q check.Query, pageRows uint32) *listing {
@@ -58,14 +58,18 @@ func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int
 			return 0, err
 		}
 		l.Rows = append(l.Rows, check.NewRow(change, reads, row.Value))
-		if change.Op == check.Revert && l.onRevert != nil {
-			l.onRevert(change)
+		if l.learn && change.Op == check.Revert {
+			d.log.AddRevert(change)
+		} else if l.learn && change.Op == check.Resolve {
+			d.log.AddResolve(change)
 		}
 	}
 	return len(page.Changes), nil
 }
 
-var ops = map[recantpb.Op]check.Op{recantpb.Op_OP_PUT: check.Put, recantpb.Op_OP_PATCH: check.Patch, recantpb.Op_OP_REVERT: check.Revert}
+var ops = map[recantpb.Op]check.Op{
+	recantpb.Op_OP_PUT: check.Put, recantpb.Op_OP_PATCH: check.Patch, recantpb.Op_OP_REVERT: check.Revert, recantpb.Op_OP_RESOLVE: check.Resolve,
+}
 
 // decode turns an audit row into the checker's terms, and appends its reads.
 func (d *drill) decode(row *recantpb.Change, reads []check.Ref) (check.Change, []check.Ref, error) {

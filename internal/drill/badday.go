@@ -66,6 +66,11 @@ func (d *drill) badDay(c *crew) error {
 	if err := d.undoUntilFilled(c.ctx); err != nil {
 		return err
 	}
+	if d.Resolve {
+		if err := d.mergeAll(c.ctx, d.undos[len(d.undos)-1]); err != nil {
+			return err
+		}
+	}
 	return sleep(c.ctx, d.Duration-time.Since(d.start))
 }
 

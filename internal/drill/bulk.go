@@ -65,7 +65,7 @@ func (d *drill) load(ctx context.Context) error {
 }
 
 // readBack asks for everything that the cluster now holds: each rollback's report, each record,
-// and all of history, from which the log learns the reverts.
+// and all of history, from which the log learns the reverts and resolves.
 func (d *drill) readBack(ctx context.Context) error {
 	d.story.say("Work stops. Reading back every conflict, every record and all of history")
 	err := d.inBulk(ctx, "reading conflicts", len(d.undos), func(ctx context.Context, i int) error { return d.readReport(ctx, d.undos[i]) })
@@ -86,7 +86,7 @@ func (d *drill) readBack(ctx context.Context) error {
 			q.To = q.From + step
 		}
 		l := d.newListing(q, exportPageRows)
-		l.onRevert = d.log.AddRevert
+		l.learn = true
 		for !l.Complete {
 			if _, err := d.nextPage(ctx, d.cluster.exporter, l); err != nil {
 				return err

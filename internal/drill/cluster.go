@@ -54,7 +54,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 		{&c.jobs, jobVia, []string{"writer", "delegate"}},
 		{&c.auditor, "auditors", []string{"auditor"}},
 		{&c.exporter, "exporter", []string{"auditor"}},
-		{&c.operator, operatorName, []string{"reader", "auditor", "operator"}},
+		{&c.operator, operatorName, []string{"reader", "auditor", "operator", "resolver"}},
 	} {
 		ttl := 4*o.Duration + 6*time.Hour
 		issued, err := c.admin.Service().IssueToken(ctx, &recantpb.IssueTokenRequest{Subject: user.subject, Roles: user.roles, TtlS: uint64(ttl.Seconds())})

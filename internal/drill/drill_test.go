@@ -76,6 +76,13 @@ func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
 	}
 }
 
+func TestBulkMergeAfterRepeatedUndo(t *testing.T) {
+	r := runDrill(t, small+" --profile standard --resolve")
+	if m := r.Merge; m == nil || m.Resolved < r.BadChanges/100 || m.NotMergeable == 0 {
+		t.Errorf("the merge was %+v", m)
+	}
+}
+
 func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 	t.Setenv(asRecant, "1")
 	cluster, err := local.Up(t.Context(), local.Options{Dir: t.TempDir()})

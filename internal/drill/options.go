@@ -33,6 +33,8 @@ type Options struct {
 	// UndoShare is the part of the run that rollbacks must fill. At zero there is one undo.
 	UndoShare float64 `json:"-"`
 	Fault     Fault   `json:"fault"`
+	// Resolve ends the bad day with a bulk merge.
+	Resolve bool `json:"resolve"`
 
 	// The cluster that the drill starts, unless it is given one. Binary is as in local.Options.
 	Nodes       int    `json:"nodes"`

@@ -24,6 +24,9 @@ func (r *Report) Print(out io.Writer) {
 	if len(r.Rollbacks) > 1 {
 		line("  rollbacks\t%d, filling %.0f%% of the run", len(r.Rollbacks), 100*r.UndoFilled)
 	}
+	if r.Merge != nil {
+		line("  bulk merge\t%.2f s: %s", r.Merge.Seconds, r.Merge.summary())
+	}
 	line("  bad records\t%.1f%% rewritten by jobs, %.1f%% by staff; %.1f%% as many derived, %.1f%% by chains",
 		100*r.Shares.RewrittenByJobs, 100*r.Shares.RewrittenByStaff, 100*r.Shares.Derived, 100*r.Shares.Chained)
 	for _, f := range r.Faults {

@@ -38,7 +38,8 @@ type Report struct {
 	Shares    Shares           `json:"shares"`
 	Rollbacks []RollbackReport `json:"rollbacks"`
 	// UndoFilled is the part of the measured time that rollbacks filled.
-	UndoFilled float64 `json:"undo_filled"`
+	UndoFilled float64      `json:"undo_filled"`
+	Merge      *MergeReport `json:"merge,omitempty"`
 
 	// BytesPerChange divides one replica's growth since the load by all the changes since, reverts included.
 	BytesPerChange       float64 `json:"bytes_per_change"`

@@ -32,6 +32,7 @@ type story struct {
 	heads     [keyCount]Ref
 	writes    []Write
 	reverts   []Change
+	resolves  []Change
 	reads     []Read
 	export    Listing
 	rollbacks []*Rollback
@@ -148,6 +149,9 @@ func (s *story) judge() Verdict {
 	l.AddListing(&s.export)
 	for _, r := range s.rollbacks {
 		l.AddRollback(r)
+	}
+	for _, c := range s.resolves {
+		l.AddResolve(c)
 	}
 	for _, c := range s.reverts {
 		l.AddRevert(c)

@@ -38,7 +38,7 @@ func (t *trial) trace() *taint {
 		c := t.at(place)
 		tainted.places[place/64] |= 1 << (place % 64)
 		tainted.keys[c.Key] = true
-		if next := t.next(place); next != none && t.at(next).Op != Revert {
+		if next := t.next(place); next != none && t.at(next).Op != Revert && !t.resolves(t.at(next)) {
 			todo = append(todo, next)
 		}
 		for _, u := range t.usesOf(c.ref()) {
@@ -87,18 +87,20 @@ func (t *trial) checkList(list *ConflictList, tainted *taint) (derived, open, re
 // With no overwrites, whatever follows a target on a line is tainted.
 func (t *trial) conflictAt(k Key, asOf Version, tainted *taint) (_ Conflict, flagged int) {
 	head := t.newest(k, asOf)
-	flagged, holdsTarget := none, false
+	flagged = none
+	resolved, open := false, false
 	for place := range t.line(head) {
-		if t.isTarget(t.at(place)) {
-			holdsTarget = true
-		} else if tainted.has(place) {
+		c := t.at(place)
+		resolved = resolved || t.resolves(c)
+		open = open || !resolved && tainted.has(place)
+		if tainted.has(place) && !t.isTarget(c) {
 			flagged = place
 		}
 	}
 	return Conflict{
 		Key:      k,
 		Derived:  t.outcomes[k] != Conflicted,
-		Resolved: flagged == none && !holdsTarget && !t.wentFurtherBack(head),
+		Resolved: !open && (resolved || !t.wentFurtherBack(head)),
 	}, flagged
 }
 

@@ -48,10 +48,11 @@ func groupByKey[T any](from *blocks[T], keys int, keyOf func(*T) Key, compare fu
 // history is every change that must exist. A change's place in changes.items identifies it.
 type history struct {
 	*objections
-	data    policy.Seed
-	keys    int
-	changes byKey[Change] // by version
-	uses    byKey[use]    // by source
+	data      policy.Seed
+	keys      int
+	changes   byKey[Change] // by version
+	uses      byKey[use]    // by source
+	rollbacks []*Rollback
 }
 
 // none is the place of a version that does not exist.
@@ -62,6 +63,7 @@ func newHistory(l *Log) *history {
 		objections: &l.objections,
 		data:       l.data,
 		keys:       l.keys,
+		rollbacks:  l.rollbacks,
 		changes: groupByKey(&l.changes, l.keys, func(c *Change) Key { return c.Key },
 			func(a, b Change) int { return cmp.Compare(a.Version, b.Version) }),
 		uses: groupByKey(&l.uses, l.keys, func(u *use) Key { return u.sourceKey },
@@ -134,6 +136,9 @@ func (h *history) checkChains() {
 				}
 				if c.Op == Patch {
 					record, arena = h.data.Apply(arena, record, uint32(k), c.Edit)
+				}
+				if c.Op == Resolve {
+					record = h.merged(c, versions, record)
 				}
 				versions = append(versions, record)
 				doc = record.AppendJSON(doc[:0])

@@ -2,8 +2,8 @@
 //
 // It shares no logic with the server. Clients log every acknowledged write, every read, every
 // audit row and every rollback's report; from the writes it builds the history that must exist,
-// and holds each answer against that. Reverts are the only versions that clients do not write:
-// it takes them from an audit, and then checks each against the rules of a rollback.
+// and holds each answer against that. Reverts and resolves are the only versions that clients do
+// not write: it takes them from an audit, and then checks each against the rules of a rollback.
 //
 // The log holds no pointers and no values, only numbers and hashes, so tens of millions of
 // entries cost the collector nothing.
@@ -54,6 +54,7 @@ const (
 	Put Op = iota + 1
 	Patch
 	Revert
+	Resolve
 )
 
 // Change is one entry of history.
@@ -65,7 +66,7 @@ type Change struct {
 	Actor    Actor
 	Edit     policy.Edit // of a patch
 	Call
-	Rollback RollbackID // of a revert
+	Rollback RollbackID // of a revert or a resolve
 	Op       Op
 
 	reads Hash

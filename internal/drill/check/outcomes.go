@@ -48,6 +48,8 @@ type Rollback struct {
 	Lists []ConflictList
 	// AtCompletion is from the first complete status; AtRest from after the last list, with no write since.
 	AtCompletion, AtRest Counts
+	// Merge is nil if no conflict was resolved.
+	Merge *Merge
 }
 
 // trial is the check of one rollback.
@@ -70,6 +72,9 @@ func (h *history) checkRollback(id RollbackID, r *Rollback) {
 	if got != want {
 		h.add(WrongCount, Ref{}, "rollback %d completed with %+v; history gives %+v", id, got, want)
 	}
+	if r.Merge != nil {
+		t.checkMerge(r.Merge)
+	}
 	tainted := t.trace()
 	for i := range r.Lists {
 		want.Derived, want.Open, want.Resolved = t.checkList(&r.Lists[i], tainted)
@@ -85,6 +90,8 @@ func (t *trial) selects(c *Change) bool {
 	}
 	return c.Actor == t.rollback.Actor && c.Op != Revert
 }
+
+func (t *trial) resolves(c *Change) bool { return c.Op == Resolve && c.Rollback == t.id }
 
 func (t *trial) isTarget(c *Change) bool { return c.Version <= t.rollback.Cut && t.selects(c) }
 
@@ -163,6 +170,7 @@ func (t *trial) checkOutcomes() (counts Counts) {
 				t.targets, targeted = append(t.targets, place), true
 			case t.selects(c):
 				counts.AfterCut++
+			case c.Op != Revert:
 			case c.Rollback == t.id && revert != none:
 				t.add(DoubleRevert, c.ref(), "rollback %d had already written version %016x", t.id, t.at(revert).Version)
 			case c.Rollback == t.id:

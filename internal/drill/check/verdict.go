@@ -27,6 +27,8 @@ const (
 	MissedConflict    Violation = "missed conflict"     // a flagged key is not on the conflict list
 	FalseConflict     Violation = "false conflict"      // a listed key has nothing flagged
 	WrongConflict     Violation = "wrong conflict"      // a listed key has the wrong kind, state or cause
+	DoubleResolve     Violation = "double resolve"      // a bulk merge resolved one key twice
+	WrongResolve      Violation = "wrong resolve"       // a key was merged or skipped where history calls for something else
 )
 
 // maxExamples bounds the examples kept of each violation. All are counted.

@@ -108,6 +108,31 @@ func (s Seed) Apply(arena []byte, r Record, n uint32, e Edit) (Record, []byte) {
 	return r, arena
 }
 
+// Sections is a set of a record's sections, a bit for each.
+type Sections uint8
+
+// Sections returns those that edit e of record n rewrites.
+func (s Seed) Sections(n uint32, e Edit) (set Sections) {
+	var scratch [maxEditBytes + 2*longestWord]byte
+	texts, _ := s.edit(scratch[:0], n, e)
+	for i, text := range texts {
+		if text != nil {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// With returns r with some sections taken from another version of the record.
+func (r Record) With(set Sections, from Record) Record {
+	for i := range r.texts {
+		if set&(1<<i) != 0 {
+			r.texts[i] = from.texts[i]
+		}
+	}
+	return r
+}
+
 func (s Seed) edit(arena []byte, n uint32, e Edit) (sectionTexts, []byte) {
 	var texts sectionTexts
 	d := s.dice(n, uint32(e), 'e')

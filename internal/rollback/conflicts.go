@@ -102,7 +102,7 @@ func (s *Rollbacks) GetConflict(ctx context.Context, by records.Author, req *rec
 		return nil, err
 	}
 	g, asOf := s.rt.Layout().GroupOf(key), uint64(l.at.AsOf)
-	detail, err := s.examine.Call(ctx, g, &pb.ExamineRequest{Targets: l.rec.targets(), AsOf: asOf, Entry: entry, Caller: by.Subject})
+	detail, err := s.examine.Call(ctx, g, &pb.ExamineRequest{Targets: l.rec.targets(), AsOf: asOf, Entry: entry, Caller: by.Subject, Brief: req.GetCursor() != ""})
 	if err != nil {
 		return nil, err
 	}

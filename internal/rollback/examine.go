@@ -76,6 +76,9 @@ func (s *Rollbacks) handleExamine(ctx context.Context, r *replica.Replica, req *
 		AsOf: uint64(asOf), Conflict: req.GetEntry().GetConflict(),
 		Before: recordAt(hlc.Timestamp(req.GetEntry().GetOnset() - 1)), Current: recordAt(asOf),
 	}
+	if req.GetBrief() || readErr != nil {
+		return detail, readErr
+	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
 	e := examiner{ctx, job, r.Store(), targetSet(req.GetTargets())}

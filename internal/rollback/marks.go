@@ -114,7 +114,8 @@ func (h *home) loadMarks() error {
 				return err
 			}
 			if history.Open(filed) {
-				h.marks.set(id, filed, filedOpen, history.Key)
+				// The last delivery may have been cut short, so any other news overrides this.
+				h.marks.set(id, 0, filedOpen, history.Key)
 			}
 		}
 	}

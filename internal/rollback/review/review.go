@@ -60,12 +60,20 @@ func (f *Findings) Merged() []byte {
 	return f.spoilt.Restore(f.Current, f.baseValue)
 }
 
+// MaxChanges, a few seconds' work, is the most that is read of one key's line. A profile of a longer
+// one is of its newest changes, and has Unread in each list, so that no filter takes it for the whole.
+const (
+	MaxChanges = 200_000
+	Unread     = "(more)"
+)
+
 // The reasons for offering no merge.
 const (
 	notEdited  = "merge is only for an edited key"
 	noTarget   = "no target is left to undo since the last resolve"
 	notObjects = "the record has been absent, or not an object"
 	overlap    = "a later change touched a field that a target changed"
+	tooLong    = "the record has changed too many times since"
 	tooLarge   = "the merged value would be too large"
 )
 
@@ -76,13 +84,13 @@ type link struct {
 	target        bool
 }
 
-// line returns the case's targets and flagged changes, oldest first.
-func (c Case) line(h History, isTarget func(*change.Change) bool) (links []link, err error) {
-	flagged := c.Flagged
-	for version := c.Head; version >= max(c.Onset, 1); {
+// line returns the case's targets and flagged changes, oldest first, and whether that is all of them.
+func (c Case) line(h History, isTarget func(*change.Change) bool) (links []link, whole bool, err error) {
+	flagged, version, onset := c.Flagged, c.Head, max(c.Onset, 1)
+	for read := 0; version >= onset && read < MaxChanges; read++ {
 		at, err := h.Change(version)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		for len(flagged) > 0 && flagged[len(flagged)-1].After >= version {
 			flagged = flagged[:len(flagged)-1]
@@ -98,16 +106,19 @@ func (c Case) line(h History, isTarget func(*change.Change) bool) (links []link,
 		version = at.Prev
 	}
 	slices.Reverse(links)
-	return links, nil
+	return links, version < onset, nil
 }
 
 // Examine reads a conflict's history from its onset.
 func Examine(h History, isTarget func(*change.Change) bool, c Case) (*Findings, error) {
-	links, err := c.line(h, isTarget)
+	links, whole, err := c.line(h, isTarget)
 	if err != nil {
 		return nil, err
 	}
-	e := examiner{actors: set{}, fields: set{}, targetFields: set{}, objects: true}
+	e := examiner{actors: set{}, fields: set{}, targetFields: set{}, objects: true, whole: whole}
+	if !whole {
+		e.actors[Unread], e.fields[Unread], e.targetFields[Unread] = true, true, true
+	}
 	values := lastValue{history: h}
 	for _, l := range links {
 		before, beforeErr := values.at(l.prev)
@@ -149,6 +160,7 @@ func (s set) sorted() []string { return slices.Sorted(maps.Keys(s)) }
 
 type examiner struct {
 	actors, fields, targetFields set
+	whole                        bool
 
 	// The rest is about the line from its oldest target on. While the conflict is open, every change
 	// in that stretch of an edited key is a target or is flagged.
@@ -186,6 +198,8 @@ func (e *examiner) whyNoMerge(c Case, f *Findings) string {
 	switch {
 	case c.GetKind() != recantpb.ConflictKind_CONFLICT_KIND_EDITED:
 		return notEdited
+	case !e.whole:
+		return tooLong
 	case e.bad == 0 || c.GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN:
 		return noTarget
 	case !e.objects:

@@ -24,11 +24,13 @@ const (
 
 // ExamineRequest hands one entry of the conflict list to its key's group.
 type ExamineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Targets       *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Entry         *ConflictResponse      `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	Caller        string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Targets *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
+	AsOf    uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Entry   *ConflictResponse      `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Caller  string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Only the values before and now are wanted.
+	Brief         bool `protobuf:"varint,5,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *ExamineRequest) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *ExamineRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type ResolveOneRequest struct {
@@ -1175,12 +1184,13 @@ var File_internal_rollback_rollbackpb_resolve_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\n" +
-	"*internal/rollback/rollbackpb/resolve.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\x1a+internal/rollback/rollbackpb/rollback.proto\"\xaa\x01\n" +
+	"*internal/rollback/rollbackpb/resolve.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\x1a+internal/rollback/rollbackpb/rollback.proto\"\xc0\x01\n" +
 	"\x0eExamineRequest\x122\n" +
 	"\atargets\x18\x01 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x127\n" +
 	"\x05entry\x18\x03 \x01(\v2!.recant.rollback.ConflictResponseR\x05entry\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"\xd3\x01\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x14\n" +
+	"\x05brief\x18\x05 \x01(\bR\x05brief\"\xd3\x01\n" +
 	"\x11ResolveOneRequest\x123\n" +
 	"\aresolve\x18\x01 \x01(\v2\x19.recant.v1.ResolveRequestR\aresolve\x129\n" +
 	"\aexamine\x18\x02 \x01(\v2\x1f.recant.rollback.ExamineRequestR\aexamine\x12/\n" +

@@ -17,7 +17,10 @@ func TestHeadsAgreeWithHistory(t *testing.T) {
 	keyOf := []string{""} // by version
 	changes := func(r store.Range) iter.Seq2[*change.Change, error] {
 		return func(yield func(*change.Change, error) bool) {
-			for v := r.After + 1; v <= r.UpTo && yield(&change.Change{Key: keyOf[v], Version: v}, nil); v++ {
+			for v := r.After + 1; v <= r.UpTo; v++ {
+				if !yield(&change.Change{Key: keyOf[v], Version: v}, nil) {
+					return
+				}
 			}
 		}
 	}

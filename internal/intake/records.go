@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,6 +16,13 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/apijson"
 	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A file is decoded a chunk at a time. A table's first chunk also settles its columns' types.
+const (
+	chunkRows  = 5000
+	chunkBytes = 8 << 20
+	decoders   = 4
 )
 
 // Options say how to read a file of records.
@@ -79,22 +88,51 @@ func openRecords(r io.Reader, o Options) (iter.Seq2[Row, error], error) {
 }
 
 func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
+	decode := func(doc document) Row {
+		row := Row{Line: doc.line, Write: o.Defaults}
+		if o.Key == "" {
+			row.Write, row.Err = decodeWrite(doc.text, o.Defaults)
+		} else {
+			row.Write.Value = doc.text
+			row.Write.Key, row.Err = key.fromObject(doc.text)
+		}
+		return row
+	}
 	return func(yield func(Row, error) bool) {
+		var held []document
+		size := 0
 		for doc, err := range t.documents() {
-			row := Row{Line: doc.line, Write: o.Defaults}
-			switch {
-			case err != nil:
-			case o.Key == "":
-				row.Write, row.Err = decodeWrite(doc.text, o.Defaults)
-			default:
-				row.Write.Value = bytes.Clone(doc.text)
-				row.Write.Key, row.Err = key.fromObject(doc.text)
-			}
-			if !yield(row, err) {
+			if err != nil {
+				if yieldDecoded(held, decode, yield) {
+					yield(Row{}, err)
+				}
 				return
 			}
+			held, size = append(held, document{doc.line, bytes.Clone(doc.text)}), size+len(doc.text)
+			if len(held) == chunkRows || size > chunkBytes {
+				if !yieldDecoded(held, decode, yield) {
+					return
+				}
+				held, size = held[:0], 0
+			}
 		}
+		yieldDecoded(held, decode, yield)
 	}
+}
+
+// yieldDecoded decodes a chunk on several cores, since one cannot keep up with a cluster.
+func yieldDecoded[Raw any](chunk []Raw, decode func(Raw) Row, yield func(Row, error) bool) bool {
+	rows, share := make([]Row, len(chunk)), len(chunk)/decoders+1
+	var decoding sync.WaitGroup
+	for start := 0; start < len(chunk); start += share {
+		decoding.Go(func() {
+			for i := start; i < min(start+share, len(chunk)); i++ {
+				rows[i] = decode(chunk[i])
+			}
+		})
+	}
+	decoding.Wait()
+	return !slices.ContainsFunc(rows, func(row Row) bool { return !yield(row, nil) })
 }
 
 // decodeWrite reads a record, or an item of a batch.
@@ -120,7 +158,7 @@ func decodeWrite(text []byte, defaults client.Write) (client.Write, error) {
 		return client.Write{Key: record.Key}, recantpb.Invalidf(
 			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
 	}
-	item := apijson.DecodeItem(bytes.Clone(text))
+	item := apijson.DecodeItem(text)
 	if item.Err != nil {
 		return client.Write{Key: item.Key}, item.Err
 	}

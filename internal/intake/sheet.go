@@ -13,9 +13,6 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Columns' types are settled on this much of a table, before any of it is yielded.
-const sampleRows, sampleBytes = 5000, 8 << 20
-
 // scanColumns are those of a scan's CSV. In a table with no others, "value" is the whole value.
 var scanColumns = []string{"key", "value", "version", "time", "actor", ""}
 
@@ -43,7 +40,7 @@ func (t text) tableRecords(key template, o Options) (iter.Seq2[Row, error], erro
 		return nil, err
 	}
 	return func(yield func(Row, error) bool) {
-		var held []tableRow // the sample, and after it the latest row, which may be the last
+		var held []tableRow // the latest row is always held back, since it may be the last
 		size, typed := 0, false
 		release := func(n int) bool {
 			if !typed {
@@ -53,13 +50,9 @@ func (t text) tableRecords(key template, o Options) (iter.Seq2[Row, error], erro
 				}
 				typed = true
 			}
-			for _, row := range held[:n] {
-				if !yield(s.record(row), nil) {
-					return false
-				}
-			}
-			held = slices.Delete(held, 0, n)
-			return true
+			goOn := yieldDecoded(held[:n], s.record, yield)
+			held, size = slices.Delete(held, 0, n), 0
+			return goOn
 		}
 		for row, err := range t.rows(h) {
 			if err != nil {
@@ -75,7 +68,7 @@ func (t text) tableRecords(key template, o Options) (iter.Seq2[Row, error], erro
 			for _, cell := range row.cells {
 				size += len(cell) + 16
 			}
-			if (typed || len(held) > sampleRows || size > sampleBytes) && !release(len(held)-1) {
+			if (len(held) > chunkRows || size > chunkBytes) && !release(len(held)-1) {
 				return
 			}
 		}

@@ -38,9 +38,10 @@ func (t joinToken) bytes() []byte {
 	return data
 }
 
+// sum is keyed by the authority, so that once that is replaced, a leaked identity can make no token.
 func (t joinToken) sum(id *cluster.Identity) [16]byte {
 	t.MAC = [16]byte{}
-	h := hmac.New(sha256.New, id.TokenKey.Seed())
+	h := hmac.New(sha256.New, []byte(id.AuthorityKey))
 	h.Write(append([]byte(joinTokenPrefix), t.bytes()...))
 	return [16]byte(h.Sum(nil))
 }

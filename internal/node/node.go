@@ -51,6 +51,8 @@ type node struct {
 	watch    *evidence.Watch
 	backups  *source.Source
 	metrics  *prometheus.Registry
+	// ended is closed when a stop has run out of patience with its callers.
+	ended chan struct{}
 }
 
 // Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
@@ -88,7 +90,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 		return err
 	}
 	defer ports.close()
-	n := &node{Options: o, identity: identity, view: view, wall: &skewedClock{Options: o}}
+	n := &node{Options: o, identity: identity, view: view, ended: make(chan struct{}), wall: &skewedClock{Options: o}}
 	if err := n.assemble(st); err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func (n *node) assemble(st *store.Store) error {
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
-		Cluster:   overseer{n.host}, Membership: n.control, Registry: n.metrics,
+		Cluster:   overseer{n.host}, Membership: n.control, Ended: n.ended, Registry: n.metrics,
 	})
 	return nil
 }

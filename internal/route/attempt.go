@@ -80,8 +80,9 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, node cluster.NodeID, task
 		for _, t := range tasks {
 			t.err = recantpb.Errorf(code, "node %s did not answer for %s: %v", rt.Layout().Node(node).Name, rt.Layout().Describe(t.group), err)
 			t.elsewhere = code == recantpb.Code_CODE_UNAVAILABLE
-			if ctx.Err() == nil {
+			if !errors.Is(ctx.Err(), context.Canceled) {
 				rt.hint(t.group, 0)
+				rt.slow.add(node)
 			}
 		}
 		return

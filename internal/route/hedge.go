@@ -15,7 +15,7 @@ const (
 	// A call is also sent elsewhere once it has taken hedgeFactor times the method's usual time, and at least minHedgeAfter.
 	minHedgeAfter = 25 * time.Millisecond
 	hedgeFactor   = 4
-	// slowFor is how long a node that was clearly overtaken is asked last.
+	// slowFor is how long a node that was clearly overtaken, or did not answer, is asked last.
 	slowFor = 5 * time.Second
 )
 

@@ -92,7 +92,7 @@ func (rt *Router) candidates(layout *cluster.Layout, g cluster.GroupID, mode Mod
 			return 4
 		case mode&AnyReplica == 0 && id == leader:
 			return 0
-		case slices.Contains(joining, id), layout.Node(id).Dead, mode&AnyReplica != 0 && rt.slow.has(id):
+		case slices.Contains(joining, id), layout.Node(id).Dead, rt.slow.has(id):
 			return 3
 		case mode&AnyReplica != 0 && id == rt.host.Self && local != nil && local.Following():
 			return 0

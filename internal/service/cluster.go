@@ -68,7 +68,16 @@ func recorded[Resp any](ctx context.Context, s *Service, c Caller, w *recantpb.W
 		return resp, err
 	}
 	// The operator hanging up must not keep it out of history.
-	if err := s.recordWithin(context.WithoutCancel(ctx), c, w, recordAfterFor); err != nil {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	go func() {
+		select {
+		case <-s.deps.Ended:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if err := s.recordWithin(ctx, c, w, recordAfterFor); err != nil {
 		return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
 			"%s took effect, but is not yet in history; send it again to record it (%v)", what, err)
 	}

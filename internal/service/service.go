@@ -31,6 +31,8 @@ type Deps struct {
 	Membership Membership
 	Evidence   Evidence
 	Backups    Backups
+	// Ended is closed when the node waits for no more requests. It may be nil.
+	Ended <-chan struct{}
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
 }

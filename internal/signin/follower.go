@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,8 @@ const (
 	askLimit = time.Second
 	// minGap bounds the polls that tokens with unknown keys can cause.
 	minGap = 10 * time.Millisecond
+	// maxWitnesses keeps a large cluster's nodes from all calling each other. News spreads from one to the next.
+	maxWitnesses = 24
 )
 
 // Copy is where a node keeps the policy between runs.
@@ -49,6 +53,8 @@ type Follower struct {
 
 	disk  Copy
 	saved hlc.Timestamp
+	// witnesses are the groups whose leaders are asked while the policy's own shard does not answer.
+	witnesses []cluster.GroupID
 	// sure says that the last poll reached the policy's leader.
 	sure bool
 
@@ -71,6 +77,9 @@ func New(signer *auth.Signer, rt *route.Router, disk Copy, metrics prometheus.Re
 		return nil, err
 	}
 	f := &Follower{signer: signer, router: rt, log: log, disk: disk, saved: version, hurry: make(chan struct{}, 1)}
+	f.witnesses = rt.Layout().AllGroups()
+	rand.Shuffle(len(f.witnesses), reflect.Swapper(f.witnesses))
+	f.witnesses = f.witnesses[:min(len(f.witnesses), maxWitnesses)]
 	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, f.readPolicy)
 	f.secondHand = route.Register(rt, "signin.SecondHand", route.Leader, f.shareCopy)
 	f.next.Store(&poll{done: make(chan struct{})})
@@ -126,7 +135,7 @@ func (f *Follower) poll(ctx context.Context) error {
 	defer cancel()
 	if !f.sure {
 		// The leaders of the shards that this node can still serve may have heard more.
-		others.Go(func() { _ = f.ask(ctx, f.secondHand, layout.AllGroups()...) })
+		others.Go(func() { _ = f.ask(ctx, f.secondHand, f.witnesses...) })
 	}
 	err := f.ask(ctx, f.confirmed, layout.GroupOf(auth.PolicyKey))
 	if f.sure = err == nil; f.sure {

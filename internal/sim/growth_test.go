@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -284,6 +287,71 @@ func TestASlowReplicaDoesNotSetAnAuditsPace(t *testing.T) {
 			}
 			heal()
 			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestAStopDoesNotWaitForARequestToBeRecorded(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 7, 1), func(s *scenario) {
+		group := holders(s.awaitRest().Groups[0], s.machines)
+		via := s.machines[6]
+		group[1].kill()
+		group[2].kill()
+		go via.ask(drain, via) //nolint:errcheck // The node stops under it.
+		time.Sleep(3 * time.Second)
+		via.stop()
+		for _, m := range set(via, group[1], group[2]) {
+			m.start()
+		}
+	})
+}
+
+// The writes go straight to one node, with no idempotency key and no second attempt.
+func TestARollingRestartFailsNoRequest(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 6, 12), func(s *scenario) {
+		for i, m := range s.machines {
+			var stops []func()
+			for range 8 {
+				stops = append(stops, s.writeThroughout(s.machines[(i+1+len(stops)%5)%6]))
+				time.Sleep(13 * time.Millisecond)
+			}
+			m.stop()
+			time.Sleep(time.Second)
+			m.start()
+			time.Sleep(2 * time.Second)
+			for _, stop := range stops {
+				stop()
+			}
+			s.requireAcked(m)
+			s.acked = s.acked[:1] // one read takes only so many
+		}
+	})
+}
+
+func TestTheClientOutlivesEveryNodeThatItWasGiven(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
+		founders := s.machines
+		c, err := client.Dial(s.t.Context(), client.Config{
+			Addrs: []string{founders[0].address()}, Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		s.machines = append(set(s.grow(4, ""), s.grow(5, ""), s.grow(6, "")), founders...)
+		for _, m := range founders {
+			s.change(remove, m)
+			for i := range 20 {
+				if _, err := c.Put(s.t.Context(), client.Write{Key: fmt.Sprint(m, "/", i), Value: []byte("1")}); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			m.requireExit(nil)
+			s.machines = s.except(m)
+		}
+		if routes, err := c.Service().Routes(s.t.Context(), &recantpb.RoutesRequest{}); err != nil || len(routes.Nodes) != 3 || routes.Nodes[0].Name != "n4" {
+			t.Errorf("the routes are %v, %v", routes, err)
 		}
 	})
 }

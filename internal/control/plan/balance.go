@@ -80,17 +80,21 @@ func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID) bool 
 // preferred one: its groups elect another meanwhile, and give it back.
 func (p *planner) balanceLeaders() {
 	for _, g := range p.WithControl() {
+		// Hot groups are spread among themselves, and the others fill in around them.
+		led := func(id cluster.NodeID) int { return p.tallies[id].led }
+		if p.weight(g) > 1 {
+			led = func(id cluster.NodeID) int { return p.tallies[id].hotLed }
+		}
 		wanted, best := p.Wanted(g), cluster.NodeID(0)
 		for _, id := range wanted[1:] {
-			if p.Node(id).Usable() && p.up(id) && !p.facts.Nodes[id-1].DiskFull && (best == 0 || p.tallies[id].led < p.tallies[best].led) {
+			if p.Node(id).Usable() && p.up(id) && !p.facts.Nodes[id-1].DiskFull && (best == 0 || led(id) < led(best)) {
 				best = id
 			}
 		}
 		if best == 0 || p.moving(g) {
 			continue
 		}
-		uneven := g != cluster.ControlGroup && p.tallies[wanted[0]].led-p.tallies[best].led > p.weight(g)
-		if uneven || !p.Node(wanted[0]).Usable() {
+		if g != cluster.ControlGroup && led(wanted[0])-led(best) > p.weight(g) || !p.Node(wanted[0]).Usable() {
 			p.place(g, append([]cluster.NodeID{best}, cluster.Without(wanted, best)...))
 		}
 	}

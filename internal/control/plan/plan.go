@@ -58,7 +58,8 @@ type planner struct {
 type tally struct {
 	groups []cluster.GroupID
 	// held and led add up the weights of the groups that want the node, and that prefer it as leader.
-	held, led          int
+	// hotLed counts only those that weigh more than one.
+	held, led, hotLed  int
 	incoming, outgoing int
 }
 
@@ -100,6 +101,9 @@ func (p *planner) count(g cluster.GroupID, sign int) {
 		}
 	}
 	p.tallies[wanted[0]].led += sign * p.weight(g)
+	if p.weight(g) > 1 {
+		p.tallies[wanted[0]].hotLed += sign * p.weight(g)
+	}
 	for _, id := range joining {
 		p.tallies[id].incoming += sign
 		p.tallies[p.source(g)].outgoing += sign

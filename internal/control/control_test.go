@@ -1,0 +1,69 @@
+package control
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+func oneNode(t testing.TB) *cluster.Identity {
+	l, err := cluster.NewLayout([]cluster.Node{{Name: "n1", HTTP: "a:1", GRPC: "a:2", Peer: "a:3"}}, 0, 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	identities, err := cluster.NewIdentities(l)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return identities[0]
+}
+
+func FuzzJoinToken(f *testing.F) {
+	id, now := oneNode(f), time.Now()
+	good := newJoinToken(id, now.Add(time.Hour))
+	f.Add(good.text())
+	f.Add(newJoinToken(id, now).text())
+	f.Add(newJoinToken(oneNode(f), now.Add(time.Hour)).text())
+	f.Add(good.text()[:40])
+	f.Fuzz(func(t *testing.T, text string) {
+		if token, err := parseJoinToken(text); (err == nil && token.check(id, now) == nil) != (token == good) {
+			t.Errorf("%q is misjudged", text)
+		}
+	})
+}
+
+func FuzzChanges(f *testing.F) {
+	l := oneNode(f).Layout
+	f.Add(`{"from":1,"version":2,"nodes":[{"id":2,"name":"n2"}],"wanted":{"0":[2]},"moves":{"0":{"since":2,"leaving":[1]}}}`)
+	f.Add(`{"from":1,"version":2,"wanted":{"9":[1]},"moves":{"4096":{"leaving":[7]}}}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var changes cluster.Changes
+		if json.Unmarshal([]byte(text), &changes) != nil {
+			return
+		}
+		next, err := l.With(&changes)
+		if err != nil {
+			return
+		}
+		for _, g := range next.WithControl() {
+			if next.Crowding(next.Holders(g)); len(next.Wanted(g)) == 0 {
+				t.Errorf("group %d is nowhere", g)
+			}
+		}
+	})
+}
+
+func TestALeakedIdentityMakesNoTokenForANewAuthority(t *testing.T) {
+	leaked := oneNode(t)
+	next, err := cluster.NewAuthority("next")
+	if err != nil {
+		t.Fatal(err)
+	}
+	member := *leaked
+	member.Authority, member.AuthorityKey, leaked.Authority = next.Certificate, next.Key, next.Certificate
+	if newJoinToken(leaked, time.Now().Add(time.Hour)).check(&member, time.Now()) == nil {
+		t.Error("its token is accepted")
+	}
+}

@@ -1,0 +1,311 @@
+package plan
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
+)
+
+// world plays the cluster's part: nodes are up unless they are down, and moves arrive a step after they start.
+type world struct {
+	t *testing.T
+	*cluster.Layout
+	down, overdue map[cluster.NodeID]bool
+	weights       map[cluster.GroupID]int
+	copies        int
+}
+
+func node(i int, zone, machine any) cluster.Node {
+	host := fmt.Sprint("n", i)
+	return cluster.Node{Name: host, Zone: fmt.Sprint(zone), Machine: fmt.Sprint(machine), HTTP: host + ":1", GRPC: host + ":2", Peer: host + ":3"}
+}
+
+func layoutOf(t testing.TB, nodes, zones, replicas, groups int) *cluster.Layout {
+	var members []cluster.Node
+	for i := range nodes {
+		members = append(members, node(i+1, i%zones, i))
+	}
+	l, err := cluster.NewLayout(members, cluster.MaxShards, replicas, groups)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func newWorld(t *testing.T, nodes, zones, replicas, groups int) *world {
+	return &world{t: t, Layout: layoutOf(t, nodes, zones, replicas, groups), down: map[cluster.NodeID]bool{}, overdue: map[cluster.NodeID]bool{}}
+}
+
+func (w *world) amend(edit func(*cluster.Layout) error) {
+	next, err := w.Amend(edit)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.Layout = next
+}
+
+func (w *world) add(zone, machine any) {
+	w.amend(func(l *cluster.Layout) error { _, err := l.Add(node(len(l.Nodes)+1, zone, machine)); return err })
+}
+
+func (w *world) set(id cluster.NodeID, state cluster.State) {
+	w.amend(func(l *cluster.Layout) error { l.Nodes[id-1].State = state; return nil })
+}
+
+func (w *world) kill(id cluster.NodeID) { w.down[id], w.overdue[id] = true, true }
+
+// step plans once, checks what must always hold, and reports whether anything changed.
+func (w *world) step(arrives func() bool) bool {
+	w.t.Helper()
+	facts := Facts{Arrived: map[cluster.GroupID]bool{}, Weights: w.weights}
+	for _, n := range w.Nodes {
+		facts.Nodes = append(facts.Nodes, NodeFacts{Up: !w.down[n.ID], Overdue: w.overdue[n.ID]})
+	}
+	for _, g := range slices.Sorted(maps.Keys(w.Moves)) {
+		if !slices.ContainsFunc(w.Moves[g].Joining, func(id cluster.NodeID) bool { return w.down[id] }) && arrives() {
+			facts.Arrived[g] = true
+		}
+	}
+	before, text := w.Layout, asJSON(w.Layout)
+	if w.Layout = Next(before, facts); asJSON(before) != text {
+		w.t.Fatal("planning changed the layout that it was given")
+	}
+	if patched, err := before.With(w.Since(before.Version)); err != nil || !cmp.Equal(patched, w.Layout, cmpopts.EquateEmpty()) {
+		w.t.Fatalf("the changes do not lead to the new layout: %v", err)
+	}
+	incoming := map[cluster.NodeID]int{}
+	for _, g := range w.WithControl() {
+		w.checkGroup(g, before, facts.Arrived[g])
+		for _, id := range w.Moves[g].Joining {
+			if incoming[id]++; incoming[id] > repairCopies {
+				w.t.Fatalf("node %d receives %d copies at once", id, incoming[id])
+			}
+		}
+	}
+	return w.Layout != before
+}
+
+func (w *world) checkGroup(g cluster.GroupID, before *cluster.Layout, arrived bool) {
+	holders, kept := w.Holders(g), before.Holders(g)
+	if arrived {
+		kept = before.Wanted(g)
+	}
+	joined := cluster.Without(w.Wanted(g), before.Wanted(g)...)
+	w.copies += len(joined)
+	switch {
+	case g != cluster.ControlGroup && len(w.Wanted(g)) != before.Replicas(), len(slices.Compact(slices.Sorted(slices.Values(holders)))) != len(holders):
+		w.t.Fatalf("group %d is on %v", g, holders)
+	case len(cluster.Without(kept, holders...)) > 0:
+		w.t.Fatalf("group %d went from %v to %v before its move had arrived", g, kept, holders)
+	case len(joined) > 1, len(joined) == 1 && (w.down[joined[0]] || !w.Node(joined[0]).Usable()):
+		w.t.Fatalf("group %d is sent to %v", g, joined)
+	case slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return w.Node(id).State == cluster.Removed }):
+		w.t.Fatalf("group %d is on a removed node: %v", g, holders)
+	}
+}
+
+func asJSON(l *cluster.Layout) string {
+	text, _ := json.Marshal(l)
+	return string(text)
+}
+
+// settle plans until nothing changes, and returns how many copies that took.
+func (w *world) settle() int {
+	w.t.Helper()
+	w.copies = 0
+	for steps := 0; w.step(func() bool { return true }); steps++ {
+		if steps > 500 {
+			w.t.Fatal("the plans do not come to an end")
+		}
+	}
+	return w.copies
+}
+
+// counts returns, for the usable nodes, how many groups each holds and leads.
+func (w *world) counts() (held, led []int) {
+	for _, n := range w.Nodes {
+		if n.Usable() {
+			groups := slices.DeleteFunc(w.GroupsOn(n.ID), func(g cluster.GroupID) bool { return g == cluster.ControlGroup })
+			held = append(held, len(groups))
+			led = append(led, len(slices.DeleteFunc(groups, func(g cluster.GroupID) bool { return w.Groups[g][0] != n.ID })))
+		}
+	}
+	return held, led
+}
+
+func (w *world) requireEven(crowding cluster.Crowding) {
+	w.t.Helper()
+	if held, led := w.counts(); slices.Max(held)-slices.Min(held) > 1 || slices.Max(led)-slices.Min(led) > 2 {
+		w.t.Errorf("the nodes hold %v and lead %v", held, led)
+	}
+	for g, wanted := range w.Groups {
+		if w.Crowding(wanted) != crowding {
+			w.t.Fatalf("group %d is on %v", g, wanted)
+		}
+	}
+}
+
+func TestANewClusterStaysAsItIs(t *testing.T) {
+	for _, c := range [][3]int{{1, 1, 1}, {3, 3, 3}, {4, 4, 3}, {5, 5, 5}, {6, 3, 3}, {48, 3, 3}, {100, 5, 5}, {999, 3, 3}} {
+		if w := newWorld(t, c[0], c[1], c[2], 0); w.step(nil) {
+			t.Errorf("%v: %+v", c, w.Since(1))
+		}
+	}
+}
+
+func TestDoublingMovesHalfTheReplicasAndKeepsPeersFew(t *testing.T) {
+	for _, nodes := range []int{3, 6, 48} {
+		w := newWorld(t, nodes, 3, 3, 0)
+		for i := range nodes {
+			w.add(i%3, nodes+i)
+		}
+		if copies, half := w.settle(), 3*len(w.Groups)/2; copies > half+2 {
+			t.Errorf("%d copies were made, and %d would do", copies, half)
+		}
+		w.requireEven(0)
+		for _, n := range w.Nodes {
+			if peers := len(w.PeersOf(n.ID)); peers > 16 {
+				t.Errorf("node %d has %d peers", n.ID, peers)
+			}
+		}
+	}
+}
+
+func TestANodeThatIsBrieflyDownKeepsItsReplicas(t *testing.T) {
+	w := newWorld(t, 9, 3, 3, 0)
+	if w.down[2] = true; w.step(nil) {
+		t.Errorf("%+v", w.Since(1))
+	}
+	w.kill(2)
+	if w.settle(); len(w.GroupsOn(2)) > 0 || !w.Node(2).Dead {
+		t.Errorf("the dead node holds %v", w.GroupsOn(2))
+	}
+}
+
+func TestALostZoneIsMadeUpForAndTakenBack(t *testing.T) {
+	w := newWorld(t, 12, 3, 3, 0)
+	for id := cluster.NodeID(1); id <= 12; id += 3 {
+		w.kill(id)
+	}
+	w.settle()
+	w.requireEven(1)
+	clear(w.down)
+	clear(w.overdue)
+	w.settle()
+	w.requireEven(0)
+}
+
+func TestReplicasShareAMachineOnlyIfTheyMust(t *testing.T) {
+	l, err := cluster.NewLayout([]cluster.Node{node(1, "", "a"), node(2, "", "a"), node(3, "", "b"), node(4, "", "b")}, 0, 3, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{t: t, Layout: l}
+	if w.settle(); !w.Crowding(w.Groups[0]).SharesMachine() {
+		t.Error("three replicas on two machines are said to share none")
+	}
+	w.add("", "c")
+	w.add("", "c")
+	w.settle()
+	w.requireEven(0)
+}
+
+func TestTheControlGroupGrowsAndShrinksWithTheCluster(t *testing.T) {
+	w := newWorld(t, 1, 1, 1, 8)
+	for _, want := range []int{1, 3, 3, 3, 3, 5} {
+		w.add("", len(w.Nodes))
+		if w.settle(); len(w.Control) != want {
+			t.Fatalf("with %d nodes it is on %v", len(w.Nodes), w.Control)
+		}
+	}
+	for id := cluster.NodeID(1); id <= 6; id++ {
+		w.set(id, cluster.Removing)
+	}
+	if w.settle(); !slices.Equal(w.Control, []cluster.NodeID{7}) || len(w.Members()) != 1 {
+		t.Errorf("it is on %v, and the members are %v", w.Control, w.Members())
+	}
+}
+
+func TestHotGroupsArePulledApart(t *testing.T) {
+	w := newWorld(t, 6, 6, 3, 0)
+	w.weights = map[cluster.GroupID]int{0: 4, 6: 4, 12: 4} // all led by one node
+	w.settle()
+	if a, b, c := w.Groups[0][0], w.Groups[6][0], w.Groups[12][0]; a == b || b == c || a == c {
+		t.Errorf("the hot groups are led by %d, %d and %d", a, b, c)
+	}
+}
+
+func TestWeightsIgnoreNoiseAndQuietClusters(t *testing.T) {
+	weights := Reweigh(nil, []float64{1000, 0, 0, 0})
+	if len(weights) > 0 {
+		t.Errorf("a quiet cluster has the weights %v", weights)
+	}
+	for _, c := range []struct {
+		ratio float64
+		want  int
+	}{{1.6, 0}, {1.9, 2}, {1.4, 2}, {2.6, 2}, {9, 4}, {1.1, 0}} {
+		loads := slices.Repeat([]float64{1e7}, 1000)
+		loads[0] *= c.ratio
+		if weights = Reweigh(weights, loads); weights[0] != c.want || len(weights) > 1 {
+			t.Errorf("at %v times the mean, the weights are %v", c.ratio, weights)
+		}
+	}
+}
+
+func TestAnyHistoryEndsWithEveryGroupOnUsableNodes(t *testing.T) {
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		replicas, zones := []int{1, 3, 3, 5}[rng.IntN(4)], 1+rng.IntN(5)
+		w := newWorld(t, replicas+rng.IntN(6), zones, replicas, 1+rng.IntN(20))
+		for range 60 {
+			id := cluster.NodeID(1 + rng.IntN(len(w.Nodes)))
+			switch choice := rng.IntN(10); {
+			case choice == 0:
+				w.add(rng.IntN(zones), rng.IntN(len(w.Nodes)))
+			case choice == 1:
+				w.down[id], w.overdue[id] = true, rng.IntN(2) == 0
+			case choice < 5:
+				w.down[id], w.overdue[id] = false, false
+			case choice == 6:
+				w.weights = map[cluster.GroupID]int{0: 2 + rng.IntN(3), cluster.GroupID(rng.IntN(len(w.Groups))): 2 + rng.IntN(3)}
+			case choice == 5 && w.Node(id).State != cluster.Removed:
+				w.set(id, []cluster.State{cluster.Active, cluster.Draining, cluster.Removing}[rng.IntN(3)])
+			}
+			w.step(func() bool { return rng.IntN(3) == 0 })
+		}
+		clear(w.down)
+		clear(w.overdue)
+		for i := range 5 {
+			w.add(fmt.Sprint("new", i), fmt.Sprint("new", i))
+		}
+		w.settle()
+		for _, g := range w.WithControl() {
+			if holders := w.Holders(g); w.Crowding(holders) > 0 || slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return !w.Node(id).Usable() }) {
+				t.Fatalf("seed %d: group %d ends on %v of %+v", seed, g, holders, w.Nodes)
+			}
+		}
+	}
+}
+
+func BenchmarkThousandNodes(b *testing.B) {
+	for _, lost := range []int{0, 1, 333} {
+		b.Run(fmt.Sprint("lost=", lost), func(b *testing.B) {
+			l := layoutOf(b, 999, 3, 3, 0)
+			facts := Facts{Nodes: slices.Repeat([]NodeFacts{{Up: true}}, 999)}
+			for i := range lost {
+				facts.Nodes[3*i] = NodeFacts{Overdue: true}
+			}
+			for b.Loop() {
+				Next(l, facts)
+			}
+		})
+	}
+}

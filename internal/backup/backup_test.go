@@ -207,12 +207,15 @@ func TestBadRequestsForABackupAreRefused(t *testing.T) {
 func TestALongHistoryIsCutIntoPieces(t *testing.T) {
 	original, dice := start(t, 1), rand.NewChaCha8([32]byte{})
 	noise := make([]byte, 700<<10)
-	for range 45 {
-		must(dice.Read(noise))
-		must(original.Put(t.Context(), client.Write{Key: "scan", Value: must(json.Marshal(noise)), Overwrite: true}))
+	for i, written := 0, 0; written < 45; i++ {
+		if original.Layout.GroupOf(policy(i)) == 0 {
+			must(dice.Read(noise))
+			must(original.Put(t.Context(), client.Write{Key: policy(i), Value: must(json.Marshal(noise))}))
+			written++
+		}
 	}
 	b, _ := original.take(folderShelf(t.TempDir()))
-	if runs := b.Groups[original.Layout.GroupOf("scan")].History; len(runs) != 2 {
+	if runs := b.Groups[0].History; len(runs) != 2 {
 		t.Errorf("41 MiB of history are in %d pieces", len(runs))
 	}
 	restore(t, b, 1).wantCopyOf(original, b)

@@ -36,20 +36,35 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 	groups.SetLimit(parallelGroups)
 	for _, g := range layout.AllGroups() {
 		groups.Go(func() error {
-			var replicas sync.WaitGroup
-			for _, id := range layout.Established(g) {
-				check := &replicaCheck{notary: n, caller: by.Subject, group: g, node: id}
-				checks[g] = append(checks[g], check)
-				replicas.Go(func() { check.err = check.run(ctx, checkpoint.Groups[g]) })
-			}
-			replicas.Wait()
+			checks[g] = n.checkGroup(ctx, by.Subject, g, checkpoint.Groups[g])
 			return ctx.Err()
 		})
 	}
 	if err := groups.Wait(); err != nil {
 		return nil, err
 	}
-	return report(layout, checkpoint, checks), nil
+	return report(n.router.Layout(), checkpoint, checks), nil
+}
+
+// checkGroup checks a group's replicas, and then any that it has gained meanwhile. One that it has
+// lost need not have answered.
+func (n *Notary) checkGroup(ctx context.Context, caller string, g cluster.GroupID, chain Chain) (checks []*replicaCheck) {
+	for asked := []cluster.NodeID(nil); ; {
+		members := n.router.Layout().Established(g)
+		pending := cluster.Without(members, asked...)
+		if len(pending) == 0 {
+			return slices.DeleteFunc(checks, func(c *replicaCheck) bool {
+				return c.err != nil && c.first == nil && !slices.Contains(members, c.node)
+			})
+		}
+		var replicas sync.WaitGroup
+		for _, id := range pending {
+			check := &replicaCheck{notary: n, caller: caller, group: g, node: id}
+			checks, asked = append(checks, check), append(asked, id)
+			replicas.Go(func() { check.err = check.run(ctx, chain) })
+		}
+		replicas.Wait()
+	}
 }
 
 func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*replicaCheck) *recantpb.Verification {

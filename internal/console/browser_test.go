@@ -20,20 +20,22 @@ import (
 
 var screenshots = flag.String("screenshots", "", "save a picture of each page in this `folder`")
 
-// patience is how long a page may take to show something, on a busy machine.
-const patience = 30 * time.Second
-
 // tab is a headless browser that is driven by the keyboard alone.
 type tab struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	downloads string
+	// patience is how long a page may take to show something, on a busy machine.
+	patience time.Duration
 }
 
 // newTab skips the test if there is no browser. The test fails if a script throws, or if the browser
 // blocks anything under the Content-Security-Policy.
-func newTab(t *testing.T) *tab {
+func newTab(t testing.TB) *tab {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it needs a browser")
+	}
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
 	found := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
 	if found < 0 {
@@ -42,7 +44,7 @@ func newTab(t *testing.T) *tab {
 	// The defaults turn background networking off, and the sandbox only for root.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[found]), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	b := &tab{t: t, downloads: t.TempDir()}
+	b := &tab{t: t, downloads: t.TempDir(), patience: time.Minute}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	b.ctx, _ = chromedp.NewContext(allocator)
 	messages, drained := chromedp.Console(b.ctx), make(chan struct{})
@@ -65,7 +67,7 @@ func newTab(t *testing.T) *tab {
 	return b
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -99,7 +101,7 @@ func (b *tab) text() string {
 func (b *tab) await(what string, done func() bool) {
 	b.t.Helper()
 	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > b.patience {
 			b.t.Fatalf("waited in vain for %s; the page shows: %.3000s", what, b.text())
 		}
 	}

@@ -28,8 +28,11 @@ func TestServe(t *testing.T) {
 		{"/console/missing.js", http.StatusNotFound, "X-Content-Type-Options", "nosniff"},
 		{"/console/../console.go", http.StatusBadRequest, "Content-Type", "text/plain"},
 	} {
-		reply := httptest.NewRecorder()
-		console.Serve(reply, httptest.NewRequest(http.MethodGet, c.path, nil))
+		request, reply := httptest.NewRequest(http.MethodGet, c.path, nil), httptest.NewRecorder()
+		if !console.Serves(request) {
+			t.Errorf("%s is left to the API", c.path)
+		}
+		console.Serve(reply, request)
 		if got := reply.Header().Get(c.header); reply.Code != c.status || !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: status %d and %s %q, want %d and %q", c.path, reply.Code, c.header, got, c.status, c.want)
 		}
@@ -66,7 +69,7 @@ func TestProgressAndPause(t *testing.T) {
 		for g := range 16 {
 			groups = append(groups, object{"first_shard": 32 * g, "last_shard": 32*g + 31, "done": g < done, "targets": 1000 * (16 - g), "keys": 900})
 		}
-		return object{"id": "rb-1", "state": state, "shards": 512, "shards_done": 32 * done, "groups": groups, "counts": object{"targets": 300_000}}
+		return object{"id": "rb-1", "state": state, "shards": 512, "shards_done": 32 * done, "groups": groups, "counts": object{"targets": 300_000, "keys": 14_400}}
 	}
 	b := openScripted(t, "/rollback?id=rb-1", map[string]func(*http.Request) object{
 		"GET /v1/rollbacks/rb-1":         status,

@@ -35,14 +35,14 @@ const (
 // site is a cluster, reached through its first node.
 type site struct {
 	*nodetest.Cluster
-	t   *testing.T
+	t   testing.TB
 	url string
 }
 
 type object = map[string]any
 
 // open starts a browser and a cluster.
-func open(t *testing.T) (*tab, *site) {
+func open(t testing.TB) (*tab, *site) {
 	b := newTab(t)
 	cluster := nodetest.Start(t, 3)
 	return b, &site{cluster, t, cluster.Layout.Nodes[0].URL()}

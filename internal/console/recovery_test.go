@@ -49,7 +49,7 @@ func TestIncidentFromAuditToNoOpenConflicts(t *testing.T) {
 	b.keys(" ")
 	b.inspect("new-plan")
 	b.press("Create the plan")
-	b.see("planned", fmt.Sprint("Would revert ", policies-edited), "Samples of the changes to undo", fmt.Sprint("billing-sync ", taxed))
+	b.see("planned", fmt.Sprint("Would revert ", policies-edited), "Samples of the targets", "would revert", fmt.Sprint("billing-sync ", taxed))
 	b.inspect("plan")
 	s.wantIn(policyKey(policies-1), "2027-X")
 
@@ -64,6 +64,9 @@ func TestIncidentFromAuditToNoOpenConflicts(t *testing.T) {
 	b.press("Conflicts")
 	b.see(fmt.Sprint(edited+invoices, " open conflicts"))
 	b.inspect("groups")
+	b.press("Later fields")
+	b.see(fmt.Sprint(taxed+moved, " open conflicts"), "billing.tax", "address.street")
+	b.inspect("groups-split")
 
 	b.press(fmt.Sprint("Review ", taxed))
 	b.see("pricing.premium 1200.50 12005.00 12005.00", "billing.tax 96 96 960")
@@ -117,6 +120,7 @@ func TestResolveOneOddConflict(t *testing.T) {
 	s.rollBack(b, "odd")
 	b.inspect("rollback-odd")
 	b.press("Conflicts")
+	b.press("Later fields")
 	b.see("1 open conflict", oddMarkup)
 	b.inspect("groups-odd")
 	b.keys("gr")
@@ -146,4 +150,33 @@ func TestResolveOneOddConflict(t *testing.T) {
 	if got := s.value(oddKey); got != oddValue {
 		t.Errorf("the value that was set is %s, want %s", got, oddValue)
 	}
+}
+
+func TestBulkTakesOnlyTheGroupThatWasReviewed(t *testing.T) {
+	b, s := open(t)
+	s.write(6, func(i int) object { return object{"op": "put", "key": policyKey(i), "value": raw(`{"premium":1}`)} })
+	s.write(6, func(i int) object { return patch(policyKey(i), "job", "bad", raw(`{"premium":2}`)) })
+	s.write(6, func(i int) object {
+		if i < 3 { // a later change to the whole value, which has no field's name
+			return object{"op": "put", "key": policyKey(i), "overwrite": true, "value": "closed"}
+		}
+		return patch(policyKey(i), "desk", "", raw(`{"premium":%d}`, 7-i)) // the last one changes no field
+	})
+	s.signIn(b, "on-call", "auditor", "resolver")
+	s.rollBack(b, "bad")
+	b.press("Conflicts")
+	b.tabTo("by")
+	b.keys(kb.ArrowDown)
+	b.press("Apply")
+	b.see("6 open conflicts", "(whole value)", "Review 1 and others")
+	b.inspect("groups-whole")
+	b.press("Review 3")
+	b.press("Resolve all 3")
+	s.write(1, func(int) object { return object{"op": "delete", "key": policyKey(0), "overwrite": true} })
+	b.typeInto("reason", "reviewed"+kb.Enter)
+	b.see("Would resolve 2", "Changed since 1", policyKey(0)+" changed")
+	b.inspect("skipped")
+	b.press(policyKey(0))
+	b.see("Current No record")
+	b.inspect("conflict-deleted")
 }

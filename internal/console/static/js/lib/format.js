@@ -23,6 +23,9 @@ export function fieldName(pointer) {
   return names.map((name) => (/^[^."]+$/.test(name) ? name : JSON.stringify(name))).join('.') || '(whole value)';
 }
 
+/** A field as conflicts and previews name it. */
+export const fieldLabel = (name) => (name === '.' ? fieldName('') : name);
+
 const TIME = /^(\d{4}-\d\d)(-\d\d)?(?:[T ](\d\d:\d\d)(:\d\d(?:\.\d+)?)?)? ?(Z|[+-]\d\d:\d\d)?$/;
 
 /** Completes a month, a day or a time to RFC 3339. Anything else is left for the node to judge. */

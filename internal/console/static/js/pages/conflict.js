@@ -23,6 +23,13 @@ export const ACTIONS = {
   merge: 'Put back the fields that the bad change wrote, and keep the later edits',
 };
 
+/** What is easy to overlook about each. */
+export const CAVEATS = {
+  keep: 'Whatever the bad change wrote, or others computed from it, stays in the record.',
+  restore: 'A record that did not exist before is deleted.',
+  merge: 'A later edit that was computed from a bad value stays as it is.',
+};
+
 export const conflictPage = ({ id = '', key = '' }) => [rollbackHeading(id, 'conflicts'), conflictDetail(id, key)];
 
 export function conflictDetail(id, key, onResolved) {
@@ -45,7 +52,7 @@ export function conflictDetail(id, key, onResolved) {
 }
 
 function comparison(conflict) {
-  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[`${name}_version`] && time(conflict[`${name}_version`]) });
+  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[name] ? time(conflict[`${name}_version`]) : 'No record' });
   return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
 }
 
@@ -82,14 +89,15 @@ function choices(id, conflict, onTried) {
     });
     box.addEventListener('close', () => done !== undefined && onTried(done));
   }, { role: 'resolver', shortcut, disabled });
+  const effect = (action) => h('p', ACTIONS[action], '. ', h('span.muted', CAVEATS[action]));
   const outcome = (action, doc) => () =>
-    [h('p', ACTIONS[action], '.'), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
+    [effect(action), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
   const editor = () => h('label.field', h('span', 'The new value, as JSON'),
     h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.merged ?? current)?.lines().join('\n') ?? '')));
   return h('footer.choices',
-    ask('Keep', 'keep', '1', () => h('p', ACTIONS.keep, ', and close the conflict.')),
+    ask('Keep', 'keep', '1', () => effect('keep')),
     ask('Restore', 'restore', '2', outcome('restore', conflict.before)),
     ask('Merge', 'merge', '3', outcome('merge', conflict.merged), conflict.no_merge),
     ask('Set', 'set', '4', editor),
-    conflict.no_merge && h('span.muted', 'No merge: ', conflict.no_merge));
+    conflict.no_merge && h('span.muted', `No merge (${conflict.no_merge})`));
 }

@@ -7,7 +7,7 @@ import { go, href } from '../lib/route.js';
 import { dialog } from '../ui/dialog.js';
 import { live, paged } from '../ui/load.js';
 import { badge, bar, button, card, choice, facts, field, figures, table, time } from '../ui/parts.js';
-import { ACTIONS } from './conflict.js';
+import { ACTIONS, CAVEATS } from './conflict.js';
 import { rollbackHeading, selectorTerms } from './rollback.js';
 
 const jobsPath = (id) => api.path`/v1/rollbacks/${id}/resolutions`;
@@ -55,7 +55,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
   });
   const cancel = () => dialog({
     title: 'Cancel this job?', verb: 'Cancel the job', body: h('p', 'What it has resolved so far stays resolved.'),
-    act: () => api.send('POST', `${jobPath}/cancel`).then(status.reload),
+    act: () => api.send('POST', `${jobPath}/cancel`).then(status.update),
   });
   const draw = (job) => {
     const { counts } = job;
@@ -67,10 +67,10 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
     ];
     return [
       card([job.dry_run ? 'Dry run' : 'Bulk resolution', h('span.mono', job.id), badge(job.state)], facts([
-        ['Action', ACTIONS[job.action]], ['Filter', selectorTerms(job.filter ?? {})], ['As of (UTC)', time(job.as_of)],
+        ['Action', [ACTIONS[job.action], '. ', h('span.muted', CAVEATS[job.action])]], ['Filter', selectorTerms(job.filter ?? {})], ['As of (UTC)', time(job.as_of)],
         ['By', job.started_by], ['Reason', job.reason],
         ['Progress', h('span.progress', bar(job.shards_done / job.shards), `${count(job.shards_done)} of ${count(job.shards)} shards`)],
-        ['Record', !job.dry_run && h('a', { href: href('audit', { run: job.id }) }, 'Its changes in Audit')],
+        ['History', !job.dry_run && h('a', { href: href('audit', { run: job.id }) }, 'Its changes in Audit')],
       ]), actions),
       figures([
         { name: 'Matched', value: counts.matched, note: 'open conflicts' },

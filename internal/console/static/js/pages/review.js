@@ -56,7 +56,7 @@ export function reviewPage(params, all) {
   const fetchPage = (cursor) => api.get(api.path`/v1/rollbacks/${id}/conflicts`, { ...filter, limit: 100, cursor });
   return [
     rollbackHeading(id, 'conflicts'),
-    h('div.toolbar', h('a', { href: href('conflicts', { id }) }, '← Groups'), selectorTerms(filter), load(() => bulkOffer(id, filter))),
+    h('div.toolbar', h('a', { href: href('conflicts', { id }) }, '← Groups'), selectorTerms(filter), load(() => bulkOffer(id, filter), 'Counting…')),
     h('div.review', h('section.card', paged('conflicts', fetchPage, draw, empty('No conflicts', 'None passes this filter now.'))), detail),
   ];
 }

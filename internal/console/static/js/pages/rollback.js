@@ -13,8 +13,15 @@ import { preview } from './preview.js';
 /** How long to wait before asking again for a rollback in this state. */
 const pollPause = ({ state }) => (state === 'running' || state === 'planning' ? 500 : 5000);
 
+/** Says whether a page's outcomes are real or only planned. The page itself reports any failure. */
+function stateBadge(id) {
+  const place = h('span');
+  api.get(api.path`/v1/rollbacks/${id}`).then(({ state }) => fill(place, badge(state)), () => {});
+  return place;
+}
+
 /** The title and the tabs that a rollback's pages share. */
-export const rollbackHeading = (id, open, more) => [
+export const rollbackHeading = (id, open, more = { beside: stateBadge(id) }) => [
   heading(h('span.mono', id), { crumbs: [h('a', { href: href('rollbacks') }, 'Rollbacks')], ...more }),
   tabs([['Overview', 'rollback'], ['Keys', 'keys'], ['Conflicts', 'conflicts']].map(([label, page]) => [label, href(page, { id }), page === open])),
 ];
@@ -36,8 +43,8 @@ export function rollbackPage({ id = '' }) {
     if (rollback.state !== shownState) {
       shownState = rollback.state;
       fill(state, badge(rollback.state));
-      fill(actions, controls(rollback, status.reload));
-      fill(review, rollback.state === 'planned' ? preview(id) : rollback.state === 'complete' &&
+      fill(actions, controls(rollback, status.update));
+      fill(review, rollback.state === 'planned' ? preview(id, true) : rollback.state === 'complete' &&
         h('div', button('Show samples and fields', () => fill(review, preview(id)))));
     }
     return overview(rollback);
@@ -45,8 +52,8 @@ export function rollbackPage({ id = '' }) {
   return [rollbackHeading(id, 'rollback', { beside: state, actions }), status, review];
 }
 
-function controls({ id, state, counts }, reload) {
-  const send = (action) => api.send('POST', api.path`/v1/rollbacks/${id}/${action}`).then(reload);
+function controls({ id, state, counts }, update) {
+  const send = (action) => api.send('POST', api.path`/v1/rollbacks/${id}/${action}`).then(update);
   const confirmed = (label, action, text, style) => button(`${label}…`, () =>
     dialog({ title: `${label} rollback ${id}?`, body: h('p', text), verb: `${label} the rollback`, act: () => send(action) }), { style, role: 'operator' });
   const cancel = confirmed('Cancel', 'cancel', 'It cannot be started again. The reverts made so far stay, and a rollback of this one undoes them.');
@@ -68,6 +75,8 @@ function controls({ id, state, counts }, reload) {
 function overview(rollback) {
   const { id, state, counts } = rollback;
   const plan = state.startsWith('plan');
+  // Until a targeted key is decided, the API counts it as derived if it has a flagged change.
+  const midway = ['planning', 'running', 'paused'].includes(state);
   return [
     counts.after_cut > 0 && h('div.notice', { 'data-tone': 'warn' }, h('div',
       h('strong', `${plural(counts.after_cut, 'matching change')} came after the cut`),
@@ -76,26 +85,32 @@ function overview(rollback) {
       h('div', h('strong', `${plural(counts.open, 'conflict')} still open`), h('p', 'Someone built on a bad value, so the rollback left these records for a person to settle.')),
       button('Review conflicts', () => go('conflicts', { id }))),
     figures([
-      { name: 'Targets', value: counts.targets, note: `changes to ${plural(counts.keys, 'key')}` },
-      { name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, note: 'keys put back', tone: 'good' },
+      { name: 'Targets', value: counts.targets, note: midway ? `${plural(counts.keys, 'key')} decided` : `changes to ${plural(counts.keys, 'key')}` },
+      { name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, note: plan ? 'keys to put back' : 'keys put back', tone: 'good' },
       { name: 'Edited since', value: counts.conflict, note: 'keys left untouched' },
-      { name: 'Derived', value: counts.derived, note: 'other keys built on them' },
+      { name: 'Derived', value: midway ? '–' : counts.derived, note: midway ? 'known at the end' : 'other keys built on them' },
       { name: 'Already undone', value: counts.already_undone, note: 'keys that need nothing' },
       { name: 'Open conflicts', value: counts.open, note: `${count(counts.resolved)} resolved`, tone: counts.open > 0 && 'warn' },
     ]),
-    h('div.split',
-      card(plan ? 'Shards examined' : 'Shards', progress(rollback), h('span.muted', `${count(rollback.shards_done)} of ${count(rollback.shards)} done`)),
+    h('div.split.level',
+      state === 'planned' ? aboutPlans() :
+        card(plan ? 'Shards examined' : 'Shards', progress(rollback), h('span.muted', `${count(rollback.shards_done)} of ${count(rollback.shards)} done`)),
       card('Details', facts([
         ['Undoes', selectorTerms(rollback.select)], ['Reason', rollback.reason], ['Planned by', rollback.planned_by],
         ['Started by', !plan && rollback.started_by], ['Cut (UTC)', rollback.cut && time(rollback.cut)],
         ['Traced to (UTC)', rollback.traced_to && time(rollback.traced_to)],
-        ['Record', h('a', { href: href('audit', { rollback: id }) }, 'Its changes in Audit')],
+        ['History', !plan && h('a', { href: href('audit', { rollback: id }) }, 'Its changes in Audit')],
       ]))),
   ];
 }
 
+const aboutPlans = () => card('Nothing has been written yet', h('div.stack.padded',
+  h('p', 'Starting this plan undoes exactly the targets that it has now, each by a new change. History keeps them all, and other writes go on.'),
+  h('p', 'A record that someone edited after a target is left alone, and so is any other that was built on one. Those are the conflicts, which you settle afterwards.'),
+  h('p.muted', 'The outcomes are a forecast: edits made before the start turn more keys into conflicts.')));
+
 function progress({ state, shards, shards_done: done, groups = [], counts }) {
-  const working = state === 'running' || state === 'planning' ? 'busy' : 'warn';
+  const working = state === 'paused' || state === 'cancelled' ? 'warn' : 'busy';
   const look = (group) => {
     if (!group) return done > 0 ? { tone: 'good', title: 'done' } : { title: 'not begun' };
     const title = `shards ${shardRange(group)} have decided ${plural(group.keys, 'key')}`;

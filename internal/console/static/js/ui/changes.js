@@ -50,7 +50,7 @@ export const changeTable = (changes) => table([
   { title: 'Record', cell: ({ key }) => recordLink(key), style: 'name' },
   { title: 'Actor', cell: actor, style: 'name' },
   { title: 'Operation', cell: ({ op }) => badge(op), style: 'tight' },
-  { title: 'Fields', cell: (change) => briefFields(change, { lines: 3, chars: 36 }) },
+  { title: 'Fields', cell: (change) => briefFields(change, { lines: 3, chars: 60 }), style: 'rest' },
   { title: 'Run', cell: ({ run }) => runLink(run), style: 'name' },
 ], changes);
 

@@ -29,8 +29,8 @@ export function problem(error, retry) {
  * A region that shows what draw() resolves to, or its error. Its reload() draws it again, and the
  * old content stays meanwhile. Only the latest draw is shown.
  */
-export function load(draw) {
-  const region = h('div.region', h('div.loading', 'Loading…'));
+export function load(draw, meanwhile = 'Loading…') {
+  const region = h('div.region', h('div.loading', meanwhile));
   let latest;
   region.reload = async () => {
     const mine = (latest = Symbol());
@@ -46,7 +46,8 @@ export function load(draw) {
 
 /**
  * A region that fetches again every pause(reply) milliseconds while its tab is visible, and stops
- * if that is undefined. A failure is shown above the last good content.
+ * if that is undefined. A failure is shown above the last good content. Its update(reply) shows a
+ * reply that came by another way, such as in answer to a command.
  */
 export function live(fetchReply, draw, pause) {
   const left = visitSignal();
@@ -54,13 +55,13 @@ export function live(fetchReply, draw, pause) {
   const content = h('div.region', h('div.loading', 'Loading…'));
   const region = h('div.region', trouble, content);
   let timer, latest, shown;
-  region.reload = async () => {
+  region.update = async (known) => {
     clearTimeout(timer);
     if (left.aborted) return;
     const mine = (latest = Symbol());
     let wait = 2000;
     try {
-      const reply = await fetchReply();
+      const reply = known ?? (await fetchReply());
       if (mine !== latest) return;
       // Redrawing what has not changed would drop the reader's selection.
       const fresh = h('div', draw(reply));
@@ -76,9 +77,9 @@ export function live(fetchReply, draw, pause) {
       fill(trouble, problem(error));
       if (['forbidden', 'not_found', 'invalid'].includes(error.code)) return;
     }
-    if (wait !== undefined) timer = setTimeout(() => requestAnimationFrame(region.reload), wait);
+    if (wait !== undefined) timer = setTimeout(() => requestAnimationFrame(() => region.update()), wait);
   };
-  region.reload();
+  region.update();
   return region;
 }
 

@@ -8,6 +8,7 @@ import { button } from './parts.js';
 const LINES_AT_FIRST = 200;
 const ROWS_AT_FIRST = 200;
 const CELL_CHARS = 400;
+const CONTEXT_CHARS = 8;
 
 /** The first items of a list, then a button that swaps in the whole of it. */
 function firstThenAll(items, limit, noun, draw) {
@@ -34,24 +35,24 @@ function leaf(doc) {
 function clipPair(a, b, length) {
   let same = 0;
   while (a && b && same < a.length && a[same] === b[same]) same++;
-  const start = same > length / 2 ? same - Math.floor(length / 4) : 0;
+  const start = same > 2 * CONTEXT_CHARS ? same - CONTEXT_CHARS : 0;
   return [a, b].map((text) => text && (start ? '…' : '') + clip(text.slice(start), length));
 }
 
-/** A list of {field, before, after} as "field old → new", cut to a few short lines. An empty field is the whole value. */
+/** A list of {field, before, after} as "field old → new", cut to a few short lines. The field "." is the whole value. */
 export function briefDifferences(differences, { lines, chars }, omitted = 0) {
   if (differences.length === 0) return h('span.muted', 'No field changed');
   const more = Math.max(differences.length - lines, 0) + omitted;
   return h('div.fields', differences.slice(0, lines).map(({ field, before, after }) => {
     const [old, fresh] = clipPair(before?.text, after?.text, chars);
-    const name = field ? clip(field, chars) : !before ? 'created' : !after ? 'deleted' : 'replaced';
-    return h('div', h('span', name), ' ', old && h('del', old), old && fresh && h('span.muted', ' → '), fresh && h('ins', fresh));
+    const name = field !== '.' ? clip(field, chars) : !before ? 'created' : !after ? 'deleted' : 'replaced';
+    return h('div', h('span', name), old && h('del', old), old && fresh && h('span.muted', '→'), fresh && h('ins', fresh));
   }), more > 0 && h('div.muted', `and ${count(more)} more`));
 }
 
 /** The fields that a row of an audit altered. */
 export const briefFields = ({ fields = [], fields_omitted: omitted }, size) =>
-  briefDifferences(fields.map(({ path, ...sides }) => ({ field: path && fieldName(path), ...sides })), size, omitted);
+  briefDifferences(fields.map(({ path, ...sides }) => ({ field: path ? fieldName(path) : '.', ...sides })), size, omitted);
 
 /**
  * Versions of a record side by side, a field to a row. Columns are {title, note, doc, tone}: a cell

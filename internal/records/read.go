@@ -88,7 +88,7 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: len(keys) > bulkItems}
 			if ticket != nil {
 				if reqs[g].Caller = ticket.Caller(); first {
-					reqs[g].MaxBytes = min(reqs[g].MaxBytes, uint32(len(items)*firstRoundKeyBytes))
+					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(len(items)*firstRoundKeyBytes)), true
 				}
 			}
 			for n, i := range items {
@@ -164,6 +164,9 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 		stored, err := r.Store().Record(req.Keys[i], asOf)
 		if err != nil {
 			return nil, err
+		}
+		if req.Strict && size+len(stored.Value) > int(req.MaxBytes) {
+			break
 		}
 		s.router.Clock().Observe(stored.Version)
 		record := &records[i]

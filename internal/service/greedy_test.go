@@ -153,3 +153,27 @@ func TestAPeerNeedsTheClustersCertificate(t *testing.T) {
 		_ = conn.Close()
 	}
 }
+
+func TestALargeReadNeedsRoomInItsCallersShare(t *testing.T) {
+	l := startAlone(t)
+	job, sizes := l.token("job", `["writer"]`, "null"), []int{3, 1 << 20, 20_000, 3, 1 << 20, 1 << 20, 40_000, 3}
+	var keys []string
+	for i, size := range sizes {
+		keys = append(keys, fmt.Sprint(i))
+		l.mustHTTP(job, `PUT /v1/records/%d {"value":%q}`, i, strings.Repeat("x", size-2))
+	}
+	read := fmt.Sprintf(`POST /v1/read {"keys":["%s"]}`, strings.Join(keys, `","`))
+	var got []int
+	for _, record := range l.mustHTTP(job, "%s", read).Records {
+		got = append(got, len(record.Value))
+	}
+	wantEqual(t, got, sizes)
+
+	for range 5 {
+		l.begin(job, "POST /v1/write", "Content-Length: 60000000\r\n\r\n"+strings.Repeat(" ", 51<<20))
+	}
+	l.await("the uploads have arrived", func() bool { return l.metric("recant_request_bytes_in_flight") > 254<<20 })
+	l.wantCode(job, read, "overloaded")
+	l.mustHTTP(job, `POST /v1/read {"keys":["0","3"]}`)
+	l.mustHTTP(l.Token, "%s", read)
+}

@@ -31,6 +31,14 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
+func (s *Service) exportShares() {
+	factory := promauto.With(s.deps.Registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_requests_in_flight", Help: "Requests and open streams that count against callers' shares."},
+		func() float64 { requests, _ := s.shares.InFlight(); return float64(requests) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_request_bytes_in_flight", Help: "Bytes that count against callers' shares."},
+		func() float64 { _, bytes := s.shares.InFlight(); return float64(bytes) })
+}
+
 // codeLabels saves building a code's name for each request.
 var codeLabels = func() map[recantpb.Code]string {
 	labels := map[recantpb.Code]string{}

@@ -57,7 +57,11 @@ type Service struct {
 }
 
 // New returns the service over d.
-func New(d Deps) *Service { return &Service{deps: d, metrics: newMetrics(d.Registry)} }
+func New(d Deps) *Service {
+	s := &Service{deps: d, metrics: newMetrics(d.Registry)}
+	s.exportShares()
+	return s
+}
 
 // After returns the causal token for a reply. Take it once the call has returned.
 func (s *Service) After() hlc.Timestamp {

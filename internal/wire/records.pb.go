@@ -117,7 +117,9 @@ type Reads struct {
 	MaxBytes uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Bulk     bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Whose turn a bulk read takes.
-	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Strict leaves out the record that passes max_bytes, even if it is the first.
+	Strict        bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Reads) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Reads) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
 }
 
 // ScanPart asks a group for its records under a prefix, from a key on.
@@ -568,13 +577,14 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"y\n" +
+	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"\x91\x01\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\tR\x06caller\"\xac\x01\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\x12\x16\n" +
+	"\x06strict\x18\x06 \x01(\bR\x06strict\"\xac\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x13\n" +

@@ -83,9 +83,10 @@ func (t *tracker) Read(p []byte) (int, error) {
 	if t.pending.Len() > maxRowBytes {
 		return 0, errLongRow
 	}
-	n, err := t.r.Read(p)
-	t.pending.Write(p[:n])
-	return n, err
+	// Reading in full spares the parser from resuming a long value after every few bytes.
+	start := t.pending.Len()
+	_, err := io.CopyN(&t.pending, t.r, int64(min(len(p), headBytes)))
+	return copy(p, t.pending.Bytes()[start:]), err
 }
 
 // lineAt takes offsets that do not fall.

@@ -21,6 +21,7 @@ import (
 //	refused merge NAME KEY
 //	value KEY
 //	path NAME KEY
+//	marks NAME
 //	history KEY
 //	report NAME
 //
@@ -79,6 +80,9 @@ func (s scenario) step(words []string) []string {
 		return []string{cmp.Or(string(s.get(s.name(words[1])).Value), "absent")}
 	case words[0] == "path":
 		return []string{strings.Join(each(s.checkPath(s.rollbacks[words[1]], s.name(words[2])), func(st step) string { return s.label(st.ref()) }), " ")}
+	case words[0] == "marks":
+		s.checkMarks(s.rollbacks[words[1]])
+		return each(s.rollbacks[words[1]].open(), s.short)
 	case words[0] == "refused":
 		if _, done := s.resolve(s.rollbacks[words[2]], s.name(words[3]), words[1]); done {
 			s.Fatal("it was not refused")

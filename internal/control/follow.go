@@ -38,7 +38,7 @@ func (c *Control) Run(ctx context.Context) {
 	for {
 		select {
 		case id := <-c.host.View.Ahead:
-			c.askForChanges(ctx, id)
+			c.CatchUpWith(ctx, id)
 			sleep(ctx, stepEvery/4)
 		case <-ctx.Done():
 			return
@@ -55,7 +55,7 @@ func (c *Control) sendPulses(ctx context.Context) {
 			// The control group may have moved, or this node be removed, while it was away.
 			others := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == c.host.Self })
 			for _, i := range rand.Perm(len(others))[:min(len(others), consulted)] {
-				c.askForChanges(ctx, others[i].ID)
+				c.CatchUpWith(ctx, others[i].ID)
 			}
 		}
 		if slices.ContainsFunc(pulse.Led, func(g *wire.LedGroup) bool { return g.Members != nil }) {
@@ -127,7 +127,8 @@ func (m *meters) read(replicas []*replica.Replica) map[*replica.Replica]meter {
 	return next
 }
 
-func (c *Control) askForChanges(ctx context.Context, from cluster.NodeID) {
+// CatchUpWith takes another node's layout, if that answers and has a newer one.
+func (c *Control) CatchUpWith(ctx context.Context, from cluster.NodeID) {
 	err := c.host.Peers.Call(ctx, from, func(ctx context.Context, conn *grpc.ClientConn) error {
 		reply, err := wire.NewLayoutsClient(conn).Since(ctx, &wire.LayoutVersion{Version: c.host.Layout().Version})
 		if err != nil {

@@ -136,7 +136,7 @@ func (n *node) assemble(st *store.Store) error {
 		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
-		Cluster:   overseer{n.host}, Membership: n.control, Ended: n.ended, Registry: n.metrics,
+		Cluster:   overseer{n.host, n.control}, Membership: n.control, Ended: n.ended, Registry: n.metrics,
 	})
 	return nil
 }

@@ -46,7 +46,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 		Peers: uint32(h.Peers.Links()),
 	}
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()
-	report := &wire.NodeReport{Node: status, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
+	report := &wire.NodeReport{Node: status, LayoutVersion: h.Layout().Version, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)
 		if err != nil {
@@ -69,7 +69,10 @@ func (s reporter) Vouch(ctx context.Context, _ *recantpb.VouchRequest) (*recantp
 }
 
 // overseer answers for the whole cluster.
-type overseer struct{ host *replica.Host }
+type overseer struct {
+	host    *replica.Host
+	control *control.Control
+}
 
 func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.Context, wire.NodesClient) error) error {
 	return o.host.Peers.Call(ctx, id, func(ctx context.Context, conn *grpc.ClientConn) error {
@@ -77,14 +80,30 @@ func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.
 	})
 }
 
-// Status asks every node about itself.
+// Status asks every node about itself. It goes by the newest layout that any of them has, so it
+// shows a change that another node has just confirmed.
 func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) {
+	reports := o.collect(ctx, o.host.Layout(), nil)
+	newest := o.host.Self
+	for i, report := range reports {
+		if report.GetLayoutVersion() > reports[newest-1].GetLayoutVersion() {
+			newest = cluster.NodeID(i + 1)
+		}
+	}
+	if reports[newest-1].GetLayoutVersion() > o.host.Layout().Version {
+		o.control.CatchUpWith(ctx, newest)
+	}
 	layout := o.host.Layout()
+	return combine(layout, o.collect(ctx, layout, reports)), nil
+}
+
+// collect extends the reports, which are by node, to the end of a layout's nodes.
+func (o overseer) collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeReport) []*wire.NodeReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(layout.Nodes))*reportTimeoutPerNode)
 	defer cancel()
 	reports := make([]*wire.NodeReport, len(layout.Nodes))
 	var wg sync.WaitGroup
-	for _, n := range layout.Members() {
+	for _, n := range layout.Nodes[copy(reports, have):] {
 		wg.Go(func() {
 			// A node that fails to report is shown as down.
 			_ = o.ask(ctx, n.ID, func(ctx context.Context, nodes wire.NodesClient) (err error) {
@@ -94,7 +113,7 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 		})
 	}
 	wg.Wait()
-	return combine(layout, reports), nil
+	return reports
 }
 
 // combine makes one status from the reports, which are by node, and nil for those that are down.

@@ -355,3 +355,14 @@ func TestTheClientOutlivesEveryNodeThatItWasGiven(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryNodesStatusShowsAChangeAtOnce(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 7, 1), func(s *scenario) {
+		for seconds, m := range s.machines {
+			s.replaceAfter(uint64(100 + seconds))
+			if status, err := m.status(); status.GetSettings().GetReplaceAfterS() != uint64(100+seconds) {
+				t.Errorf("%s says %v, %v", m, status.GetSettings(), err)
+			}
+		}
+	})
+}

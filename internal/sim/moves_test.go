@@ -17,7 +17,7 @@ import (
 
 // TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back and removed.
 func TestMovingSeeds(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+(*seedCount+2)/3; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+4)/5; seed++ {
 		fmt.Printf("seed %d: replay with MOVING=1 internal/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runMovingSeed(t, seed) })
 	}

@@ -217,6 +217,7 @@ type NodeReport struct {
 	state         protoimpl.MessageState             `protogen:"open.v1"`
 	Node          *recantpb.NodeStatus               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Replicas      map[uint32]*recantpb.ReplicaStatus `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LayoutVersion uint64                             `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +266,13 @@ func (x *NodeReport) GetReplicas() map[uint32]*recantpb.ReplicaStatus {
 	return nil
 }
 
+func (x *NodeReport) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
 var File_internal_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_wire_route_proto_rawDesc = "" +
@@ -282,11 +290,12 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\"\x17\n" +
 	"\x05Stamp\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x06R\x02at\"\xd1\x01\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\"\xf8\x01\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.recant.v1.NodeStatusR\x04node\x12A\n" +
-	"\breplicas\x18\x02 \x03(\v2%.recant.wire.NodeReport.ReplicasEntryR\breplicas\x1aU\n" +
+	"\breplicas\x18\x02 \x03(\v2%.recant.wire.NodeReport.ReplicasEntryR\breplicas\x12%\n" +
+	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x1aU\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.recant.v1.ReplicaStatusR\x05value:\x028\x012;\n" +

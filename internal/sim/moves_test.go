@@ -15,7 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/faults/workload"
 )
 
-// TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back and removed.
+// TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back, lost and removed.
 func TestMovingSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+4)/5; seed++ {
 		fmt.Printf("seed %d: replay with MOVING=1 internal/sim/run.sh %d\n", seed, seed)
@@ -42,9 +42,15 @@ func runMovingSeed(t *testing.T, seed uint64) {
 			for _, m := range w.machines {
 				w.change(undrain, m)
 			}
-			w.change(remove, newcomer)
-			newcomer.requireExit(nil)
-			w.machines = w.except(newcomer)
+			if rng.IntN(2) == 0 {
+				w.change(remove, newcomer)
+				newcomer.requireExit(nil)
+				w.machines = w.except(newcomer)
+			} else {
+				w.awaitRest() // a replica that is still doubtful would wait for it
+				w.destroy(newcomer)
+				w.change(remove, newcomer)
+			}
 			w.awaitRest()
 			return windows
 		})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -68,23 +67,14 @@ func (s *Rollbacks) handleConflicts(ctx context.Context, r *replica.Replica, req
 	// The list is part of the undo, and gets its share of the node.
 	job := s.budget.Start(budget.Rollback, req.GetCaller())
 	defer job.Pause()
-	resp, began := &pb.ConflictsResponse{}, time.Now()
-	for h, err := range trace.Histories(t.rows, req.GetPrefix(), req.GetFrom(), asOf) {
-		if err == nil {
-			err = job.Step(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(resp.Conflicts) == int(req.GetLimit()) || h.Key != req.GetFrom() && time.Since(began) > callWork {
-			resp.Next = h.Key
-			break
-		}
+	resp := &pb.ConflictsResponse{}
+	resp.Next, err = t.readPage(ctx, job, req.GetPrefix(), req.GetFrom(), asOf, req.GetLimit(), func(h *trace.History) int {
 		if c := h.Conflict(asOf); c != nil && admits(req.GetKind(), c.GetKind()) && admits(req.GetState(), c.GetState()) {
 			resp.Conflicts = append(resp.Conflicts, c)
 		}
-	}
-	return resp, nil
+		return len(resp.Conflicts)
+	})
+	return resp, err
 }
 
 // GetConflict returns one entry of the conflict list, with a page of its flagged changes.

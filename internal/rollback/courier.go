@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxTouchedKeys is about where looking each key up costs as much as reading the whole trace.
-	maxTouchedKeys = 1 << 16
+	maxTouchedKeys = 1 << 13
 	// roundRows of a delivery are in flight at once, over all groups.
 	roundRows = 8192
 )
@@ -87,7 +87,9 @@ func (c *courier) Save(ctx context.Context, rows []store.Row) error {
 	c.saving.wrote = true
 	for _, row := range rows {
 		if !c.saving.unknown {
-			c.saving.add(trace.Touches(row))
+			key, many := trace.Touches(row)
+			c.saving.unknown = many
+			c.saving.add(key)
 		}
 	}
 	return c.rowSpace.Save(ctx, rows)

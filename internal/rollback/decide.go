@@ -42,6 +42,7 @@ type worker struct {
 
 	tally *pb.Tally     // as stored
 	first hlc.Timestamp // the group's oldest target, once met
+	met   *keyFilter    // every key with a target at or below the cursor, or in the chunk
 	// The chunk being gathered:
 	cases   []*target.Case
 	keys    map[string]bool
@@ -62,7 +63,18 @@ func (s *Rollbacks) handleDecide(ctx context.Context, r *replica.Replica, req *p
 		tally: tally, first: hlc.Timestamp(tally.GetFirst()), keys: map[string]bool{},
 	}
 	defer w.job.Pause()
+	h, err := s.homeOf(r)
+	if err != nil {
+		return nil, err
+	}
+	if w.met, err = h.takeFilter(ctx, w.job, req.GetPass(), tally); err != nil {
+		return nil, err
+	}
+	s.decidedAt.Store(time.Now().UnixNano())
 	err = w.run(ctx, w.set.Candidates(ctx, w.job, r.Store(), s.heldBy(r), hlc.Timestamp(tally.GetCursor())))
+	if err == nil && !w.tally.GetDone() {
+		h.keepFilter(req.GetPass(), w.met, w.tally)
+	}
 	if !errors.Is(err, errSuperseded) {
 		return w.tally, err
 	}
@@ -78,13 +90,12 @@ func (s *Rollbacks) heldBy(r *replica.Replica) func(key string) bool {
 }
 
 func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, error]) error {
-	began, outcomes := time.Now(), outcomeRows(w.req.GetPass())
-	looked := 0
+	began, looked := time.Now(), 0
 	for c, err := range candidates {
 		if err != nil {
 			return err
 		}
-		if err := w.gather(c, outcomes); err != nil {
+		if err := w.gather(ctx, c); err != nil {
 			return err
 		}
 		if looked++; len(w.cases) < chunkKeys && looked < chunkCandidates {
@@ -98,7 +109,7 @@ func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, e
 	return w.commit(ctx, hlc.Timestamp(w.req.GetTargets().GetCut()), true)
 }
 
-func (w *worker) gather(c *change.Change, outcomes string) error {
+func (w *worker) gather(ctx context.Context, c *change.Change) error {
 	if !w.set.Contains(c) {
 		return nil
 	}
@@ -107,17 +118,25 @@ func (w *worker) gather(c *change.Change, outcomes string) error {
 		return nil
 	}
 	w.keys[c.Key] = true
-	g := w.replica.Store()
 	w.first = cmp.Or(w.first, c.Version)
-	// A key that has not changed since before the group's first target cannot have been decided.
-	if c.Prev >= w.first {
-		if outcome, err := g.Row(store.Rollbacks, outcomes+c.Key); outcome != nil || err != nil {
+	if w.met.add(c.Key) {
+		if decided, err := w.set.Follows(c, w.first, w.lookup(ctx)); decided || err != nil {
 			return err
 		}
 	}
-	opened, err := w.set.Open(c, g.Change)
+	opened, err := w.set.Open(c, w.replica.Store().Change)
 	w.cases = append(w.cases, opened)
 	return err
+}
+
+// lookup reads applied changes under the budget.
+func (w *worker) lookup(ctx context.Context) target.Lookup {
+	return func(version hlc.Timestamp) (*change.Change, error) {
+		if err := w.job.Step(ctx); err != nil {
+			return nil, err
+		}
+		return w.replica.Store().Change(version)
+	}
 }
 
 // commit decides the gathered keys and moves the cursor. All the long walks happen outside the
@@ -150,13 +169,7 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 
 // prejudge brings each case up to the key's applied head.
 func (w *worker) prejudge(ctx context.Context) error {
-	g := w.replica.Store()
-	lookup := func(version hlc.Timestamp) (*change.Change, error) {
-		if err := w.job.Step(ctx); err != nil {
-			return nil, err
-		}
-		return g.Change(version)
-	}
+	g, lookup := w.replica.Store(), w.lookup(ctx)
 	for _, c := range w.cases {
 		if err := w.job.Step(ctx); err != nil {
 			return err
@@ -197,8 +210,7 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		return sw.Change(version)
 	}
 	sw.Raise(hlc.Timestamp(w.req.GetOrder())) // reverts sort after the change that ordered them
-	pass, decisions := w.req.GetPass(), &pb.Decisions{}
-	outcomes := outcomeRows(pass)
+	pass, decisions := w.req.GetPass(), &pb.Decisions{Reverted: make([]string, 0, len(w.cases))}
 	for _, c := range w.cases {
 		head, err := sw.VersionAt(c.Key, hlc.Max)
 		if err != nil {
@@ -211,11 +223,13 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		switch {
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_REVERTED:
 			tally.Reverted++
+			decisions.Reverted = append(decisions.Reverted, c.Key)
 			if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
 				return err
 			}
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
 			tally.AlreadyUndone++
+			decisions.AlreadyUndone = append(decisions.AlreadyUndone, c.Key)
 		case verdict.Overtaken:
 			tally.Conflict++
 			decisions.Overtaken = append(decisions.Overtaken, c.Key)
@@ -223,7 +237,6 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 			tally.Conflict++
 			decisions.Edited = append(decisions.Edited, c.Key)
 		}
-		sw.SetRow(store.Rollbacks, outcomes+c.Key, []byte{byte(verdict.Outcome)})
 	}
 	stamp := sw.Tick()
 	tally.DecidedAt = uint64(stamp)
@@ -252,9 +265,12 @@ func setMessage(sw *store.Writer, row string, m interface{ MarshalVT() ([]byte, 
 	return err
 }
 
-func handleTally(ctx context.Context, r *replica.Replica, req *pb.TallyRequest) (*pb.Tally, error) {
+func (s *Rollbacks) handleTally(ctx context.Context, r *replica.Replica, req *pb.TallyRequest) (*pb.Tally, error) {
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
+	}
+	if h, err := s.homeOf(r); err == nil && req.GetFence() != 0 {
+		h.filters.Delete(passRows(req.GetPass()))
 	}
 	if err := obey(ctx, r, fenceRow(req.GetPass().GetId()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
 		return nil, err

@@ -127,6 +127,9 @@ func (h *home) follow(ctx context.Context, rec *record) error {
 		return err
 	}
 	for behind := false; behind || sleep(ctx, followStep); {
+		if behind = false; time.Since(time.Unix(0, h.decidedAt.Load())) < followStep {
+			continue // a rollback at work needs the budget more
+		}
 		seen := t.progress()
 		next, err := earliest(h.nextChange.CallAll(ctx, toEach(h.rt.Layout().AllGroups(), &pb.Stamp{Stamp: uint64(seen.Through)})))
 		if err != nil {
@@ -135,7 +138,7 @@ func (h *home) follow(ctx context.Context, rec *record) error {
 		if min(next, h.rt.Clock().Now()) > max(seen.LastFlag, rec.version).Add(followFor) {
 			return nil
 		}
-		if behind = false; next != hlc.Max {
+		if next != hlc.Max {
 			if behind, err = h.followFrom(ctx, t, next); err != nil {
 				return err
 			}

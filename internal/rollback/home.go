@@ -32,6 +32,7 @@ type home struct {
 	marks    *marks
 	profiles review.Cache
 	heads    review.Heads
+	filters  sync.Map // a pass's rows' prefix to its *keyFilter, between two calls that decide
 
 	mu      sync.Mutex
 	tracers map[string]*tracer // by their rows' prefix; nil once the term is over

@@ -106,38 +106,56 @@ func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *p
 	}
 	e := examiner{ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), targetSet(req.GetTargets())}
 	defer e.job.Pause()
-	resp, began, shown := &pb.SampleResponse{Fields: map[string]uint64{}}, time.Now(), map[recantpb.Outcome]int{}
-	for row, err := range (rowSpace{r, outcomeRows(req.GetPass())}).Scan("", req.GetFrom()) {
+	var after hlc.Timestamp
+	var err error
+	if req.GetFrom() != "" {
+		if after, err = hlc.Parse(req.GetFrom()); err != nil {
+			return nil, err
+		}
+	}
+	resp, began, cut := &pb.SampleResponse{Fields: map[string]uint64{}}, time.Now(), hlc.Timestamp(req.GetTargets().GetCut())
+	firstKeys := map[recantpb.Outcome][]string{}
+	for d, err := range decisionsAfter(r.Store(), req.GetPass(), after) {
 		if err := cmp.Or(err, e.job.Step(ctx)); err != nil {
 			return nil, err
 		}
-		if len(shown) > 0 && time.Since(began) > callWork {
-			resp.Next = row.Key
-			break
-		}
-		outcome := recantpb.Outcome(row.Value[0])
-		// The mark keeps this hash apart from the one that chose the key's group.
-		show, count := shown[outcome] < samplesPerOutcome, xxhash.Sum64String("#"+row.Key)%req.GetStride() == 0
-		if !show && !count {
-			continue
-		}
-		sample, err := e.newestTarget(row.Key, hlc.Timestamp(req.GetTargets().GetCut()))
-		if err != nil {
-			return nil, err
-		}
-		if count {
-			resp.Sampled++
-			for _, d := range sample.GetDifferences() {
-				resp.Fields[d.GetField()]++
+		for kind, key := range d.all() {
+			keys := firstKeys[outcomeOf[kind]]
+			if i, _ := slices.BinarySearch(keys, key); i < samplesPerOutcome {
+				firstKeys[outcomeOf[kind]] = slices.Insert(keys[:min(len(keys), samplesPerOutcome-1)], i, key)
+			}
+			// The mark keeps this hash apart from the one that chose the key's group.
+			if xxhash.Sum64String("#"+key)%req.GetStride() == 0 {
+				if err := e.countFields(resp, key, cut); err != nil {
+					return nil, err
+				}
 			}
 		}
-		if show {
-			shown[outcome]++
+		if time.Since(began) > callWork {
+			resp.Next = d.stamp.String()
+			break
+		}
+	}
+	for outcome, keys := range firstKeys {
+		for _, key := range keys {
+			sample, err := e.newestTarget(key, cut)
+			if err != nil {
+				return nil, err
+			}
 			sample.Outcome, sample.Differences = outcome, abridge(sample.GetDifferences())
 			resp.Samples = append(resp.Samples, sample)
 		}
 	}
 	return resp, nil
+}
+
+func (e examiner) countFields(resp *pb.SampleResponse, key string, cut hlc.Timestamp) error {
+	sample, err := e.newestTarget(key, cut)
+	resp.Sampled++
+	for _, d := range sample.GetDifferences() {
+		resp.Fields[d.GetField()]++
+	}
+	return err
 }
 
 // newestTarget is for a key that has one.

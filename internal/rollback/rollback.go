@@ -37,11 +37,11 @@ type Rollbacks struct {
 	progress  *route.Method[*pb.TraceRequest, *pb.TraceResponse]
 	conflicts *route.Method[*pb.ConflictsRequest, *pb.ConflictsResponse]
 	conflict  *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
+	outcomes  *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
 	// Calls to any group's leader.
-	decide   *route.Method[*pb.DecideRequest, *pb.Tally]
-	tally    *route.Method[*pb.TallyRequest, *pb.Tally]
-	outcomes *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
-	suspend  *route.Method[*recantpb.Suspension, *pb.Stamp]
+	decide  *route.Method[*pb.DecideRequest, *pb.Tally]
+	tally   *route.Method[*pb.TallyRequest, *pb.Tally]
+	suspend *route.Method[*recantpb.Suspension, *pb.Stamp]
 	// Any replica could serve pull, but leaders are spread evenly, while this node's own replicas
 	// would charge the decoding of all history to the one budget that the sweep needs.
 	pull *route.Method[*pb.PullRequest, *pb.PullResponse]
@@ -57,6 +57,8 @@ type Rollbacks struct {
 	followTurn chan struct{}
 	// tracedKeys is how many keys all the node's traces hold in memory.
 	tracedKeys atomic.Int64
+	// decidedAt is when this node last took up deciding some rollback's keys, in Unix nanoseconds.
+	decidedAt atomic.Int64
 }
 
 // New registers the node's handlers, and drives the rollbacks of the groups that it comes to lead.
@@ -67,7 +69,7 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.
 	s.conflicts = route.Register(rt, "rollback.conflicts", route.Leader, s.handleConflicts)
 	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict)
 	s.decide = route.Register(rt, "rollback.decide", route.Leader, s.handleDecide)
-	s.tally = route.Register(rt, "rollback.tally", route.Leader, handleTally)
+	s.tally = route.Register(rt, "rollback.tally", route.Leader, s.handleTally)
 	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
 	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
 	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +24,6 @@ func passRows(p *pb.Pass) string {
 
 // tallyRow holds a pb.Tally, in each group with targets.
 func tallyRow(p *pb.Pass) string { return passRows(p) + "t" }
-
-// outcomeRows, followed by a key, holds its recantpb.Outcome in one byte.
-func outcomeRows(p *pb.Pass) string { return passRows(p) + "k" }
 
 // decisionRows, followed by a stamp, holds pb.Decisions.
 func decisionRows(p *pb.Pass) string { return passRows(p) + "d" }
@@ -114,16 +110,23 @@ func (s rowSpace) Scan(prefix, from string) iter.Seq2[store.Row, error] {
 	}
 }
 
-// A fragment of 1,024 rows holds the group's write lock for well under a millisecond.
+// A fragment of 1,024 rows or 128 KiB holds the group's write lock for well under a millisecond.
 const (
 	rowsPerFragment   = 1024
+	fragmentRowBytes  = 128 << 10
 	fragmentsInFlight = 4
 )
 
 func (s rowSpace) Save(ctx context.Context, rows []store.Row) error {
 	updates, ctx := errgroup.WithContext(ctx)
 	updates.SetLimit(fragmentsInFlight)
-	for chunk := range slices.Chunk(rows, rowsPerFragment) {
+	for len(rows) > 0 {
+		n := 0
+		for size := 0; n < min(len(rows), rowsPerFragment) && size < fragmentRowBytes; n++ {
+			size += len(rows[n].Key) + len(rows[n].Value)
+		}
+		chunk := rows[:n]
+		rows = rows[n:]
 		updates.Go(func() error {
 			return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
 				for _, row := range chunk {

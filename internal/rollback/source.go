@@ -134,7 +134,7 @@ func (s *Rollbacks) handlePull(ctx context.Context, r *replica.Replica, req *pb.
 	span.UpTo = through
 	set, cut := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut())
 	var events trace.Encoder
-	for c, err := range r.Store().Changes(span) {
+	for c, err := range r.Store().Skim(span) {
 		if err == nil {
 			err = job.Step(ctx)
 		}
@@ -176,28 +176,18 @@ func kindOf(c *change.Change, set *target.Set, cut hlc.Timestamp, id string) tra
 	}
 }
 
-type decision struct {
-	stamp hlc.Timestamp
-	keys  *pb.Decisions
-}
-
-// readDecisions returns a group's conflict decisions from the start of r up to through, which is
-// the end of r unless they pass maxBytes.
+// readDecisions returns a group's decisions from the start of r up to through, which is the end of
+// r unless they pass maxBytes.
 func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (decisions []decision, through hlc.Timestamp, err error) {
-	prefix := decisionRows(p)
-	for row, err := range g.Rows(store.Rollbacks, prefix, prefix+(r.After+1).String()) {
-		if err != nil {
-			return nil, 0, err
-		}
-		d := decision{keys: &pb.Decisions{}}
-		if d.stamp, err = hlc.Parse(row.Key[len(prefix):]); err != nil || d.stamp > r.UpTo {
+	for d, err := range decisionsAfter(g, p, r.After) {
+		if err != nil || d.stamp > r.UpTo {
 			return decisions, r.UpTo, err
 		}
-		if err := d.keys.UnmarshalVT(row.Value); err != nil {
-			return nil, 0, err
+		maxBytes -= d.keys.SizeVT()
+		if !p.GetDry() {
+			d.keys.Reverted = nil // the reverts speak for themselves
 		}
-		decisions = append(decisions, d)
-		if maxBytes -= len(row.Value); maxBytes <= 0 {
+		if decisions = append(decisions, d); maxBytes <= 0 {
 			return decisions, d.stamp, nil
 		}
 	}
@@ -207,12 +197,8 @@ func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (dec
 // encodeDecisions adds those at or below upTo, and returns the rest.
 func encodeDecisions(events *trace.Encoder, decisions []decision, upTo hlc.Timestamp) []decision {
 	for ; len(decisions) > 0 && decisions[0].stamp <= upTo; decisions = decisions[1:] {
-		d := decisions[0]
-		for _, key := range d.keys.GetEdited() {
-			events.Add(trace.Conflict, &change.Change{Key: key, Version: d.stamp})
-		}
-		for _, key := range d.keys.GetOvertaken() {
-			events.Add(trace.Overtaken, &change.Change{Key: key, Version: d.stamp})
+		for kind, key := range decisions[0].all() {
+			events.Add(kind, &change.Change{Key: key, Version: decisions[0].stamp})
 		}
 	}
 	return decisions

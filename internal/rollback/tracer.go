@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// maxTracedKeys, about 400 MB, bounds each trace that is at work, and all of a node's idle ones together.
+	// maxTracedKeys, about 480 MB, bounds each trace that is at work, and all of a node's idle ones together.
 	maxTracedKeys   = 5 << 20
 	maxBacklogBytes = 64 << 20
+	// packFrom leaves the steps of following as loose rows, which add nothing to the cost of a look-up.
+	packFrom = 1 << 14
 	// unloadAfter is how long an idle trace stays in memory.
 	unloadAfter = 2 * time.Minute
 )
@@ -62,7 +64,7 @@ func newTracer(h *home, p *pb.Pass, targets *pb.Targets) (*tracer, error) {
 	}
 	t.trace, err = trace.Open(trace.Config{
 		Groups: h.rt.Layout().AllGroups(), Source: source{h.Rollbacks, p, targets}, Rows: t.courier,
-		Pacer: h.budget.Start(budget.Rollback, p.GetId()), MaxKeys: maxTracedKeys, MaxBacklogBytes: maxBacklogBytes,
+		Pacer: h.budget.Start(budget.Rollback, p.GetId()), MaxKeys: maxTracedKeys, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 	})
 	t.publish(nil)
 	return t, err
@@ -189,6 +191,26 @@ func (s *Rollbacks) savedTrace(ctx context.Context, r *replica.Replica, p *pb.Pa
 		err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s could not save the trace", s.rt.Layout().Describe(r.ID()))
 	}
 	return t, err
+}
+
+// readPage shows saved keys to add, which returns the length of its page, until that is limit or
+// the call has worked long enough. It returns the first key not shown, or "" at the end.
+func (t *tracer) readPage(ctx context.Context, job *budget.Job, prefix, from string, asOf hlc.Timestamp, limit uint32, add func(*trace.History) int) (next string, err error) {
+	const keysPerLook = 256 // at the clock, which costs as much as a key
+	began, shown, length := time.Now(), 0, 0
+	for h, err := range trace.Histories(t.rows, prefix, from, asOf) {
+		if err == nil {
+			err = job.Step(ctx)
+		}
+		if err != nil {
+			return "", err
+		}
+		if shown++; length == int(limit) || shown%keysPerLook == 0 && time.Since(began) > callWork {
+			return h.Key, nil
+		}
+		length = add(h)
+	}
+	return "", nil
 }
 
 func (s *Rollbacks) handleProgress(ctx context.Context, r *replica.Replica, req *pb.TraceRequest) (*pb.TraceResponse, error) {

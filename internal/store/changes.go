@@ -50,8 +50,15 @@ func indexedNames(record []byte) (names [fieldCount]string) {
 // of them, and reads only the blocks that hold one. The Change and its Reads are reused from step
 // to step, but its strings stay valid.
 func (g *Group) Changes(span Range, anyOf ...Term) iter.Seq2[*change.Change, error] {
+	return g.changes(span, anyOf, true)
+}
+
+// Skim is Changes for a caller that keeps nothing: the strings too last for only one step.
+func (g *Group) Skim(span Range) iter.Seq2[*change.Change, error] { return g.changes(span, nil, false) }
+
+func (g *Group) changes(span Range, anyOf []Term, lasting bool) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
-		scan := changeScan{span: span, yield: yield}
+		scan := changeScan{span: span, yield: yield, lasting: lasting}
 		scan.span.UpTo = min(span.UpTo, g.Applied().Stamp)
 		if scan.span.After >= scan.span.UpTo {
 			return
@@ -75,13 +82,14 @@ func (g *Group) Changes(span Range, anyOf ...Term) iter.Seq2[*change.Change, err
 
 // changeScan is one run of Changes.
 type changeScan struct {
-	span   Range
-	terms  map[Term]bool // nil to match everything
-	fields [fieldCount]bool
-	meta   *column.Cursor
-	yield  func(*change.Change, error) bool
-	change change.Change
-	err    error
+	span    Range
+	terms   map[Term]bool // nil to match everything
+	fields  [fieldCount]bool
+	meta    *column.Cursor
+	yield   func(*change.Change, error) bool
+	lasting bool // each change gets its own copy of its strings
+	change  change.Change
+	err     error
 }
 
 // nextBlock yields the matches in the cursor's next block, and reports whether to go on.
@@ -96,7 +104,11 @@ func (s *changeScan) nextBlock() bool {
 		if !s.matches(s.meta.Record()) {
 			continue
 		}
-		s.err = decodeMeta(&s.change, s.meta.Version(), bytes.Clone(s.meta.Record()))
+		record := s.meta.Record()
+		if s.lasting {
+			record = bytes.Clone(record)
+		}
+		s.err = decodeMeta(&s.change, s.meta.Version(), record)
 		if s.err != nil || !s.yield(&s.change, nil) {
 			return false
 		}

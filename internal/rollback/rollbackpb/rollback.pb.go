@@ -293,11 +293,13 @@ func (x *Tally) GetFirst() uint64 {
 	return 0
 }
 
-// Decisions are the keys that got the outcome `conflict` at one stamp.
+// Decisions are the keys that got their outcomes at one stamp. The first two lists are the conflicts.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edited        []string               `protobuf:"bytes,1,rep,name=edited,proto3" json:"edited,omitempty"`
 	Overtaken     []string               `protobuf:"bytes,2,rep,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Reverted      []string               `protobuf:"bytes,3,rep,name=reverted,proto3" json:"reverted,omitempty"`
+	AlreadyUndone []string               `protobuf:"bytes,4,rep,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,20 @@ func (x *Decisions) GetEdited() []string {
 func (x *Decisions) GetOvertaken() []string {
 	if x != nil {
 		return x.Overtaken
+	}
+	return nil
+}
+
+func (x *Decisions) GetReverted() []string {
+	if x != nil {
+		return x.Reverted
+	}
+	return nil
+}
+
+func (x *Decisions) GetAlreadyUndone() []string {
+	if x != nil {
+		return x.AlreadyUndone
 	}
 	return nil
 }
@@ -483,6 +499,7 @@ type OutcomesRequest struct {
 	From          string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Caller        string                 `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	AsOf          uint64                 `protobuf:"fixed64,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +567,13 @@ func (x *OutcomesRequest) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *OutcomesRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 type OutcomesResponse struct {
@@ -1502,10 +1526,12 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\breverted\x18\x05 \x01(\x04R\breverted\x12\x1a\n" +
 	"\bconflict\x18\x06 \x01(\x04R\bconflict\x12%\n" +
 	"\x0ealready_undone\x18\a \x01(\x04R\ralreadyUndone\x12\x14\n" +
-	"\x05first\x18\b \x01(\x06R\x05first\"A\n" +
+	"\x05first\x18\b \x01(\x06R\x05first\"\x84\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
-	"\tovertaken\x18\x02 \x03(\tR\tovertaken\"\xcd\x01\n" +
+	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
+	"\breverted\x18\x03 \x03(\tR\breverted\x12%\n" +
+	"\x0ealready_undone\x18\x04 \x03(\tR\ralreadyUndone\"\xcd\x01\n" +
 	"\rDecideRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x14\n" +
@@ -1514,13 +1540,14 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\"O\n" +
 	"\fTallyRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x06R\x05fence\"\xac\x01\n" +
+	"\x05fence\x18\x02 \x01(\x06R\x05fence\"\xc1\x01\n" +
 	"\x0fOutcomesRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.recant.v1.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\tR\x06caller\"Q\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\x06R\x04asOf\"Q\n" +
 	"\x10OutcomesResponse\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +

@@ -42,6 +42,16 @@ type summary struct {
 	held     int           // how many of the undone versions there are
 }
 
+// Follows reports whether c's key has a target before c. It looks no further back than from.
+func (s *Set) Follows(c *change.Change, from hlc.Timestamp, lookup Lookup) (found bool, err error) {
+	for c.Prev != 0 && c.Prev >= from {
+		if c, err = lookup(c.Prev); err != nil || s.Contains(c) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // Open starts the case of the key whose first target in all its history is first.
 func (s *Set) Open(first *change.Change, lookup Lookup) (*Case, error) {
 	c := &Case{

@@ -2,101 +2,121 @@ package trace
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"iter"
-	"slices"
 
-	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// backlog holds the spans that have not been saved. They are numbered from 1 and the numbers are
-// never reused, so a slot's reference to a saved span simply falls out of range.
+// backlog holds the spans that have not been saved, packed into pages that never move. A span's
+// number is its offset plus one.
 type backlog struct {
-	saved uint64 // how many spans have left the backlog
-	spans []unsaved
-	text  []byte // each span's key, followed by its cause's
+	pages [][]byte
+	spans int
 }
 
-// unsaved is a span without pointers.
+const pageBytes = 256 << 10
+
+// unsaved is a span in the backlog, or on its way to a row.
 type unsaved struct {
-	from               hlc.Timestamp
-	other              hlc.Timestamp // the version restored, or the cause's
-	older              uint64        // the number of the key's span before this one
-	textAt             uint32
-	keyLen, becauseLen uint16
-	state              state
-	jumps              bool
+	from         hlc.Timestamp
+	other        hlc.Timestamp // the version restored, or the cause's
+	older        uint32        // the number of a span of the key before this one, or zero
+	state        state
+	jumps        bool
+	key, because []byte
 }
 
-const unsavedBytes = 40
+// In a page, a span is its fields in the order above, with the lengths of the last two before them.
+const (
+	keyLenAt     = 8 + 8 + 4 + 2 + 1
+	unsavedBytes = keyLenAt + 2 + 2
+)
 
-func (b *backlog) bytes() int { return len(b.spans)*unsavedBytes + len(b.text) }
+func (b *backlog) bytes() int {
+	if len(b.pages) == 0 {
+		return 0
+	}
+	return (len(b.pages)-1)*pageBytes + len(b.pages[len(b.pages)-1])
+}
 
 // add returns the new span's number.
-func (b *backlog) add(u unsaved, key, because []byte) uint64 {
-	u.textAt, u.keyLen, u.becauseLen = uint32(len(b.text)), uint16(len(key)), uint16(len(because))
-	b.text = append(append(withRoom(b.text, len(key)+len(because)), key...), because...)
-	b.spans = append(withRoom(b.spans, 1), u)
-	return b.saved + uint64(len(b.spans))
+func (b *backlog) add(u *unsaved) uint32 {
+	if n := len(b.pages); n == 0 {
+		b.pages = append(b.pages, nil) // most backlogs stay small
+	} else if len(b.pages[n-1])+unsavedBytes+len(u.key)+len(u.because) > pageBytes {
+		b.pages = append(b.pages, make([]byte, 0, pageBytes))
+	}
+	number, le := uint32(b.bytes()+1), binary.LittleEndian
+	var jumps byte
+	if u.jumps {
+		jumps = 1
+	}
+	page := le.AppendUint32(le.AppendUint64(le.AppendUint64(b.pages[len(b.pages)-1], uint64(u.from)), uint64(u.other)), u.older)
+	page = append(le.AppendUint16(page, uint16(u.state)), jumps)
+	page = le.AppendUint16(le.AppendUint16(page, uint16(len(u.key))), uint16(len(u.because)))
+	b.pages[len(b.pages)-1] = append(append(page, u.key...), u.because...)
+	b.spans++
+	return number
 }
 
-// withRoom doubles a slice that is full. Growing by a quarter, as append does, spent a quarter of the sweep on copying.
-func withRoom[T any](s []T, n int) []T {
-	if len(s)+n > cap(s) {
-		return slices.Grow(s, cap(s)+n)
-	}
-	return s
+func (b *backlog) record(offset uint32) []byte { return b.pages[offset/pageBytes][offset%pageBytes:] }
+
+func (b *backlog) key(offset uint32) []byte {
+	record := b.record(offset)
+	return record[unsavedBytes:][:binary.LittleEndian.Uint16(record[keyLenAt:])]
+}
+
+func (b *backlog) read(u *unsaved, offset uint32) {
+	record, le := b.record(offset), binary.LittleEndian
+	u.from, u.other, u.older = hlc.Timestamp(le.Uint64(record)), hlc.Timestamp(le.Uint64(record[8:])), le.Uint32(record[16:])
+	u.state, u.jumps, u.key = state(le.Uint16(record[20:])), record[22] != 0, b.key(offset)
+	u.because = record[unsavedBytes+len(u.key):][:le.Uint16(record[keyLenAt+2:])]
 }
 
 // at finds the state at version among the numbered span and those of its key before it.
-func (b *backlog) at(number uint64, version hlc.Timestamp) (state, bool) {
-	for number > b.saved {
-		u := &b.spans[number-b.saved-1]
-		if u.from <= version {
+func (b *backlog) at(number uint32, version hlc.Timestamp) (state, bool) {
+	for u := (unsaved{older: number}); u.older != 0; {
+		if b.read(&u, u.older-1); u.from <= version {
 			return u.state, true
 		}
-		number = u.older
 	}
 	return 0, false
 }
 
-func (b *backlog) key(u *unsaved) []byte { return b.text[u.textAt:][:u.keyLen] }
-
-func (b *backlog) span(u *unsaved) span {
-	s := span{from: u.from, state: u.state, jumps: u.jumps}
-	if u.jumps {
-		s.restores = u.other
-	} else {
-		s.because = change.Ref{Key: string(b.text[u.textAt+uint32(u.keyLen):][:u.becauseLen]), Version: u.other}
+// rows yields the backlog's rows in order, each as a name and a value that last until the next.
+func (b *backlog) rows() iter.Seq2[[]byte, []byte] {
+	order := make([]sortItem, 0, b.spans)
+	var u unsaved
+	for i, page := range b.pages {
+		for at := 0; at < len(page); at += unsavedBytes + len(u.key) + len(u.because) {
+			offset := uint32(i*pageBytes + at)
+			b.read(&u, offset)
+			order = append(order, sortItem{offset: offset})
+		}
 	}
-	return s
-}
-
-// rows yields the backlog as rows, in key order, which is the cheapest for the store to take.
-func (b *backlog) rows() iter.Seq[store.Row] {
-	order := make([]uint32, len(b.spans))
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(i, j uint32) int {
-		return cmp.Or(bytes.Compare(b.key(&b.spans[i]), b.key(&b.spans[j])), cmp.Compare(i, j))
-	})
-	return func(yield func(store.Row) bool) {
-		var run []span
-		for n, i := range order {
-			key := b.key(&b.spans[i])
-			run = append(run, b.span(&b.spans[i]))
-			if len(run) < maxRunSpans && n+1 < len(order) && bytes.Equal(key, b.key(&b.spans[order[n+1]])) {
-				continue
+	sortByKey(order, make([]sortItem, len(order)), 0, b.key)
+	return func(yield func(name, value []byte) bool) {
+		var name, value []byte
+		ahead := make([]unsaved, 4*maxRunSpans)
+		for len(order) > 0 {
+			// Reading many spans in one loop lets their cache misses overlap.
+			spans := ahead[:min(len(ahead), len(order))]
+			for i := range spans {
+				b.read(&spans[i], order[i].offset)
 			}
-			if !yield(encodeRun(key, run)) {
-				return
+			for last := len(spans) == len(order); len(spans) >= maxRunSpans || last && len(spans) > 0; {
+				n := 1
+				for n < min(maxRunSpans, len(spans)) && bytes.Equal(spans[n].key, spans[0].key) {
+					n++
+				}
+				if name, value = appendRun(name[:0], value[:0], spans[:n]); !yield(name, value) {
+					return
+				}
+				spans, order = spans[n:], order[n:]
 			}
-			run = run[:0]
 		}
 	}
 }
 
-func (b *backlog) clear() { *b = backlog{saved: b.saved + uint64(len(b.spans))} }
+func (b *backlog) clear() { *b = backlog{} }

@@ -2,23 +2,25 @@ package trace
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // Touches returns the key whose entry in the conflict list a saved row may change, or "". Only a
-// revert takes a key off the list, so any other such row has a span that is on it.
-func Touches(row store.Row) string {
-	if row.Key == checkpointRow {
-		return ""
+// revert takes a key off the list, so any other such row has a span that is on it. A row of a pack
+// may change many, and names none.
+func Touches(row store.Row) (key string, many bool) {
+	if !strings.HasPrefix(row.Key, spanRows) {
+		return "", row.Key != checkpointRow
 	}
-	for h, err := range histories(func(yield func(store.Row, error) bool) { yield(row, nil) }, hlc.Max) {
-		if err == nil && (h.spans[0].jumps || h.firstListed() >= 0) {
-			return h.Key
-		}
+	escaped, first, err := splitName([]byte(row.Key))
+	h := History{Key: recordKey(escaped)}
+	if err == nil && h.addRun(first, row.Value, hlc.Max) == nil && (h.spans[0].jumps || h.firstListed() >= 0) {
+		return h.Key, false
 	}
-	return ""
+	return "", false
 }
 
 func (h *History) firstListed() int {

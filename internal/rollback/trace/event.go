@@ -3,6 +3,7 @@ package trace
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -11,16 +12,18 @@ import (
 // Kind is what an event means to one rollback.
 type Kind uint8
 
-// The kinds. The last two are decisions, which have a stamp but are not versions.
+// The kinds. Those from Conflict on are decisions, which have a stamp but are not versions.
 const (
 	Edit      Kind = iota // built on its prev
 	Overwrite             // not built on its prev
 	Target
-	Revert    // another rollback's, and not a target
-	Undo      // a revert by this rollback
-	Resolve   // one of this rollback
-	Conflict  // the key got the outcome conflict
-	Overtaken // the same, by the exception for targeted reverts
+	Revert        // another rollback's, and not a target
+	Undo          // a revert by this rollback
+	Resolve       // one of this rollback
+	Conflict      // the key got the outcome conflict
+	Overtaken     // the same, by the exception for targeted reverts
+	Revertible    // a dry run gave the key the outcome reverted
+	AlreadyUndone // the key got that outcome
 
 	// AfterCut is added to the kind of a change that would be a target if it were not above the cut.
 	AfterCut Kind = 1 << 7
@@ -47,6 +50,9 @@ func (e *Encoder) Add(kind Kind, c *change.Change) {
 			e.reads = binary.AppendUvarint(appendField(e.reads, read.Key), uint64(c.Version-read.Version))
 		}
 	default:
+	}
+	if cap(e.buf)-len(e.buf) < 256 {
+		e.buf = slices.Grow(e.buf, cap(e.buf)+256) // append would grow by only a quarter
 	}
 	e.buf = append(binary.AppendUvarint(e.buf, uint64(c.Version-e.last)), byte(kind))
 	e.buf = binary.AppendUvarint(appendField(e.buf, c.Key), uint64(c.Version-follows))

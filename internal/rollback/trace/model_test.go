@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -42,6 +43,8 @@ func newModel(seed uint64, events int) *model {
 			e.kind, targets[key] = Target, true
 		case roll < 3 && targets[key] && !decided[key]:
 			e.kind, e.Restores, decided[key] = []Kind{Conflict, Conflict, Overtaken, Undo}[rng.IntN(4)], someVersion(key), true
+		case roll == 19 && seed%4 == 3 && !beforeCut && targets[key] && !decided[key]:
+			e.kind, decided[key] = []Kind{Revertible, AlreadyUndone}[i%2], true
 		case roll < 6:
 			e.kind, e.Restores = Revert, someVersion(key)
 		case roll < 7 && !beforeCut:
@@ -69,6 +72,8 @@ func newModel(seed uint64, events int) *model {
 }
 
 func (e *entry) is(kinds ...Kind) bool { return slices.Contains(kinds, e.kind&^AfterCut) }
+
+func (e *entry) isDecision() bool { return e.is(Conflict, Overtaken, Revertible, AlreadyUndone) }
 
 func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Version} }
 
@@ -111,7 +116,7 @@ func (m *model) past(key string, asOf hlc.Timestamp) []*entry {
 func (m *model) line(past []*entry) (line []*entry) {
 	var at *entry
 	for _, e := range past {
-		if !e.is(Conflict, Overtaken) {
+		if !e.isDecision() {
 			at = e
 		}
 	}
@@ -166,6 +171,22 @@ func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
 }
 
 func (m *model) keys() []string { return slices.Sorted(maps.Keys(m.byKey)) }
+
+func (m *model) outcomes(prefix, from string, asOf hlc.Timestamp) map[string]recantpb.Outcome {
+	outcomes := map[string]recantpb.Outcome{}
+	for _, key := range m.keys() {
+		switch past := m.past(key, asOf); {
+		case !strings.HasPrefix(key, prefix) || key < from:
+		case first(past, Conflict, Overtaken) != nil:
+			outcomes[key] = recantpb.Outcome_OUTCOME_CONFLICT
+		case first(past, Undo, Revertible) != nil:
+			outcomes[key] = recantpb.Outcome_OUTCOME_REVERTED
+		case first(past, AlreadyUndone) != nil:
+			outcomes[key] = recantpb.Outcome_OUTCOME_ALREADY_UNDONE
+		}
+	}
+	return outcomes
+}
 
 func (m *model) counts(asOf hlc.Timestamp) (c Counts) {
 	count := func(n *uint64, holds bool) {

@@ -1,9 +1,12 @@
 package trace
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -46,35 +49,46 @@ func appendRowKey[T string | []byte](buf []byte, key T) []byte {
 	return buf
 }
 
-func recordKey(escaped string) string {
-	key := []byte(escaped)
-	for i := range key {
-		key[i]--
+func recordKey(escaped []byte) string {
+	var key strings.Builder
+	key.Grow(len(escaped))
+	for _, b := range escaped {
+		key.WriteByte(b - 1)
 	}
-	return string(key)
+	return key.String()
 }
 
-func encodeRun(key []byte, run []span) store.Row {
-	var scratch [96]byte
-	name := append(appendRowKey(scratch[:0], key), 0)
+// appendRun appends the name and the value of the row for a run of one key's spans.
+func appendRun(name, value []byte, run []unsaved) (_, _ []byte) {
+	name = append(appendRowKey(name, run[0].key), 0)
 	name = append(binary.BigEndian.AppendUint64(name, uint64(run[0].from)), byte(len(run)))
-	value, last := make([]byte, 0, 16*len(run)), run[0].from
-	for _, s := range run {
+	last := run[0].from
+	for i := range run {
+		s := &run[i]
 		value = binary.AppendUvarint(binary.AppendUvarint(value, uint64(s.from-last)), uint64(s.state))
 		switch {
 		case s.jumps:
-			value = binary.AppendUvarint(append(value, jumpSpan), uint64(s.from-s.restores))
-		case s.because.Version != 0:
-			value = binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.because.Version))
-			if s.because.Key == string(key) {
-				s.because.Key = ""
+			value = binary.AppendUvarint(append(value, jumpSpan), uint64(s.from-s.other))
+		case s.other != 0:
+			because := s.because
+			if bytes.Equal(because, s.key) {
+				because = nil
 			}
-			value = appendField(value, s.because.Key)
+			value = appendField(binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.other)), because)
 		default:
 			value = append(value, plainSpan)
 		}
 		last = s.from
 	}
+	return name, value
+}
+
+func encodeRun(key []byte, spans []span) store.Row {
+	run := make([]unsaved, len(spans))
+	for i, s := range spans {
+		run[i] = unsaved{from: s.from, other: max(s.restores, s.because.Version), state: s.state, jumps: s.jumps, key: key, because: []byte(s.because.Key)}
+	}
+	name, value := appendRun(nil, nil, run)
 	return store.Row{Key: string(name), Value: value}
 }
 
@@ -109,44 +123,64 @@ func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) 
 // Histories yields, in key order, each key with the prefix and at or above from that has a span at
 // or below asOf. The trace must have been saved through asOf. The History is reused between steps.
 func Histories(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
-	return histories(rows.Scan(string(appendRowKey(nil, prefix)), string(appendRowKey(nil, max(prefix, from)))), asOf)
+	return func(yield func(*History, error) bool) {
+		packs, err := listPacks(rows)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		histories(rows, packs, appendRowKey(nil, prefix), appendRowKey(nil, max(prefix, from)), asOf)(yield)
+	}
 }
 
 // HistoryOf returns one key's spans, on the same terms as Histories.
 func HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
-	prefix := string(append(appendRowKey(nil, key), 0))
-	for h, err := range histories(rows.Scan(prefix, prefix), asOf) {
+	packs, err := listPacks(rows)
+	if err != nil {
+		return nil, err
+	}
+	return historyOf(rows, packs, key, asOf)
+}
+
+func historyOf(rows Rows, packs []string, key string, asOf hlc.Timestamp) (*History, error) {
+	prefix := append(appendRowKey(nil, key), 0)
+	for h, err := range histories(rows, packs, prefix, prefix, asOf) {
 		return h, err
 	}
 	return &History{Key: key}, nil
 }
 
-func histories(rows iter.Seq2[store.Row, error], asOf hlc.Timestamp) iter.Seq2[*History, error] {
+// splitName takes a span row's name apart.
+func splitName(name []byte) (escapedKey []byte, first hlc.Timestamp, err error) {
+	end := len(name) - runSuffixLen
+	if end < len(spanRows) {
+		return nil, 0, errMalformed
+	}
+	return name[len(spanRows):end], hlc.Timestamp(binary.BigEndian.Uint64(name[end+1:])), nil
+}
+
+func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestamp) iter.Seq2[*History, error] {
 	return func(yield func(*History, error) bool) {
 		var h History
-		var current string
-		for row, err := range rows {
-			if err == nil && len(row.Key) < len(spanRows)+runSuffixLen {
-				err = errMalformed
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			end := len(row.Key) - runSuffixLen
-			if escaped := row.Key[len(spanRows):end]; escaped != current {
-				if len(h.spans) > 0 && !yield(&h, nil) {
-					return
+		var current []byte
+		var malformed error
+		wanted := true
+		err := scanSpans(rows, packs, prefix, from, func(name, value []byte) bool {
+			escaped, first, err := splitName(name)
+			if err == nil && !bytes.Equal(escaped, current) {
+				if wanted = len(h.spans) == 0 || yield(&h, nil); !wanted {
+					return false
 				}
-				current, h.Key, h.spans = escaped, recordKey(escaped), h.spans[:0]
+				current, h.Key, h.spans = append(current[:0], escaped...), recordKey(escaped), h.spans[:0]
 			}
-			first := hlc.Timestamp(binary.BigEndian.Uint64([]byte(row.Key[end+1:])))
-			if err := h.addRun(first, row.Value, asOf); err != nil {
-				yield(nil, err)
-				return
+			if malformed = err; err == nil {
+				malformed = h.addRun(first, value, asOf)
 			}
-		}
-		if len(h.spans) > 0 {
+			return malformed == nil
+		})
+		if err = cmp.Or(err, malformed); err != nil {
+			yield(nil, err)
+		} else if wanted && len(h.spans) > 0 {
 			yield(&h, nil)
 		}
 	}

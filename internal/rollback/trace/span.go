@@ -25,9 +25,11 @@ const (
 	overtaken                   // ... because a later rollback went further back than a targeted revert
 	resolved                    // the line has a resolve of this rollback
 	trailing                    // the line has no resolve, and a change made after a target that is off it
+	reverted                    // the key's outcome is reverted
+	undone                      // the key's outcome is already_undone
 
 	// ofKey are the bits that belong to the key and not to its line, so no revert brings old ones back.
-	ofKey = aimed | edited | overtaken
+	ofKey = aimed | edited | overtaken | reverted | undone
 )
 
 func (s state) has(bits state) bool { return s&bits != 0 }
@@ -98,6 +100,20 @@ func (h *History) line(asOf hlc.Timestamp) iter.Seq2[span, store.Range] {
 				return
 			}
 		}
+	}
+}
+
+// Outcome returns what had been decided for the key at a moment, which is zero if nothing had.
+func (h *History) Outcome(asOf hlc.Timestamp) recantpb.Outcome {
+	switch now := h.at(asOf); {
+	case now.has(edited):
+		return recantpb.Outcome_OUTCOME_CONFLICT
+	case now.has(reverted):
+		return recantpb.Outcome_OUTCOME_REVERTED
+	case now.has(undone):
+		return recantpb.Outcome_OUTCOME_ALREADY_UNDONE
+	default:
+		return 0
 	}
 }
 

@@ -10,12 +10,13 @@ import (
 type slot struct {
 	first hlc.Timestamp // where the key's first span begins; zero if it has none
 	since hlc.Timestamp // the line has had its present state since this version
+	prior hlc.Timestamp // ... and priorState from this one until then; undoing an undo goes back there
 	head  hlc.Timestamp // the newest version that the sweep has seen, if any
-	// newest numbers the key's newest span in the backlog, if it is still there.
-	newest uint64
-	hash   uint64
-	check  uint32
-	state  state
+	hash  uint64
+	// newest numbers the key's newest span in the backlog, provided that since has not been saved.
+	newest            uint32
+	check             uint32
+	state, priorState state
 	// firstState is the state at first, which is usually a target and so the version most often asked about.
 	firstState state
 }
@@ -34,6 +35,8 @@ type table struct {
 	used            int
 	// evicted is a Bloom filter of the keys whose slots were dropped, or nil if none were.
 	evicted []uint64
+	// warmed keeps warm's loads from being optimized away.
+	warmed uint64
 }
 
 // evictedWords makes the filter 32 MiB, which is wrong for about 1 key in 70 once it holds 20 million.
@@ -50,6 +53,24 @@ func (t *table) reset(size int) { t.tags, t.slots, t.used = make([]uint8, size),
 func (t *table) check(key []byte) uint32 { return uint32(maphash.Bytes(t.checkSeed, key)) }
 
 func tagOf(hash uint64) uint8 { return uint8(hash>>56) | 1 }
+
+// warm loads the slots that some events are about to need. Here the cache misses overlap, where
+// taking the events would wait for each in turn.
+func (t *table) warm(events []event) {
+	var places [2 * eventsPerStep]uint64
+	n, mask := 0, uint64(len(t.tags)-1)
+	for i := range events {
+		places[n] = maphash.Bytes(t.seed, events[i].key) & mask
+		if n++; len(events[i].reads) > 0 {
+			reads := reader{buf: events[i].reads}
+			places[n] = maphash.Bytes(t.seed, reads.field()) & mask
+			n++
+		}
+	}
+	for _, i := range places[:n] {
+		t.warmed += uint64(t.tags[i]) + uint64(t.slots[i].first) + uint64(t.slots[i].state)
+	}
+}
 
 // find returns the key's slot, which is valid until the next add. If there is none, maybeEvicted
 // says whether the rows have to be asked.
@@ -79,6 +100,9 @@ func (t *table) add(key []byte, spans []span) *slot {
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
 		s.first, s.firstState, s.since, s.state = spans[0].from, spans[0].state, last.from, last.state
+	}
+	if n := len(spans); n > 1 {
+		s.prior, s.priorState = spans[n-2].from, spans[n-2].state
 	}
 	return t.place(s)
 }

@@ -5,10 +5,14 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // take applies one event. Everything that it read or followed has been taken before it.
 func (t *Trace) take(ctx context.Context, e *event) error {
+	if len(e.key) > recantpb.MaxKeyBytes {
+		return errMalformed
+	}
 	if e.kind&AfterCut != 0 {
 		t.progress.AfterCut++
 	}
@@ -21,8 +25,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 	if s != nil {
 		was = s.state
 	}
-	next := unsaved{from: e.version, state: was}
-	var because []byte
+	next := unsaved{from: e.version, state: was, key: e.key}
 	switch kind {
 	case Target:
 		t.progress.Targets++
@@ -33,6 +36,10 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 		next.state |= edited
 	case Overtaken:
 		next.state |= edited | overtaken
+	case Revertible:
+		next.state |= reverted
+	case AlreadyUndone:
+		next.state |= undone
 	case Revert, Undo:
 		if s == nil || s.first == 0 {
 			return nil
@@ -43,7 +50,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 		}
 		next.state, next.jumps, next.other = restored&^ofKey|was&ofKey, true, e.follows
 		if kind == Undo {
-			next.state &^= aimed // so the edits that follow need no span
+			next.state = next.state&^aimed | reverted // without aimed, the edits that follow need no span
 		}
 	case Edit, Overwrite:
 		causeKey, cause := e.key, e.follows
@@ -63,7 +70,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 			next.state |= tainted | flagged | unsettled
 			t.progress.LastFlag = e.version
 			if !was.has(flagged) {
-				because, next.other = causeKey, cause
+				next.because, next.other = causeKey, cause
 			}
 		}
 	default:
@@ -74,7 +81,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 		if s == nil {
 			s = t.table.add(e.key, nil)
 		}
-		t.begin(s, next, e.key, because)
+		t.begin(s, &next)
 	}
 	if s != nil && kind < Conflict {
 		s.head = e.version
@@ -83,16 +90,19 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 }
 
 // begin starts a new span for a key.
-func (t *Trace) begin(s *slot, next unsaved, key, because []byte) {
+func (t *Trace) begin(s *slot, next *unsaved) {
 	t.progress.move(s.state, next.state)
 	if s.first == 0 {
 		s.first, s.firstState = next.from, next.state
 	}
-	if (s.state^next.state)&^ofKey != 0 {
-		s.since = next.from
+	// Otherwise newest may be left over from an earlier backlog, and the rows have the line's state.
+	if s.since > t.saved.Through {
+		next.older = s.newest
 	}
-	next.older = s.newest
-	s.state, s.newest = next.state, t.backlog.add(next, key, because)
+	if (s.state^next.state)&^ofKey != 0 {
+		s.prior, s.priorState, s.since = s.since, s.state, next.from
+	}
+	s.state, s.newest = next.state, t.backlog.add(next)
 }
 
 // taintedRead returns the first of an event's declared reads that is tainted, or a zero version.
@@ -137,7 +147,7 @@ func (t *Trace) slotOf(key []byte) (*slot, error) {
 	if !maybeEvicted {
 		return s, nil
 	}
-	h, err := HistoryOf(t.rows, string(key), t.saved.Through)
+	h, err := historyOf(t.rows, t.packs, string(key), t.saved.Through)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +159,8 @@ func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, erro
 	switch {
 	case version >= s.since:
 		return s.state, nil
+	case version >= s.prior:
+		return s.priorState, nil
 	case version < s.first:
 		return 0, nil
 	case version == s.first:
@@ -161,7 +173,7 @@ func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, erro
 	h := t.histories[string(key)]
 	if h == nil {
 		var err error
-		if h, err = HistoryOf(t.rows, string(key), t.saved.Through); err != nil {
+		if h, err = historyOf(t.rows, t.packs, string(key), t.saved.Through); err != nil {
 			return 0, err
 		}
 		remember(t.histories, h.Key, h)

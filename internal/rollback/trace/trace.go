@@ -9,6 +9,7 @@ package trace
 
 import (
 	"context"
+	"iter"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/cluster"
@@ -48,11 +49,13 @@ type Config struct {
 	MaxKeys int
 	// MaxBacklogBytes bounds the spans that wait to be saved, give or take one round of batches.
 	MaxBacklogBytes int
+	// PackFrom is the fewest spans that are saved as a pack.
+	PackFrom int
 }
 
 const (
 	eventsPerStep = 64
-	rowsPerSave   = 16384
+	bytesPerSave  = 2 << 20
 	// maxUnsavedEvents bounds the sweeping that a crash can waste: a second or two.
 	maxUnsavedEvents = 4 << 20
 )
@@ -64,11 +67,13 @@ type Trace struct {
 	rows                     Rows
 	pacer                    Pacer
 	maxKeys, maxBacklogBytes int
+	packFrom                 int
 
 	// Invariant: the rows hold every span up to saved.Through, and the backlog all later ones.
 	progress, saved Progress
 	unsavedEvents   int
 	backlog         backlog
+	packs           []string // at least those that hold spans up to saved.Through
 	// table is nil while the trace is not in memory.
 	table     *table
 	histories map[string]*History // saved spans that were needed lately
@@ -80,7 +85,7 @@ func Open(c Config) (*Trace, error) {
 	saved, err := Checkpoint(c.Rows)
 	return &Trace{
 		groups: c.Groups, source: c.Source, rows: c.Rows, pacer: c.Pacer,
-		maxKeys: c.MaxKeys, maxBacklogBytes: c.MaxBacklogBytes,
+		maxKeys: c.MaxKeys, maxBacklogBytes: c.MaxBacklogBytes, packFrom: c.PackFrom,
 		progress: saved, saved: saved,
 	}, err
 }
@@ -112,6 +117,10 @@ func (t *Trace) load(ctx context.Context) error {
 			return err
 		}
 		t.progress.Through, t.saved.Through = start, start
+	}
+	var err error
+	if t.packs, err = listPacks(t.rows); err != nil {
+		return err
 	}
 	table := newTable()
 	for h, err := range Histories(t.rows, "", "", t.saved.Through) {
@@ -160,18 +169,23 @@ func (t *Trace) Advance(ctx context.Context, upTo hlc.Timestamp, moved func()) e
 }
 
 func (t *Trace) sweep(ctx context.Context, m *merger, watermark hlc.Timestamp) error {
-	for e := m.peek(); e.version <= watermark; e = m.peek() {
-		if t.unsavedEvents%eventsPerStep == 0 {
-			if err := t.pacer.Step(ctx); err != nil {
+	for room := make([]event, 0, eventsPerStep); m.peek().version <= watermark; {
+		if err := t.pacer.Step(ctx); err != nil {
+			return err
+		}
+		events := room
+		for len(events) < eventsPerStep && m.peek().version <= watermark {
+			events = append(events, *m.peek())
+			if err := m.pop(); err != nil {
 				return err
 			}
 		}
-		t.unsavedEvents++
-		if err := t.take(ctx, e); err != nil {
-			return err
-		}
-		if err := m.pop(); err != nil {
-			return err
+		t.table.warm(events)
+		t.unsavedEvents += len(events)
+		for i := range events {
+			if err := t.take(ctx, &events[i]); err != nil {
+				return err
+			}
 		}
 	}
 	t.progress.Through = watermark
@@ -212,18 +226,35 @@ func (t *Trace) Save(ctx context.Context) error {
 }
 
 func (t *Trace) saveBacklog(ctx context.Context) error {
+	if t.backlog.spans == 0 {
+		return nil
+	}
+	if t.backlog.spans < t.packFrom || len(t.packs) >= maxPacks {
+		return t.saveRows(ctx, loose(t.backlog.rows()))
+	}
+	pack := packName(t.saved.Through, t.progress.Through)
+	if err := t.saveRows(ctx, packed(pack, t.backlog.rows())); err != nil {
+		return err
+	}
+	t.packs = append(t.packs, pack)
+	return t.rows.Save(ctx, []store.Row{{Key: directoryRows + pack, Value: []byte{1}}})
+}
+
+func (t *Trace) saveRows(ctx context.Context, all iter.Seq[store.Row]) error {
 	var rows []store.Row
+	size := 0
 	save := func() error {
 		t.pacer.Pause()
 		full := rows
-		rows = nil
+		rows, size = nil, 0
 		return t.rows.Save(ctx, full)
 	}
-	for row := range t.backlog.rows() {
+	for row := range all {
 		if err := t.pacer.Step(ctx); err != nil {
 			return err
 		}
-		if rows = append(rows, row); len(rows) == rowsPerSave {
+		rows = append(rows, row)
+		if size += len(row.Key) + len(row.Value); size >= bytesPerSave {
 			if err := save(); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -38,6 +39,7 @@ func saveThrough(ctx context.Context, trace *Trace, upTo hlc.Timestamp) error {
 func checkList(t *testing.T, m *model, prefix, from string, asOf hlc.Timestamp) {
 	t.Helper()
 	var got, want []*recantpb.Conflict
+	outcomes := map[string]recantpb.Outcome{}
 	for h, err := range Histories(m, prefix, from, asOf) {
 		if err != nil {
 			t.Fatal(err)
@@ -45,12 +47,18 @@ func checkList(t *testing.T, m *model, prefix, from string, asOf hlc.Timestamp) 
 		if c := h.Conflict(asOf); c != nil {
 			got = append(got, c)
 		}
+		if outcome := h.Outcome(asOf); outcome != 0 {
+			outcomes[h.Key] = outcome
+		}
 	}
 	for _, key := range m.keys() {
 		if f := m.finding(key, asOf); f.conflict != nil && strings.HasPrefix(key, prefix) && key >= from {
 			want = append(want, f.conflict)
 			checkDetail(t, m, f, asOf)
 		}
+	}
+	if !maps.Equal(outcomes, m.outcomes(prefix, from, asOf)) {
+		t.Fatalf("as of %d the outcomes are\n%v, want\n%v", asOf, outcomes, m.outcomes(prefix, from, asOf))
 	}
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Fatalf("as of %d the list is\n%v, want\n%v", asOf, got, want)
@@ -67,7 +75,7 @@ func checkDetail(t *testing.T, m *model, want finding, asOf hlc.Timestamp) {
 	var flagged []hlc.Timestamp
 	for _, r := range h.Flagged(asOf) {
 		for _, e := range m.past(key, r.UpTo) {
-			if e.Version > r.After && !e.is(Target, Conflict, Overtaken) {
+			if e.Version > r.After && !e.is(Target) && !e.isDecision() {
 				flagged = append(flagged, e.Version)
 			}
 		}
@@ -90,6 +98,7 @@ func TestSweepMatchesModel(t *testing.T) {
 			if seed%10 == 0 {
 				config.MaxKeys = 1 + rng.IntN(4)
 			}
+			config.PackFrom = []int{0, 20, plenty}[seed/3%3]
 			m.failOneIn = 40 * rng.IntN(2)
 			trace := open(t, config)
 			for upTo := hlc.Timestamp(1); upTo < m.end; {
@@ -144,6 +153,54 @@ func TestHotKeyIsTwoSpans(t *testing.T) {
 	}
 }
 
+// Enough keys for many blocks and for the radix sort, with long shared prefixes, in packs that overlap.
+func TestPacksReadLikeLooseRows(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 3))
+	const end = 30_000
+	packs, plain := newWorld(3, 500, 0), newWorld(3, 500, 0)
+	targets := map[string]bool{}
+	for v := hlc.Timestamp(2); v <= end; v++ {
+		key := strings.Repeat("é/\x00", rng.IntN(6)) + fmt.Sprint(rng.IntN(1<<rng.IntN(14)))
+		e := &entry{Change: change.Change{Key: key, Version: v}, kind: []Kind{Target, Overwrite, Revert}[rng.IntN(3)]}
+		if e.kind == Target {
+			targets[key] = true
+		}
+		packs.add(e)
+		plain.add(e)
+	}
+	for w, packFrom := range map[*world]int{packs: 0, plain: plenty} {
+		config := w.config(200_000)
+		config.PackFrom = packFrom
+		if err := saveThrough(t.Context(), open(t, config), end); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if names, err := listPacks(packs); len(names) < 3 || packs.rows.Len() > plain.rows.Len()/20 || err != nil {
+		t.Fatalf("%d packs in %d rows, against %d loose rows; %v", len(names), packs.rows.Len(), plain.rows.Len(), err)
+	}
+	read := func(w *world, prefix, from string) (keys, spans []string) {
+		for h, err := range Histories(w, prefix, from, end) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			keys, spans = append(keys, h.Key), append(spans, fmt.Sprint(h))
+		}
+		return keys, spans
+	}
+	all := slices.Sorted(maps.Keys(targets))
+	if keys, _ := read(packs, "", ""); !slices.Equal(keys, all) {
+		t.Fatalf("the packs have %d keys, want the %d targeted ones in order", len(keys), len(all))
+	}
+	for range 40 {
+		key := all[rng.IntN(len(all))]
+		prefix, from := key[:rng.IntN(len(key)+1)], key[:rng.IntN(len(key)+1)]
+		_, got := read(packs, prefix, from)
+		if _, want := read(plain, prefix, from); len(want) == 0 || !slices.Equal(got, want) {
+			t.Fatalf("with the prefix %q from %q, the packs' %d histories are not the loose rows' %d", prefix, from, len(got), len(want))
+		}
+	}
+}
+
 // canned is a source whose batches were encoded beforehand, by group and start.
 type canned struct {
 	*world
@@ -173,9 +230,13 @@ func FuzzEvents(f *testing.F) {
 func FuzzRows(f *testing.F) {
 	row := encodeRun([]byte("k"), []span{{from: 5, state: flagged, because: change.Ref{Key: "j", Version: 2}}, {from: 9, jumps: true, restores: 5}})
 	f.Add(row.Key, row.Value)
+	for block := range packed("p", func(yield func(name, value []byte) bool) { yield([]byte(row.Key), row.Value) }) {
+		f.Add(block.Key, block.Value)
+	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		w := newWorld(1, 0, 0)
 		w.rows.Set(key, value)
+		w.rows.Set(directoryRows+"p", []byte{1})
 		for h, err := range Histories(w, "", "", hlc.Max) {
 			if err == nil && len(h.Flagged(hlc.Max)) > len(h.spans) {
 				t.Errorf("%+v has more flagged ranges than spans", h)

@@ -88,10 +88,20 @@ func (rs *records) next() bool {
 	return !rs.r.Failed()
 }
 
-// appendRecord appends the raw block's record for version, if it has one.
-func appendRecord(dst, raw []byte, version hlc.Timestamp) ([]byte, bool) {
-	// Every read runs this loop over half a block, so it does not go through records.
-	for at := hlc.Timestamp(0); len(raw) > 0 && at < version; {
+// bookmark is a place between two records of a raw block. The zero value is its start.
+type bookmark struct {
+	after  hlc.Timestamp // the version of the record before
+	offset int
+}
+
+// appendRecord appends the raw block's record for version, if it has one. It starts from the
+// bookmark if it can, and moves it to that record, so reading a block in order passes over it once.
+func appendRecord(dst, block []byte, version hlc.Timestamp, mark *bookmark) ([]byte, bool) {
+	if mark.after >= version {
+		*mark = bookmark{}
+	}
+	// A random read runs this loop over half a block, so it does not go through records.
+	for at, raw := mark.after, block[mark.offset:]; len(raw) > 0 && at < version; {
 		gap, n := binary.Uvarint(raw)
 		if n <= 0 {
 			break
@@ -100,10 +110,11 @@ func appendRecord(dst, raw []byte, version hlc.Timestamp) ([]byte, bool) {
 		if m <= 0 || length > uint64(len(raw)-n-m) {
 			break
 		}
-		if at, raw = at+hlc.Timestamp(gap), raw[n+m:]; at == version {
-			return append(dst, raw[:length]...), true
+		if at+hlc.Timestamp(gap) == version {
+			*mark = bookmark{at, len(block) - len(raw)}
+			return append(dst, raw[n+m:][:length]...), true
 		}
-		raw = raw[length:]
+		at, raw = at+hlc.Timestamp(gap), raw[n+m:][length:]
 	}
 	return dst, false
 }

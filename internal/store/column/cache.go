@@ -32,6 +32,7 @@ type cacheSet struct {
 	used   [cacheWays]bool // read since the hand last passed
 	ids    [cacheWays]blockID
 	blocks [cacheWays][]byte
+	marks  [cacheWays]bookmark
 }
 
 // NewCache returns a cache of about totalBytes, for blocks of up to slotBytes.
@@ -58,7 +59,7 @@ func (c *Cache) get(dst []byte, id blockID, version hlc.Timestamp) (_ []byte, fo
 	for way := range set.ids {
 		if set.ids[way] == id {
 			set.used[way] = true
-			dst, found = appendRecord(dst, set.blocks[way], version)
+			dst, found = appendRecord(dst, set.blocks[way], version, &set.marks[way])
 			return dst, found, true
 		}
 	}
@@ -84,5 +85,5 @@ func (c *Cache) put(id blockID, raw []byte) {
 		end := int(c.allocated.Add(int64(c.slotBytes)))
 		set.blocks[way] = c.memory[end-c.slotBytes : end : end]
 	}
-	set.ids[way], set.blocks[way] = id, append(set.blocks[way][:0], raw...)
+	set.ids[way], set.marks[way], set.blocks[way] = id, bookmark{}, append(set.blocks[way][:0], raw...)
 }

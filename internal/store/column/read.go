@@ -98,7 +98,7 @@ func (c *Column) Get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, e
 }
 
 func (c *Column) get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, err error) {
-	p, err := c.locate(version, func(raw []byte) { dst, found = appendRecord(dst, raw, version) })
+	p, err := c.locate(version, func(raw []byte) { dst, found = appendRecord(dst, raw, version, &bookmark{}) })
 	if err != nil || p.seg == nil {
 		return dst, found, err
 	}
@@ -113,7 +113,7 @@ func (c *Column) get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, e
 		return dst, false, err
 	}
 	c.opts.Cache.put(p.id, raw)
-	dst, found = appendRecord(dst, raw, version)
+	dst, found = appendRecord(dst, raw, version, &bookmark{})
 	return dst, found, nil
 }
 

@@ -78,13 +78,12 @@ type account struct {
 	lastUsed time.Time
 }
 
-// New returns a budget of at most half the process's cores.
-func New() *Budget {
-	cores := runtime.GOMAXPROCS(0)
+// New returns a budget of at most half the node's cores.
+func New(cores int) *Budget {
 	b := &Budget{slots: max(1, cores/2), accounts: map[accountKey]*account{}}
 	b.share.total, b.share.spare = float64(cores), mostSpare/2
 	b.share.adjust(false, 0)
-	b.bulk.slots, b.bulk.queues = max(1, cores*2/3), map[string]*bulkQueue{}
+	b.bulk.slots, b.bulk.queues = cores, map[string]*bulkQueue{}
 	return b
 }
 

@@ -31,7 +31,7 @@ func work(t *testing.T, b *Budget, keys ...accountKey) []time.Duration {
 }
 
 func fixed(cores float64) *Budget {
-	b := New()
+	b := New(2)
 	b.slots, b.share.cores, b.share.adjusting = 1, cores, true
 	return b
 }
@@ -75,7 +75,7 @@ func TestTheShareFollowsPressureBetweenItsBounds(t *testing.T) {
 
 func TestBatchesPastTheQueuesBoundAreRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, release := New(), make(chan struct{})
+		b, release := New(2), make(chan struct{})
 		for range b.bulk.slots * (1 + maxBulkWaiting) {
 			go func() {
 				if err := b.Bulk(t.Context(), func() error { <-release; return nil }); err != nil {

@@ -13,7 +13,7 @@ import (
 
 func TestARunawayJobDelaysAndDisplacesOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, release := New(), make(chan struct{})
+		b, release := New(2), make(chan struct{})
 		b.bulk.slots = 1
 		var order strings.Builder
 		var refused sync.Map
@@ -46,7 +46,7 @@ func TestARunawayJobDelaysAndDisplacesOnlyItself(t *testing.T) {
 
 func TestAbandonedTurnsLoseNoSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, random := New(), rand.New(rand.NewPCG(1, 1))
+		b, random := New(2), rand.New(rand.NewPCG(1, 1))
 		b.bulk.slots = 2
 		var running atomic.Int32
 		var batches sync.WaitGroup

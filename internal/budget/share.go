@@ -15,11 +15,11 @@ const (
 )
 
 // floors are the parts of the node's cores that each class keeps under any pressure, while it has work.
-var floors = [...]float64{Query: 0.03, Rollback: 0.09, Export: 0.04, Copy: 0.1, Upkeep: 0.005}
+var floors = [...]float64{Query: 0.04, Rollback: 0.13, Export: 0.06, Copy: 0.15, Upkeep: 0.005}
 
 // share is the allowance: the floors of the classes that have work, and a spare part that follows the pressure.
 type share struct {
-	// cores is the allowance, out of the process's total.
+	// cores is the allowance, out of the node's total.
 	cores, total float64
 	spare        float64
 	adjusting    bool

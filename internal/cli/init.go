@@ -57,7 +57,7 @@ func memberFlag(flags *pflag.FlagSet, members *[]cluster.Node) {
 func shapeFlags(flags *pflag.FlagSet, shards, replicas, groups *int) {
 	countFlag(flags, shards, "shards", "the `number` of shards (default 512)")
 	countFlag(flags, replicas, "replicas", "the `number` of copies of each shard (default 3)")
-	countFlag(flags, groups, "groups", "the `number` of replicated logs that the shards share (default 4 a node)")
+	countFlag(flags, groups, "groups", "the `number` of replicated logs that the shards share (default 2 a node)")
 }
 
 // countFlag takes a positive number. Left out, it stays zero, which selects the default.

@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -17,9 +17,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
-
-// gcPercent spaces out the collector's cycles. The caches lie outside the heap, so it is small.
-const gcPercent = 300
 
 func (a *app) nodeCommand() *cobra.Command {
 	var o node.Options
@@ -38,6 +35,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		o.CacheBytes, err = parseBytes(text)
 		return err
 	})
+	countFlag(flags, &o.Cores, "cores", "the `number` of cores that are this node's to use (default all)")
 	var joining joinFlags
 	joining.bind(cmd)
 	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour")
@@ -49,9 +47,8 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		if a.json {
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
 		}
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(gcPercent)
-		}
+		o.Cores = cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
+		node.TuneProcess(o.Cores)
 		if o.CacheBytes == 0 {
 			var err error
 			if o.CacheBytes, err = node.DefaultCacheBytes(1); err != nil {

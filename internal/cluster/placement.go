@@ -20,7 +20,7 @@ const (
 	MaxShards       = 4096
 	DefaultReplicas = 3
 	// groupsPerNode is enough to spread a lost node's leaders, and few enough that writes share entries.
-	groupsPerNode = 4
+	groupsPerNode = 2
 	// DefaultReplaceAfter outlasts a reboot.
 	DefaultReplaceAfter = 5 * time.Minute
 	// MaxNodes counts removed nodes too.

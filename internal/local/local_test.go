@@ -196,7 +196,6 @@ func TestCoresHoldAcrossARestart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("affinity is for Linux")
 	}
-	t.Setenv("GOMAXPROCS", "")
 	allowed := func(pid any) string {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%v/status", pid))
 		must(t, err)
@@ -209,10 +208,10 @@ func TestCoresHoldAcrossARestart(t *testing.T) {
 	must(t, err)
 	must(t, errors.Join(c.Kill("n1"), c.Start(t.Context(), "n1", 0)))
 
-	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", c.Nodes[0].PID))
+	arguments, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.Nodes[0].PID))
 	must(t, err)
-	if got := allowed(c.Nodes[0].PID); got != core || !strings.Contains(string(environment), "GOMAXPROCS=2\x00") {
-		t.Errorf("the node has the cores %s, want %s with GOMAXPROCS=2", got, core)
+	if got := allowed(c.Nodes[0].PID); got != core || !strings.Contains(string(arguments), "--cores=1\x00") {
+		t.Errorf("the node has the cores %s, want %s with --cores=1", got, core)
 	}
 	if got := allowed("self"); got != ours {
 		t.Errorf("the caller's cores went from %s to %s", ours, got)

@@ -117,16 +117,14 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 		return nil, err
 	}
 	args := []string{"node", "--dir", filepath.Join(c.Dir, name), fmt.Sprint("--cache=", cache)}
+	if cores > 0 {
+		args = append(args, fmt.Sprint("--cores=", (cores+len(c.Nodes)-1)/len(c.Nodes)))
+	}
 	if clockOffset != 0 {
 		args = append(args, "--clock-offset="+clockOffset.String())
 	}
 	cmd = exec.Command(binary, append(args, c.launch.NodeArgs...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if cores > 0 && os.Getenv("GOMAXPROCS") == "" {
-		// Each node would otherwise spin on all the shared cores. The extra one absorbs bursts.
-		share := (cores + len(c.Nodes) - 1) / len(c.Nodes)
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", share+1))
-	}
 	return cmd, nil
 }
 

@@ -100,7 +100,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 
 func (n *node) assemble(st *store.Store) error {
 	layout, self := n.identity.Layout, n.identity.Self
-	clock, background := hlc.NewClock(), budget.New()
+	clock, background := hlc.NewClock(), budget.New(n.Cores)
 	n.wall.reload()
 	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, Dial: n.Dial, Log: n.Log})
 	if err != nil {

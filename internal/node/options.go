@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,9 @@ type Options struct {
 	// ClockOffset makes the node's wall clock wrong, for drills. A file named clock-offset in Dir
 	// that holds a duration takes its place while the node runs.
 	ClockOffset time.Duration
-	CacheBytes  int64
+	// Cores sizes the budget for batches and background work. Zero means all.
+	Cores      int
+	CacheBytes int64
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
 	Log    *slog.Logger
@@ -45,7 +48,7 @@ type Options struct {
 }
 
 func (o Options) withDefaults() Options {
-	o.Log = cmp.Or(o.Log, slog.Default())
+	o.Log, o.Cores = cmp.Or(o.Log, slog.Default()), cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
 	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, "/dev/shm")
 	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -33,7 +34,7 @@ func layoutOf(t testing.TB, nodes, zones, replicas, groups int) *cluster.Layout 
 	for i := range nodes {
 		members = append(members, node(i+1, i%zones, i))
 	}
-	l, err := cluster.NewLayout(members, cluster.MaxShards, replicas, groups)
+	l, err := cluster.NewLayout(members, cluster.MaxShards, replicas, cmp.Or(groups, 4*len(members)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,7 +48,7 @@ func StartWith(t testing.TB, nodes int, create node.InitFunc) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, Dir: t.TempDir(), marks: vfs.NewMem(), running: make([]*process, nodes)}
 	addresses := freeAddresses(t, 3*nodes)
-	options := node.InitOptions{Dir: c.Dir}
+	options := node.InitOptions{Dir: c.Dir, Groups: 4 * nodes} // more than the default, so that a node leads several
 	for i := range nodes {
 		options.Nodes = append(options.Nodes,
 			cluster.Node{Name: fmt.Sprint("n", i+1), HTTP: addresses[3*i], GRPC: addresses[3*i+1], Peer: addresses[3*i+2]})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -91,7 +92,7 @@ func (l *link) watch() {
 
 func (l *link) expect() {
 	if l.owed.Add(1) == 1 {
-		signal(l.busy)
+		wait.Nudge(l.busy)
 	}
 }
 
@@ -129,11 +130,4 @@ func lostCode(sent bool) Code {
 		return CodeOutcomeUnknown
 	}
 	return CodeUnavailable
-}
-
-func signal(ch chan<- struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -101,7 +102,7 @@ func (l *link) submit(p *part) {
 	l.expect()
 	q.parts = append(q.parts, p)
 	if len(q.parts) == 1 {
-		signal(s.wake)
+		wait.Nudge(s.wake)
 	}
 }
 
@@ -240,7 +241,7 @@ func (s *stream) finish(id uint64) []*part {
 	delete(s.pending, id)
 	req.from.inFlight--
 	if len(req.from.parts) > 0 {
-		signal(s.wake)
+		wait.Nudge(s.wake)
 	}
 	return req.parts
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cursor"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -58,9 +59,7 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 		if len(changes) > 0 || left <= 0 {
 			return &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes, Cursor: cursor.Encode(position, queryBytes)}, nil
 		}
-		select {
-		case <-time.After(min(pause, left)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, min(pause, left)) {
 			return nil, ctx.Err()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -54,10 +55,7 @@ func (a *app) followChanges(ctx context.Context, c *client.Client, query *recant
 				return page[*recantpb.Change]{rows: reply.GetChanges(), cursor: next}, err
 			}
 			a.notef("Still trying: %s", err.Error())
-			select {
-			case <-time.After(feedPause):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, feedPause)
 		}
 	}
 	err := printList(a, o, l)

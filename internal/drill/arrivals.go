@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 // crew runs goroutines until the first error, which ends the drill.
@@ -44,10 +46,7 @@ func (c *crew) finish() error {
 // sleep waits for d, or returns why ctx ended.
 func sleep(ctx context.Context, d time.Duration) error {
 	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
+		wait.Sleep(ctx, d)
 	}
 	return context.Cause(ctx)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -134,7 +135,7 @@ func (c *replicaCheck) digest(ctx context.Context, at store.Place, upTo hlc.Time
 			at, found, failures = placeOf(d.End), found.plus(tallyOf(d)), 0
 			continue
 		}
-		if failures++; failures == replicaAttempts || !sleep(ctx, replicaPause) {
+		if failures++; failures == replicaAttempts || !wait.Sleep(ctx, replicaPause) {
 			return at, found, err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -111,7 +112,7 @@ func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidence
 
 // Run compares until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
-	for pause := firstComparisonAfter; sleep(ctx, pause); pause = min(2*pause, compareEvery) {
+	for pause := firstComparisonAfter; wait.Sleep(ctx, pause); pause = min(2*pause, compareEvery) {
 		for _, r := range w.host.Replicas() {
 			if stamp := r.Store().Applied().Stamp; stamp != 0 && !r.Store().Damaged() && ctx.Err() == nil {
 				w.compare(ctx, r, stamp)
@@ -177,19 +178,9 @@ func (w *Watch) majorityChain(ctx context.Context, g cluster.GroupID, stamp hlc.
 		if chain, ok := majority(w.ask(ctx, g, members, stamp), len(members)); ok {
 			return chain, nil
 		}
-		if !sleep(ctx, replicaPause) {
+		if !wait.Sleep(ctx, replicaPause) {
 			break
 		}
 	}
 	return store.Hash{}, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no majority of the replicas of %s answers with one hash chain", w.router.Layout().Describe(g))
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -63,9 +64,7 @@ func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
 		return recantpb.Invalidf("%s (%s) is in the future", t, min(t, Max).Time().Format(time.RFC3339Nano))
 	}
 	for t > c.Now() {
-		select {
-		case <-time.After(min(time.Duration(t-c.agreed()), maxLead)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, min(time.Duration(t-c.agreed()), maxLead)) {
 			return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
 		}
 	}

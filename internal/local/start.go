@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -161,9 +162,7 @@ func poll(ctx context.Context, limit time.Duration, check func() (done bool, err
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %v: %w", limit, err)
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollEvery) {
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -100,10 +101,8 @@ func (s *Service) recordWithin(ctx context.Context, c Caller, w *recantpb.Write,
 		if !isTransient(err) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, recordRetryGap) {
 			return err
-		case <-time.After(recordRetryGap):
 		}
 	}
 }

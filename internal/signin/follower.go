@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -96,10 +97,7 @@ func (f *Follower) Informed() bool { return f.informed.Load() }
 
 func (f *Follower) refresh() error {
 	p := f.next.Load()
-	select {
-	case f.hurry <- struct{}{}:
-	default:
-	}
+	wait.Nudge(f.hurry)
 	<-p.done
 	return p.err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -120,9 +121,7 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 // as a barrier before then would move the clocks.
 func (s *Source) pass(ctx context.Context, r *replica.Replica, cut hlc.Timestamp) error {
 	for now := s.router.Clock().Now(); now <= cut; now = s.router.Clock().Now() {
-		select {
-		case <-time.After(time.Duration(cut + 1 - now)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, time.Duration(cut+1-now)) {
 			return ctx.Err()
 		}
 	}

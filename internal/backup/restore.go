@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 
-	"github.com/harbor-mutual/recant/internal/backup/shelf"
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -111,7 +111,7 @@ func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Prog
 			return nil, "", err
 		}
 	}
-	return layout, token, shelf.SyncDir(dir)
+	return layout, token, durable.SyncDir(vfs.Default, dir)
 }
 
 // fill gives all of a group's replicas the same entries, so they start level.

@@ -9,7 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -88,13 +91,5 @@ func (f *feedOptions) save(cursor string) error {
 	if f.cursorFile == "" {
 		return nil
 	}
-	file, err := os.Create(f.cursorFile + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(cursor + "\n")
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), f.cursorFile)
+	return durable.Replace(vfs.Default, f.cursorFile, []byte(cursor+"\n"))
 }

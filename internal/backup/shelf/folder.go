@@ -8,6 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/durable"
 )
 
 // partialPrefix begins the name of a file that is still being written.
@@ -33,7 +37,7 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return SyncDir(section)
+	return durable.SyncDir(vfs.Default, section)
 }
 
 // makeDir is os.MkdirAll, made durable.
@@ -44,16 +48,7 @@ func makeDir(dir string) error {
 	if err := makeDir(filepath.Dir(dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(dir, 0o700), SyncDir(filepath.Dir(dir)))
-}
-
-// SyncDir makes the names in a folder durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(os.MkdirAll(dir, 0o700), durable.SyncDir(vfs.Default, filepath.Dir(dir)))
 }
 
 func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error) {

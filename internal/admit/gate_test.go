@@ -44,7 +44,9 @@ func TestLeakedConnectionsAreTheOnesClosed(t *testing.T) {
 		}
 		newcomer := accept(t, g, "")
 		accept(t, g, leaker)
-		if cut(staff) || cut(newcomer) || !cut(oldest) || g.Conns() > g.maxConns || g.Conns() < g.maxConns-g.maxConns/64-1 {
+		// The 1,204 are 204 too many, and each shedding closes the one excess and a 64th of the limit.
+		const wantShed = 13 * (1 + 1000/64)
+		if cut(staff) || cut(newcomer) || !cut(oldest) || g.Shed() != wantShed || g.Conns() != 1204-wantShed {
 			t.Errorf("with %q leaking, %d are open; closed: staff %v, a newcomer %v, the oldest leak %v", leaker, g.Conns(), cut(staff), cut(newcomer), cut(oldest))
 		}
 	}

@@ -1,5 +1,5 @@
 // Package recantpb is Recant's gRPC contract: the generated messages and service, and the few
-// rules that clients and nodes must agree on (limits, errors and the hash from key to shard).
+// rules that clients and nodes must agree on (limits, text, errors and the hash from key to shard).
 package recantpb
 
 //go:generate ../scripts/protoc.sh

@@ -22,8 +22,5 @@ const (
 	MaxPageBytes    = 8 << 20
 )
 
-// SystemPrefix begins the keys that belong to the system.
-const SystemPrefix = "_"
-
 // MaxFeedWaitMs is the longest that a call to the change feed waits for a change.
 const MaxFeedWaitMs = 10_000

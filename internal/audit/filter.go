@@ -48,7 +48,7 @@ func (m *Matcher) Matches(c *change.Change) bool {
 	return (len(m.actors) == 0 || m.actors[c.Actor]) && (len(m.keys) == 0 || m.keys[c.Key]) &&
 		(m.Via == "" || m.Via == c.Via) && (m.Run == "" || m.Run == c.Run) && (m.Rollback == "" || m.Rollback == c.Rollback) &&
 		strings.HasPrefix(c.Key, m.Prefix) &&
-		(len(m.keys) > 0 || m.Prefix != "" || !strings.HasPrefix(c.Key, recantpb.SystemPrefix))
+		(len(m.keys) > 0 || m.Prefix != "" || !recantpb.IsSystemKey(c.Key))
 }
 
 // Groups returns the groups that can hold a match.

@@ -53,7 +53,7 @@ func (s *Service) PreviewRollback(ctx context.Context, c Caller, req *recantpb.P
 // checkConflictFilter accepts nil.
 func checkConflictFilter(f *recantpb.ConflictFilter) error {
 	named := func(maxBytes int) func(string) error {
-		return func(name string) error { return checkRequired("a name", name, maxBytes) }
+		return func(name string) error { return recantpb.CheckRequired("a name", name, maxBytes) }
 	}
 	return cmp.Or(
 		checkPrefix(f.GetPrefix()), checkEnum("kind", f.GetKind(), recantpb.ConflictKind_name),
@@ -134,7 +134,7 @@ func (s *Service) CreateResolution(ctx context.Context, c Caller, req *recantpb.
 }
 
 func checkJob(id, job string) error {
-	return cmp.Or(checkRollbackID(id), checkRequired("the resolution's ID", job, recantpb.MaxNameBytes))
+	return cmp.Or(checkRollbackID(id), recantpb.CheckRequired("the resolution's ID", job, recantpb.MaxNameBytes))
 }
 
 // reachableResolution returns a job's status if its filter lies within the caller's prefixes.

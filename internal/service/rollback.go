@@ -159,7 +159,7 @@ func (s *Service) GetConflict(ctx context.Context, c Caller, req *recantpb.GetCo
 // SetSuspension makes every shard refuse an actor's writes, or lifts that.
 func (s *Service) SetSuspension(ctx context.Context, c Caller, req *recantpb.SetSuspensionRequest) (*recantpb.Suspension, error) {
 	return serve(ctx, s, c, rule{name: "set_suspension", anyOf: operators, changes: true}, func() (*recantpb.Suspension, error) {
-		err := cmp.Or(c.checkUnlimited("a suspension"), checkRequired("the actor", req.Actor, recantpb.MaxNameBytes), checkReason(req.Reason))
+		err := cmp.Or(c.checkUnlimited("a suspension"), recantpb.CheckRequired("the actor", req.Actor, recantpb.MaxNameBytes), checkReason(req.Reason))
 		if err != nil {
 			return nil, err
 		}

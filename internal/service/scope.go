@@ -48,7 +48,7 @@ func (c Caller) checkUnlimited(what string) error {
 
 // checkSystemRead keeps the records of rollbacks and tokens from those who may only read records.
 func (c Caller) checkSystemRead(keyOrPrefix string) error {
-	if isSystem(keyOrPrefix) && !c.claims.Has(auth.Auditor) && !c.claims.Has(auth.Operator) {
+	if recantpb.IsSystemKey(keyOrPrefix) && !c.claims.Has(auth.Auditor) && !c.claims.Has(auth.Operator) {
 		return forbiddenf("keys that begin with %q belong to the system; reading them needs the role auditor or operator", recantpb.SystemPrefix)
 	}
 	return nil

@@ -34,7 +34,7 @@ func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequ
 }
 
 func (s *Service) issuedToken(ctx context.Context, id string) (token tokenRecord, err error) {
-	if err := checkText("the id", id, recantpb.MaxNameBytes); err != nil {
+	if err := recantpb.CheckText("the id", id, recantpb.MaxNameBytes); err != nil {
 		return token, err
 	}
 	record, err := s.systemRead(ctx, tokenKeyPrefix+id)
@@ -75,15 +75,15 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 func (c Caller) providerOf(req *recantpb.Provider) (*auth.Provider, error) {
 	p := &auth.Provider{Issuer: req.Issuer, Audience: req.Audience, SubjectClaim: req.SubjectClaim, SubjectPrefix: req.SubjectPrefix}
 	err := cmp.Or(
-		checkRequired("the issuer", p.Issuer, recantpb.MaxKeyBytes), auth.CheckProviderURL(p.Issuer),
-		checkRequired("the audience", p.Audience, recantpb.MaxNameBytes),
-		checkText("subject_claim", p.SubjectClaim, recantpb.MaxNameBytes), checkText("subject_prefix", p.SubjectPrefix, recantpb.MaxNameBytes),
+		recantpb.CheckRequired("the issuer", p.Issuer, recantpb.MaxKeyBytes), auth.CheckProviderURL(p.Issuer),
+		recantpb.CheckRequired("the audience", p.Audience, recantpb.MaxNameBytes),
+		recantpb.CheckText("subject_claim", p.SubjectClaim, recantpb.MaxNameBytes), recantpb.CheckText("subject_prefix", p.SubjectPrefix, recantpb.MaxNameBytes),
 		require(len(req.Rules) > 0, "a provider needs at least one rule"),
 		checkEach("rules", req.Rules, maxRules, func(r *recantpb.RoleRule) error {
 			roles, err := auth.ParseRoles(r.Roles)
 			p.Rules = append(p.Rules, auth.Rule{Claim: r.Claim, Value: r.Value, Roles: roles, Prefixes: r.Prefixes})
 			return cmp.Or(err, require(len(roles) > 0, "a rule needs at least one role"),
-				checkRequired("the claim", r.Claim, recantpb.MaxNameBytes), checkRequired("the value", r.Value, recantpb.MaxNameBytes),
+				recantpb.CheckRequired("the claim", r.Claim, recantpb.MaxNameBytes), recantpb.CheckRequired("the value", r.Value, recantpb.MaxNameBytes),
 				checkEach("prefixes", r.Prefixes, maxPrefixes, c.checkGrantedPrefix))
 		}),
 	)

@@ -67,7 +67,7 @@ func (c Caller) grantOf(req *recantpb.IssueTokenRequest) (auth.Grant, error) {
 }
 
 func (c Caller) checkGrantedPrefix(prefix string) error {
-	return cmp.Or(checkRequired("a prefix", prefix, recantpb.MaxKeyBytes), c.checkKey(prefix))
+	return cmp.Or(recantpb.CheckRequired("a prefix", prefix, recantpb.MaxKeyBytes), c.checkKey(prefix))
 }
 
 // systemWrite returns a write that puts one of the caller's operations in history.

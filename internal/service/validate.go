@@ -2,8 +2,6 @@ package service
 
 import (
 	"cmp"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -22,39 +20,23 @@ func about(what string, err error) error {
 	return &recantpb.Error{Code: e.Code, Message: what + ": " + e.Message, RetryAfterMs: e.RetryAfterMs}
 }
 
-// checkText checks text that may be empty. The gRPC codec leaves UTF-8 to be checked here.
-func checkText(what, text string, maxBytes int) error {
-	switch {
-	case len(text) > maxBytes:
-		return recantpb.Invalidf("%s is %d bytes, and the limit is %d", what, len(text), maxBytes)
-	case !utf8.ValidString(text):
-		return recantpb.Invalidf("%s is not UTF-8: %.40q", what, text)
-	}
-	return nil
+func checkKey(key string) error { return recantpb.CheckRequired("the key", key, recantpb.MaxKeyBytes) }
+
+func checkPrefix(prefix string) error {
+	return recantpb.CheckText("the prefix", prefix, recantpb.MaxKeyBytes)
 }
-
-func checkRequired(what, text string, maxBytes int) error {
-	if text == "" {
-		return recantpb.Invalidf("%s is missing or empty", what)
-	}
-	return checkText(what, text, maxBytes)
-}
-
-func checkKey(key string) error { return checkRequired("the key", key, recantpb.MaxKeyBytes) }
-
-func checkPrefix(prefix string) error { return checkText("the prefix", prefix, recantpb.MaxKeyBytes) }
 
 func checkReason(reason string) error {
-	return checkText("the reason", reason, recantpb.MaxReasonBytes)
+	return recantpb.CheckText("the reason", reason, recantpb.MaxReasonBytes)
 }
 
 func checkRollbackID(id string) error {
-	return checkRequired("the rollback's ID", id, recantpb.MaxNameBytes)
+	return recantpb.CheckRequired("the rollback's ID", id, recantpb.MaxNameBytes)
 }
 
 // checkActor refuses names that could pass for another in a list, or could not travel in a header.
 func checkActor(what, name string) error {
-	if err := checkRequired(what, name, recantpb.MaxNameBytes); err != nil {
+	if err := recantpb.CheckRequired(what, name, recantpb.MaxNameBytes); err != nil {
 		return err
 	}
 	if !auth.IsName(name) {
@@ -98,8 +80,6 @@ func checkEnum[E ~int32](what string, value E, names map[int32]string) error {
 	return nil
 }
 
-func isSystem(key string) bool { return strings.HasPrefix(key, recantpb.SystemPrefix) }
-
 // filter is what an audit and a selector have in common.
 type filter interface {
 	GetActors() []string
@@ -114,11 +94,11 @@ type filter interface {
 func (c Caller) checkFilter(f filter) error {
 	return cmp.Or(
 		checkEach("actors", f.GetActors(), recantpb.MaxBatchItems, func(actor string) error {
-			return checkRequired("the actor", actor, recantpb.MaxNameBytes)
+			return recantpb.CheckRequired("the actor", actor, recantpb.MaxNameBytes)
 		}),
-		checkText("via", f.GetVia(), recantpb.MaxNameBytes),
-		checkText("the run", f.GetRun(), recantpb.MaxNameBytes),
-		checkText("the rollback's ID", f.GetRollback(), recantpb.MaxNameBytes),
+		recantpb.CheckText("via", f.GetVia(), recantpb.MaxNameBytes),
+		recantpb.CheckText("the run", f.GetRun(), recantpb.MaxNameBytes),
+		recantpb.CheckText("the rollback's ID", f.GetRollback(), recantpb.MaxNameBytes),
 		checkEach("keys", f.GetKeys(), recantpb.MaxBatchItems, c.checkKey),
 		checkPrefix(f.GetPrefix()),
 	)

@@ -63,13 +63,13 @@ func (c Caller) prepare(w *recantpb.Write) error {
 	if w == nil {
 		return recantpb.Invalidf("the write is malformed")
 	}
-	if isSystem(w.Key) {
+	if recantpb.IsSystemKey(w.Key) {
 		return recantpb.Invalidf("keys that begin with %q belong to the system, and cannot be written", recantpb.SystemPrefix)
 	}
 	err := cmp.Or(
 		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w),
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
-		checkText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
+		recantpb.CheckText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
 	)
 	if err != nil {
 		return err

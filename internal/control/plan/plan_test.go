@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -34,7 +33,7 @@ func layoutOf(t testing.TB, nodes, zones, replicas, groups int) *cluster.Layout 
 	for i := range nodes {
 		members = append(members, node(i+1, i%zones, i))
 	}
-	l, err := cluster.NewLayout(members, cluster.MaxShards, replicas, cmp.Or(groups, 4*len(members)))
+	l, err := cluster.NewLayout(members, cluster.MaxShards, replicas, groups)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -236,7 +235,7 @@ func TestTheControlGroupGrowsAndShrinksWithTheCluster(t *testing.T) {
 }
 
 func TestHotGroupsArePulledApart(t *testing.T) {
-	w := newWorld(t, 6, 6, 3, 0)
+	w := newWorld(t, 6, 6, 3, 24)
 	w.weights = map[cluster.GroupID]int{0: 4, 6: 4, 12: 4} // all led by one node
 	w.settle()
 	if a, b, c := w.Groups[0][0], w.Groups[6][0], w.Groups[12][0]; a == b || b == c || a == c {

@@ -25,17 +25,6 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func dial(t testing.TB, cluster *nodetest.Cluster) *client.Client {
-	config := client.Config{Token: cluster.Token, RetryFor: time.Minute}
-	for _, node := range cluster.Layout.Nodes {
-		config.Addrs = append(config.Addrs, node.GRPC)
-	}
-	c, err := client.Dial(t.Context(), config)
-	check(t, err)
-	t.Cleanup(func() { _ = c.Close() })
-	return c
-}
-
 func write(t testing.TB, c *client.Client, writes ...client.Write) {
 	t.Helper()
 	for _, result := range c.Write(t.Context(), writes) {
@@ -56,7 +45,7 @@ func audit(t testing.TB, c *client.Client, query *pb.AuditRequest) (changes []*p
 }
 
 func TestRowsShowWhatChanged(t *testing.T) {
-	c := dial(t, nodetest.Start(t, 3))
+	c := nodetest.Start(t, 3).Dial()
 	write(t, c, put("k", `{"a":{"b":1.50},"c":[1]}`), put("k", `{"a":{"b":2},"d":null}`), put("k", `{"a":{"b":2},"d":null}`),
 		client.Write{Op: client.OpDelete, Key: "k", Overwrite: true}, put("k", "7"))
 	var got []string
@@ -78,7 +67,7 @@ func TestRowsShowWhatChanged(t *testing.T) {
 }
 
 func TestASummaryAgreesWithItsAudit(t *testing.T) {
-	c := dial(t, nodetest.Start(t, 3))
+	c := nodetest.Start(t, 3).Dial()
 	var writes []client.Write
 	for i := range 3000 {
 		w := put(fmt.Sprint("p/", i%401), fmt.Sprintf(`{"n":%d,"odd":%d,"f%d":1}`, i, i%2, i%5))
@@ -126,7 +115,7 @@ func TestASummaryAgreesWithItsAudit(t *testing.T) {
 
 func TestTheFeedGivesEachChangeOnceWhileNodesCrash(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
-	writer, follower := dial(t, cluster), dial(t, cluster)
+	writer, follower := cluster.Dial(), cluster.Dial()
 	var work sync.WaitGroup
 	writing, stop := context.WithCancel(t.Context())
 	defer work.Wait()
@@ -175,7 +164,7 @@ func TestTheFeedGivesEachChangeOnceWhileNodesCrash(t *testing.T) {
 }
 
 func TestTheFeedStartsWhereItIsToldAndWaits(t *testing.T) {
-	c := dial(t, nodetest.Start(t, 3))
+	c := nodetest.Start(t, 3).Dial()
 	write(t, c, put("old", "1"))
 	feed := func(req *pb.FeedRequest) (keys []string, cursor string) {
 		page, err := c.FeedPage(t.Context(), req)

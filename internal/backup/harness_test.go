@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -25,26 +24,16 @@ type site struct {
 	*client.Client
 }
 
-func connect(t *testing.T, c *nodetest.Cluster, token string) *site {
-	config := client.Config{Token: token, RetryFor: time.Minute}
-	for _, n := range c.Layout.Nodes {
-		config.Addrs = append(config.Addrs, n.GRPC)
-	}
-	s := &site{t, c, must(client.Dial(t.Context(), config))}
-	t.Cleanup(func() { _ = s.Close() })
-	return s
-}
-
 func start(t *testing.T, nodes int) *site {
 	c := nodetest.Start(t, nodes)
-	return connect(t, c, c.Token)
+	return &site{t, c, c.Dial()}
 }
 
 func restore(t *testing.T, b *backup.Backup, nodes int) *site {
 	c := nodetest.StartWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		return b.Restore(t.Context(), o, &backup.Progress{})
 	})
-	return connect(t, c, c.Token)
+	return &site{t, c, c.Dial()}
 }
 
 func must[T any](value T, err error) T {

@@ -25,12 +25,7 @@ type harness struct {
 func start(t *testing.T) *harness {
 	t.Parallel()
 	h := &harness{t: t, Cluster: nodetest.Start(t, 3)}
-	config := client.Config{Token: h.Token, RetryFor: time.Minute}
-	for _, n := range h.Layout.Nodes {
-		config.Addrs = append(config.Addrs, n.GRPC)
-	}
-	h.client = must(client.Dial(t.Context(), config))
-	t.Cleanup(func() { _ = h.client.Close() })
+	h.client = h.Dial()
 	return h
 }
 

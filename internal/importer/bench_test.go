@@ -48,7 +48,7 @@ func policies(prefix string, edition int, overwrite bool) (writes []client.Write
 func BenchmarkImport(b *testing.B) {
 	for _, mode := range []string{"create", "overwrite"} {
 		b.Run(mode, func(b *testing.B) {
-			c, spent, overwrite := dial(b, nodetest.Start(b, 3)), map[string]time.Duration{}, mode == "overwrite"
+			c, spent, overwrite := nodetest.Start(b, 3).Dial(), map[string]time.Duration{}, mode == "overwrite"
 			forms := []string{"client", "jsonl", "csv"}
 			for round := 0; b.Loop(); round++ {
 				for turn := range forms {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/importer"
@@ -13,19 +12,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
-
-func dial(t testing.TB, cluster *nodetest.Cluster) *client.Client {
-	config := client.Config{Token: cluster.Token, RetryFor: time.Minute}
-	for _, node := range cluster.Layout.Nodes {
-		config.Addrs = append(config.Addrs, node.GRPC)
-	}
-	c, err := client.Dial(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = c.Close() })
-	return c
-}
 
 func versions(t *testing.T, c *client.Client) int {
 	summary, err := c.Summarize(t.Context(), &recantpb.SummarizeRequest{By: []string{"run"}})
@@ -38,7 +24,7 @@ func versions(t *testing.T, c *client.Client) int {
 func TestInterruptedImportsAddOneVersionForEachRow(t *testing.T) {
 	const rows = 24_000
 	cluster := nodetest.Start(t, 3)
-	c := dial(t, cluster)
+	c := cluster.Dial()
 	for i, format := range []string{
 		`{"key":"k/%d","value":{"n": 1}}`,
 		`{"op":"put","key":"k/%d","value":{"n": 2},"overwrite":true}`,
@@ -79,7 +65,7 @@ func TestInterruptedImportsAddOneVersionForEachRow(t *testing.T) {
 }
 
 func TestABadKeyFailsAloneAmongOverwrites(t *testing.T) {
-	c := dial(t, nodetest.Start(t, 1))
+	c := nodetest.Start(t, 1).Dial()
 	file := "key,n\na,1\n" + strings.Repeat("x", 2000) + ",2\n_system,3\nb,4\na,5\n"
 	var got []string
 	rows := intake.Records(strings.NewReader(file), intake.Options{Defaults: client.Write{Overwrite: true}})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
 )
@@ -84,6 +85,21 @@ func freeAddresses(t testing.TB, n int) (addresses []string) {
 		addresses = append(addresses, l.Addr().String())
 	}
 	return addresses
+}
+
+// Dial returns a client with every role. It retries through a failover, and is closed when the test ends.
+func (c *Cluster) Dial() *client.Client {
+	c.t.Helper()
+	config := client.Config{Token: c.Token, RetryFor: time.Minute}
+	for _, n := range c.Layout.Nodes {
+		config.Addrs = append(config.Addrs, n.GRPC)
+	}
+	conn, err := client.Dial(c.t.Context(), config)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = conn.Close() })
+	return conn
 }
 
 // NodeDir returns the folder of node i, counting from 0.

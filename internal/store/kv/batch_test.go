@@ -12,9 +12,17 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
-// Three spaces share a table, and the middle one is replaced. Wherever the table is damaged, the
-// other two must keep all their rows or report the damage, after a restart too.
 func TestReplacingASpaceBesideDamageLosesNoRowSilently(t *testing.T) {
+	exciseBesideDamage(t, func(b *Batch) error { return b.Replace(1) })
+}
+
+func TestClearingASpaceBesideDamageLosesNoRowSilently(t *testing.T) {
+	exciseBesideDamage(t, func(b *Batch) error { return b.db.Clear(1) })
+}
+
+// Three spaces share a table, and the middle one is cut out. Wherever the table is damaged, the
+// other two must keep all their rows or report the damage, after a restart too.
+func exciseBesideDamage(t *testing.T, excise func(*Batch) error) {
 	const rows = 300
 	must := func(err error) {
 		t.Helper()
@@ -53,7 +61,7 @@ func TestReplacingASpaceBesideDamageLosesNoRowSilently(t *testing.T) {
 		}
 
 		db = open()
-		if err := fill(db, func(b *Batch) error { return b.Replace(1) }, 1); !errors.Is(err, codec.ErrDamaged) {
+		if err := fill(db, excise, 1); !errors.Is(err, codec.ErrDamaged) {
 			must(err)
 		}
 		must(db.Close())

@@ -173,6 +173,9 @@ func (db *DB) Clear(space Space) error {
 		return err
 	}
 	defer db.users.Done()
+	if err := db.checkEdges(space.span()); err != nil {
+		return err
+	}
 	return classify(db.pebble.Excise(context.Background(), space.span()))
 }
 

@@ -15,3 +15,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A rollback judged the same chunk again and again, with no pause, while an earlier call's chunk was in flight on a leader that had been cut off. It now waits for that chunk. `sim.TestSeeds` hangs on this in about 1 seed of 1,000; no scenario sets it up.
 - Importing one group's copy silently deleted a neighbouring group's heads, if the block at their border was damaged: Pebble's excise takes a failed seek for the end of the table. The node then answered scans and audits with rows missing (1 simulated seed in about 4,000). The border is now read first. `kv.TestReplacingASpaceBesideDamageLosesNoRowSilently`.
 - Dropping a replica had the same flaw as importing a copy: beside a damaged block, the excise silently deleted a neighbouring group's rows. `kv.TestClearingASpaceBesideDamageLosesNoRowSilently`.
+- With asynchronous writes, Raft lets a candidate lead on its peers' votes before its own term is on disk, so after a crash it could win that term twice with different logs. Votes now count only after the sync. Found by reading; the test shows the early win, not a divergence. `replica.TestACandidateLeadsOnlyOnceItsTermIsDurable`.

@@ -135,6 +135,10 @@ func (r *Replica) receive(m *raftpb.Message) {
 		if !r.considerVote(m) {
 			return
 		}
+	case raftpb.MsgVoteResp:
+		// Raft would lead on its peers' votes alone. After a crash before its own sync, it could then win that term again.
+		r.persist(nil, []*raftpb.Message{m})
+		return
 	case raftpb.MsgTimeoutNow:
 		if !r.mayLead() {
 			return

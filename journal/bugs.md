@@ -16,3 +16,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Importing one group's copy silently deleted a neighbouring group's heads, if the block at their border was damaged: Pebble's excise takes a failed seek for the end of the table. The node then answered scans and audits with rows missing (1 simulated seed in about 4,000). The border is now read first. `kv.TestReplacingASpaceBesideDamageLosesNoRowSilently`.
 - Dropping a replica had the same flaw as importing a copy: beside a damaged block, the excise silently deleted a neighbouring group's rows. `kv.TestClearingASpaceBesideDamageLosesNoRowSilently`.
 - With asynchronous writes, Raft lets a candidate lead on its peers' votes before its own term is on disk, so after a crash it could win that term twice with different logs. Votes now count only after the sync. Found by reading; the test shows the early win, not a divergence. `replica.TestACandidateLeadsOnlyOnceItsTermIsDurable`.
+- Overwriting a 950 KB value with an unrelated one held the group's write lock for about 100 ms, searching for shared text. `jsondoc.TestDiffGivesUpOnLargeRewrites`.

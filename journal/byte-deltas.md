@@ -52,3 +52,6 @@ look for the nearest 16 bytes that both sides share. Three changed fields take 1
 delta; two unrelated records take 18 µs. A diff that walks the JSON was only reasoned about: it would need
 this same fallback for arrays and long strings. A patch's new value goes through the same comparison, so
 appending to an array stores only the new element.
+
+The search stops after 48 KiB of differing bytes, and the rest is stored as new. Without that bound, two unrelated
+values of 950 KB held the group's write lock for 98 ms, and with it for 2 ms (`BenchmarkDiffOfLargeUnrelatedValues`).

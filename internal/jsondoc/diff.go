@@ -18,6 +18,10 @@ const anchorBytes = 16
 // such fields for what they share with their old text would cost more than the rest of the patch.
 const rewrittenBytes = 512
 
+// searchBytes bounds the differing bytes that one diff searches, as its caller holds a group's write
+// lock. What is left after that is taken to be written afresh.
+const searchBytes = 48 << 10
+
 // Diff returns a small delta that turns from into exactly to, in linear time. It may overwrite buf.
 // It compares bytes, so its inputs need not be JSON, and text that moved is inserted again.
 func Diff(buf, from, to []byte) delta.Delta {
@@ -41,6 +45,7 @@ func diff(out *delta.Builder, from, to []byte, searchAbove int) (tail int) {
 		m := matchers.Get().(*matcher)
 		m.from.reset(from)
 		m.to.reset(to)
+		m.stepsLeft = searchBytes
 		for {
 			nextF, nextT, found := m.nearest(f, t)
 			if !found {
@@ -61,7 +66,10 @@ func diff(out *delta.Builder, from, to []byte, searchAbove int) (tail int) {
 	return tail
 }
 
-type matcher struct{ from, to side }
+type matcher struct {
+	from, to  side
+	stepsLeft int
+}
 
 var matchers = sync.Pool{New: func() any { return new(matcher) }}
 
@@ -69,7 +77,8 @@ var matchers = sync.Pool{New: func() any { return new(matcher) }}
 // sides in step, so its cost is bounded by the difference that it steps over.
 func (m *matcher) nearest(f, t int) (inFrom, inTo int, found bool) {
 	lastF, lastT := len(m.from.text)-anchorBytes, len(m.to.text)-anchorBytes
-	for i, j := f, t; i <= lastF || j <= lastT; i, j = i+1, j+1 {
+	for i, j := f, t; (i <= lastF || j <= lastT) && m.stepsLeft > 0; i, j = i+1, j+1 {
+		m.stepsLeft--
 		if i <= lastF {
 			a := m.from.anchor(i)
 			if at, found := m.to.find(a, t); found {
@@ -98,7 +107,7 @@ type side struct {
 type anchor struct{ low, high uint64 }
 
 func (s *side) reset(text []byte) {
-	width := bits.Len(uint(len(text) / 2))
+	width := bits.Len(uint(min(len(text), searchBytes) / 2))
 	s.text, s.shift = text, uint(64-width)
 	s.slots = slices.Grow(s.slots[:0], 1<<width)[:1<<width]
 	clear(s.slots)

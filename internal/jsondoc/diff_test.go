@@ -56,6 +56,38 @@ func TestDiffOfAnyPairIsExact(t *testing.T) {
 	}
 }
 
+// The two sides share their middle, but farther in than a diff may search.
+func TestDiffGivesUpOnLargeRewrites(t *testing.T) {
+	from, to := slices.Concat(noiseOf(1, 400<<10), noiseOf(2, 100<<10), []byte("a")), slices.Concat(noiseOf(3, 400<<10), noiseOf(2, 100<<10), []byte("b"))
+	d := jsondoc.Diff(nil, from, to)
+	if wantApplies(t, from, d, to); len(d) < len(to) {
+		t.Fatalf("the delta has %d bytes of %d, so the search went on", len(d), len(to))
+	}
+}
+
+func TestDiffOfScatteredEditsToALargeValueIsSmall(t *testing.T) {
+	const edits = 2000
+	from := noiseOf(1, 950<<10)
+	to := slices.Clone(from)
+	for i := range edits {
+		to[i*(len(to)/edits)]++
+	}
+	checkDiff(t, from, to, edits*oneHeader)
+}
+
+func noiseOf(seed byte, n int) []byte {
+	text := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(text) // it never fails
+	return text
+}
+
+func BenchmarkDiffOfLargeUnrelatedValues(b *testing.B) {
+	from, to, buf := noiseOf(1, 950<<10), noiseOf(2, 950<<10), []byte(nil)
+	for b.Loop() {
+		buf = jsondoc.Diff(buf, from, to)
+	}
+}
+
 func FuzzDiff(f *testing.F) {
 	f.Add([]byte("a 0123456789abcdefgh b 0123456789abcdefgh c"), []byte("xx 0123456789abcdefgh y"))
 	f.Fuzz(func(t *testing.T, from, to []byte) { checkDiff(t, from, to, len(to)+oneHeader) })

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -142,6 +143,25 @@ func (s *Records) retryTable(g cluster.GroupID, w *store.Writer) retryTable {
 		w.DropRows(store.Retries, string(binary.BigEndian.AppendUint32(nil, period-1)))
 	}
 	return retryTable{w, period}
+}
+
+// fence refuses an attempt that a later one of its call has overtaken. That one may have reported
+// a rejection, such as "exists", which no longer holds. A wrong if_version stays wrong, so calls
+// whose writes all have one are spared the look-up.
+func (t retryTable) fence(req *wire.Writes) error {
+	if req.Call == 0 {
+		return nil
+	}
+	row, err := t.find("", req.Call)
+	switch {
+	case err != nil:
+		return err
+	case row != nil && binary.BigEndian.Uint32(row) > req.Repeats:
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a later attempt at the write has been judged")
+	case req.Repeats > 0:
+		t.add("", req.Call, binary.BigEndian.AppendUint32(nil, req.Repeats))
+	}
+	return nil
 }
 
 func retryRowKey(period uint32, key string, requestID uint64) string {

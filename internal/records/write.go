@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -75,6 +76,9 @@ func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, item
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)
+		if req.Call == 0 && writes[i].IfVersion == 0 && req.RequestIds[len(req.Writes)-1] != 0 {
+			req.Call = rand.Uint64() | 1
+		}
 	}
 	return req
 }
@@ -103,6 +107,9 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
 		defer j.release()
+		if err := j.retries.fence(req); err != nil {
+			return err
+		}
 		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
 			judge := j.write
 			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {

@@ -32,7 +32,11 @@ type Writes struct {
 	RequestIds []uint64 `protobuf:"fixed64,4,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	Bulk       bool     `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// The positions, ascending, of writes whose key comes again later in their call.
-	Followed      []uint32 `protobuf:"varint,6,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	Followed []uint32 `protobuf:"varint,6,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	// call is the same in all attempts at these writes, and zero if no attempt need be fenced off.
+	Call uint64 `protobuf:"fixed64,7,opt,name=call,proto3" json:"call,omitempty"`
+	// repeats counts the earlier attempts whose outcome is unknown.
+	Repeats       uint32 `protobuf:"varint,8,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +111,20 @@ func (x *Writes) GetFollowed() []uint32 {
 		return x.Followed
 	}
 	return nil
+}
+
+func (x *Writes) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Writes) GetRepeats() uint32 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
 }
 
 // Reads are keys of one group, to be read as of a time or, with none, now.
@@ -569,7 +587,7 @@ var File_internal_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xb3\x01\n" +
+	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xe1\x01\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
@@ -577,7 +595,9 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bfollowed\x18\x06 \x03(\rR\bfollowed\"\x91\x01\n" +
+	"\bfollowed\x18\x06 \x03(\rR\bfollowed\x12\x12\n" +
+	"\x04call\x18\a \x01(\x06R\x04call\x12\x18\n" +
+	"\arepeats\x18\b \x01(\rR\arepeats\"\x91\x01\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +

@@ -29,7 +29,7 @@ the log falls short of the mark, and the same rule repairs it.
 
 It would need a write of its own or lag anyway. A restarted replica begins at its store's checkpoint and
 learns the rest from the leader. The cost is that a node restarted while cut off answers for a somewhat
-older past than before.
+older past than before. Changes of members needed one exception, which [membership.md](membership.md) gives.
 
 ## A last line of defence
 

@@ -60,8 +60,10 @@ func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*c
 		if err != nil {
 			return err
 		}
-		if next, refusal = change(current); refusal != nil || next == current {
+		if next, refusal = change(current); refusal != nil {
 			next = current
+		}
+		if next == current {
 			return nil
 		}
 		text, err := json.Marshal(next)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,9 +9,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/faults/check"
 	"github.com/harbor-mutual/recant/internal/faults/history"
-	"github.com/harbor-mutual/recant/internal/faults/workload"
 )
 
 // TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back, lost and removed.
@@ -29,7 +26,7 @@ func runMovingSeed(t *testing.T, seed uint64) {
 	faults := shuffled(rng, allFaults)[:pick(rng, 1, 2, 3, 5, 8, len(allFaults))]
 	simulate(t, randomShape(rng, seed), func(w *world) {
 		w.logf("%+v, with %v", w.shape, faults)
-		w.checkUnderLoad(w.machines, func() []history.Window {
+		w.checkUnderLoad(w.machines, nil, func() []history.Window {
 			newcomer := w.grow(w.nodes+1, "")
 			if rng.IntN(2) == 0 {
 				w.grow(w.nodes+2, "")
@@ -67,27 +64,6 @@ func (w *world) meddle(rng *rand.Rand, length time.Duration) {
 	}
 }
 
-// checkUnderLoad runs faults beside the recording workload, which calls the given machines, and checks every promise.
-func (w *world) checkUnderLoad(called []*machine, faults func() []history.Window) {
-	config := workload.Config{
-		Token: w.token, Dial: w.callers.Dial, Seed: w.seed, Mix: workload.Light(), Patience: healPatience, ClockTolerance: clockTolerance,
-		Faults: func(context.Context) []history.Window { return faults() },
-	}
-	for _, m := range called {
-		config.Nodes = append(config.Nodes, workload.Node{Name: m.name, HTTP: "http://" + string(m.host) + ":1", GRPC: m.address()})
-	}
-	h, err := workload.Run(context.Background(), config)
-	if err != nil {
-		w.t.Fatal(err)
-	}
-	if err := check.All(h).Err(); err != nil {
-		w.t.Error(err)
-	}
-	w.awaitHealth()
-	w.t.Logf("%d changes, %d rollbacks, %d failed calls, %.1f s, fingerprint %016x",
-		len(h.Ledger), len(h.Rollbacks), len(h.Failures), time.Since(w.began).Seconds(), fingerprint(w, h))
-}
-
 func TestALostZoneIsRebuiltUnderLoad(t *testing.T) {
 	simulate(t, withGroups(oneGroup(3), 3, 6), func(w *world) {
 		for number := 4; number <= 6; number++ {
@@ -96,7 +72,7 @@ func TestALostZoneIsRebuiltUnderLoad(t *testing.T) {
 		w.replaceAfter(5)
 		w.awaitRest()
 		zone := set(w.machines[0], w.machines[3])
-		w.checkUnderLoad(w.except(zone...), func() []history.Window {
+		w.checkUnderLoad(w.except(zone...), nil, func() []history.Window {
 			time.Sleep(2 * time.Second)
 			w.destroy(zone...)
 			w.awaitRest()

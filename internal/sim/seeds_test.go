@@ -56,34 +56,37 @@ func runSeed(t *testing.T, seed uint64) {
 		w.logf("%+v, with %v", w.shape, faults)
 		cues, cueEvery := make(chan struct{}), pick[uint64](rng, 5, 20, 1000)
 		var steps atomic.Uint64
-		config := workload.Config{
-			Token: w.token, Dial: w.callers.Dial, Seed: seed, Mix: workload.Light(), Patience: healPatience, ClockTolerance: clockTolerance,
-			OnStep: func(workload.Step) {
-				if steps.Add(1)%cueEvery == 0 {
-					select {
-					case cues <- struct{}{}:
-					default:
-					}
+		onStep := func(workload.Step) {
+			if steps.Add(1)%cueEvery == 0 {
+				select {
+				case cues <- struct{}{}:
+				default:
 				}
-			},
-			Faults: func(context.Context) []history.Window {
-				return w.rage(rng, faults, stormLength, cues)
-			},
+			}
 		}
-		for _, n := range w.layout.Nodes {
-			config.Nodes = append(config.Nodes, workload.Node{Name: n.Name, HTTP: n.URL(), GRPC: n.GRPC})
-		}
-		h, err := workload.Run(context.Background(), config)
-		if err != nil {
-			w.t.Fatal(err)
-		}
-		if err := check.All(h).Err(); err != nil {
-			w.t.Error(err)
-		}
-		w.awaitHealth()
-		w.t.Logf("%d changes, %d rollbacks, %d failed calls, %.1f s, fingerprint %016x",
-			len(h.Ledger), len(h.Rollbacks), len(h.Failures), time.Since(w.began).Seconds(), fingerprint(w, h))
+		w.checkUnderLoad(w.machines, onStep, func() []history.Window { return w.rage(rng, faults, stormLength, cues) })
 	})
+}
+
+// checkUnderLoad runs faults beside the recording workload, which calls the given machines, and checks every promise.
+func (w *world) checkUnderLoad(called []*machine, onStep func(workload.Step), faults func() []history.Window) {
+	config := workload.Config{
+		Token: w.token, Dial: w.callers.Dial, Seed: w.seed, Mix: workload.Light(), Patience: healPatience, ClockTolerance: clockTolerance,
+		OnStep: onStep, Faults: func(context.Context) []history.Window { return faults() },
+	}
+	for _, m := range called {
+		config.Nodes = append(config.Nodes, workload.Node{Name: m.name, HTTP: "http://" + string(m.host) + ":1", GRPC: m.address()})
+	}
+	h, err := workload.Run(context.Background(), config)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if err := check.All(h).Err(); err != nil {
+		w.t.Error(err)
+	}
+	w.awaitHealth()
+	w.t.Logf("%d changes, %d rollbacks, %d failed calls, %.1f s, fingerprint %016x",
+		len(h.Ledger), len(h.Rollbacks), len(h.Failures), time.Since(w.began).Seconds(), fingerprint(w, h))
 }
 
 // fingerprint differs between two runs unless every change, read, failure and log line is the same, to the nanosecond.

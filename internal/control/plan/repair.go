@@ -64,7 +64,7 @@ func (p *planner) spread() {
 			rest := cluster.Without(wanted, leaver)
 			id, crowding := p.target(rest, balanceCopies)
 			if gain := p.CrowdingWith(rest, leaver) - crowding; id != 0 && gain > bestGain {
-				best, bestGain = append(rest, id), gain
+				best, bestGain = slices.Concat(rest, []cluster.NodeID{id}), gain
 			}
 		}
 		if best != nil {

@@ -32,7 +32,7 @@ is loopback. A shard's replicas go to different machines and zones. A node with 
 its machine is its HOST unless named.
 
 The number of groups cannot change, and a cluster stops gaining from more nodes at about that number.
-If it will grow to more than four times its size, set --groups to the most nodes that you expect.`, adminTokenFile, defaultPort),
+If it will grow to more than twice its size, set --groups to the most nodes that you expect.`, adminTokenFile, defaultPort),
 		Example: `  recant init --dir harbor --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
   scp -rp harbor/n1 db1.example.com:/var/lib/recant/
   ssh db1.example.com recant node --dir /var/lib/recant/n1`,

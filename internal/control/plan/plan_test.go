@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
+	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
@@ -78,7 +78,7 @@ func (w *world) step(arrives func() bool) bool {
 	if w.Layout = Next(before, facts); asJSON(before) != text {
 		w.t.Fatal("planning changed the layout that it was given")
 	}
-	if patched, err := before.With(w.Since(before.Version)); err != nil || !cmp.Equal(patched, w.Layout, cmpopts.EquateEmpty()) {
+	if patched, err := before.With(w.Since(before.Version)); err != nil || !gocmp.Equal(patched, w.Layout, cmpopts.EquateEmpty()) {
 		w.t.Fatalf("the changes do not lead to the new layout: %v", err)
 	}
 	incoming := map[cluster.NodeID]int{}

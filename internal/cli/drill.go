@@ -26,6 +26,7 @@ cluster instead, where its records and their history stay for good.
 
 It fails on any wrong answer. A missed time or size limit is only reported.`,
 		Example: `  recant drill
+  recant drill --keep
   recant drill --faults kill-all
   recant drill --profile standard --rate 50000 --server-cores 0-5 --json
   recant drill --profile standard --server-cores 0-5 --search`,
@@ -57,7 +58,7 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	countFlag(flags, &given.Groups, "groups", "the `number` of replicated logs that the shards share")
 	flags.IntVar(&given.BasePort, "base-port", 0, "the nodes' first `port` (default any free ones)")
 	flags.StringVar(&given.ServerCores, "server-cores", "", "confine the nodes to these `cores`, such as 0-5, and keep the drill off them (Linux)")
-	flags.BoolVar(&given.Keep, "keep", false, "leave the cluster running, with its data")
+	flags.BoolVar(&given.Keep, "keep", false, "leave the cluster running, so that you can settle its conflicts")
 
 	flags.StringVar(&a.target.dir, "dir", "", "use the local cluster in this `folder`")
 	flags.StringVar(&a.target.addr, "addr", "", "use the cluster at these `nodes`, with RECANT_TOKEN and RECANT_CA (or RECANT_ADDR)")
@@ -95,7 +96,12 @@ func (a *app) drillOptions(cmd *cobra.Command, o drill.Options) (drill.Options, 
 }
 
 func (a *app) runDrill(ctx context.Context, o drill.Options, run func(context.Context, drill.Options, *drill.Story) (*drill.Report, error)) error {
-	report, err := run(ctx, o, drill.NewStory(a.stderr, a.stderrTerminal))
+	story := drill.NewStory(a.stderr, a.stderrTerminal)
+	defer func() {
+		_ = a.stdout.Flush() // its error sticks
+		story.End()
+	}()
+	report, err := run(ctx, o, story)
 	if err != nil && ctx.Err() != nil {
 		return errors.New("the drill was interrupted")
 	} else if err != nil {

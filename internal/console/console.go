@@ -7,6 +7,7 @@ package console
 import (
 	"embed"
 	"net/http"
+	"net/url"
 	"strings"
 )
 
@@ -46,3 +47,8 @@ func Serve(w http.ResponseWriter, r *http.Request) {
 // SignInURL returns the address that opens the console of the node at baseURL and signs in. The
 // token is in the fragment, which a browser never sends.
 func SignInURL(baseURL, token string) string { return baseURL + Path + "#token=" + token }
+
+// RollbackURL is a SignInURL that goes on to one rollback's page.
+func RollbackURL(baseURL, token, id string) string {
+	return SignInURL(baseURL, token) + "/rollback?id=" + url.QueryEscape(id)
+}

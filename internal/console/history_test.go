@@ -8,6 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/harbor-mutual/recant/internal/console"
 	"github.com/harbor-mutual/recant/internal/evidence"
 )
 
@@ -44,6 +45,16 @@ func TestSignIn(t *testing.T) {
 	b.keys("?")
 	b.see("Next and previous row")
 	b.inspect("keyboard")
+}
+
+func TestALinkSignsInAndOpensARollback(t *testing.T) {
+	b, s := open(t)
+	id := call[struct{ ID string }](s, "POST", "/v1/rollbacks", object{"select": object{"run": "none"}}).ID
+	b.visit(console.RollbackURL(s.url, s.Token, id))
+	b.see(id + " complete")
+	if fragment := eval[string](b, "location.hash"); fragment != "#/rollback?id="+id {
+		t.Errorf("the address ends in %s", fragment)
+	}
 }
 
 func TestAudit(t *testing.T) {

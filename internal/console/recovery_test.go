@@ -74,7 +74,7 @@ func TestIncidentFromAuditToNoOpenConflicts(t *testing.T) {
 	b.press("Light or dark")
 	b.inspect("review-other-theme")
 	b.press("Light or dark")
-	b.bulk("P", taxed) // "Put back the fields…"
+	b.bulk("M", taxed) // "Merge…"
 	s.wantIn(policyKey(0), `"premium":1200.50`, `"tax":960`)
 
 	b.press(fmt.Sprint("Review ", moved))

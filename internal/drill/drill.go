@@ -93,13 +93,29 @@ func (d *drill) cleanUp(failed bool) error {
 	case dir == "":
 		return nil
 	case started && d.Keep:
-		d.story.say("The cluster is still running. Stop it with: recant local down --dir %s", dir)
-		d.story.say("This link opens its console and signs in with every role: %s", console.SignInURL(d.cluster.processes.Nodes[0].HTTP, d.cluster.processes.Token))
+		d.story.epilogue = d.keptClusterAdvice()
 		return nil
 	case started && failed:
 		d.story.say("The nodes' logs are kept in %s", dir)
 	}
 	return d.cluster.remove(started && failed)
+}
+
+func (d *drill) keptClusterAdvice() string {
+	kept, dir := d.cluster.processes, d.cluster.ownDir
+	link := console.SignInURL(kept.Nodes[0].HTTP, kept.Token)
+	if undos := d.report.Rollbacks; len(undos) > 0 {
+		link = console.RollbackURL(kept.Nodes[0].HTTP, kept.Token, undos[len(undos)-1].ID)
+	}
+	return fmt.Sprintf(`
+The cluster is still running. To review the conflicts, open this link, which signs in with every role:
+  %s
+Or use the command line:
+  export RECANT_DIR=%s
+  recant conflicts groups last
+Afterwards, stop it and delete that folder:
+  recant local down --dir %[2]s
+`, link, dir)
 }
 
 func (d *drill) connect(ctx context.Context) error {

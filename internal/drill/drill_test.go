@@ -3,9 +3,11 @@ package drill_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +123,24 @@ func TestAnInterruptedDrillCleansUp(t *testing.T) {
 	cmd.Stderr = interrupter{cmd, "rate-fix-7 starts"}
 	if out, _ := cmd.Output(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "interrupted") {
 		t.Errorf("%v: %s", cmd.ProcessState, out)
+	}
+}
+
+func TestAKeptClusterIsOfferedAfterTheReport(t *testing.T) {
+	cmd := recant(t, small+" --faults none --keep")
+	out, err := cmd.CombinedOutput()
+	advice := regexp.MustCompile(`(?s)"violations":.*/console/#token=\S+/rollback\?id=rb-.*RECANT_DIR=([^\n]+)`).FindSubmatch(out)
+	if advice == nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	dir := string(advice[1])
+	for _, args := range []string{"conflicts groups last", "local down"} {
+		if out, err := recant(t, args+" --dir "+dir).CombinedOutput(); err != nil {
+			t.Errorf("%s: %v: %s", args, err, out)
+		}
+	}
+	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
+		t.Error(err)
 	}
 }
 

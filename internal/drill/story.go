@@ -18,12 +18,17 @@ type Story struct {
 
 	mu  sync.Mutex
 	now string // the line that stays below the story on a terminal
+
+	epilogue string
 }
 
 // NewStory returns a story that writes one line an event. On a terminal, a last line shows how things stand.
 func NewStory(out io.Writer, terminal bool) *Story {
 	return &Story{out: out, terminal: terminal, began: time.Now()}
 }
+
+// End says what the reader can do next. Call it after printing the report, which would scroll it away.
+func (s *Story) End() { fmt.Fprint(s.out, s.epilogue) }
 
 func (s *Story) say(format string, args ...any) {
 	s.mu.Lock()

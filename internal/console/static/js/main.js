@@ -59,12 +59,12 @@ const homePage = () => (hasRole('auditor') ? 'audit' : hasRole('operator', 'reso
 
 const unknownPage = () => [heading('No such page'), empty('This address leads nowhere', 'Choose a section from the menu.')];
 
-/** Takes a token from the fragment, and out of the address bar and the tab's history. */
+/** Takes a token from the fragment, and out of the address bar and the tab's history. A page may follow it. */
 function acceptToken() {
-  const given = location.hash.match(/^#token=(.*)$/);
+  const given = location.hash.match(/^#token=([^/]*)(.*)$/);
   if (!given) return;
   signIn(given[1]);
-  history.replaceState(null, '', location.pathname);
+  history.replaceState(null, '', location.pathname + (given[2] && '#' + given[2]));
 }
 
 function show(signedOutBecause) {

@@ -20,7 +20,7 @@ const KINDS = {
 export const ACTIONS = {
   keep: 'Keep the current value',
   restore: 'Restore the value from before, and drop the later edits',
-  merge: 'Put back the fields that the bad change wrote, and keep the later edits',
+  merge: 'Merge: put back the bad fields, and keep the later edits',
 };
 
 /** What is easy to overlook about each. */

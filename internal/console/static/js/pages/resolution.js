@@ -22,7 +22,7 @@ export function bulkDialog(id, filter, asOf) {
     body: [
       selectorTerms(filter),
       choice('Action', 'action', mergeable ? 'merge' : 'keep', Object.entries(ACTIONS)),
-      field('Reason', 'reason', '', { required: true }),
+      field('Reason (required)', 'reason', '', { required: true }),
       h('p.muted', 'A dry run comes first, and writes nothing. Records that have changed since ', time(asOf), ' UTC are skipped.'),
     ],
     async act({ action, reason }) {

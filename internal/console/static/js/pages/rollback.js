@@ -84,6 +84,8 @@ function overview(rollback) {
     state === 'complete' && counts.open > 0 && h('div.notice', { 'data-tone': 'warn' },
       h('div', h('strong', `${plural(counts.open, 'conflict')} still open`), h('p', 'Someone built on a bad value, so the rollback left these records for a person to settle.')),
       button('Review conflicts', () => go('conflicts', { id }))),
+    state === 'complete' && counts.open === 0 && counts.resolved > 0 && h('div.notice', { 'data-tone': 'good' },
+      h('div', h('strong', 'Every conflict is settled'), h('p', 'A later write that is built on a bad value would open a new one.'))),
     figures([
       { name: 'Targets', value: counts.targets, note: midway ? `${plural(counts.keys, 'key')} decided` : `changes to ${plural(counts.keys, 'key')}` },
       { name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, note: plan ? 'keys to put back' : 'keys put back', tone: 'good' },

@@ -77,6 +77,7 @@ func (a *app) conflictShowCommand() *cobra.Command {
 		if detail.Conflict.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN {
 			a.notef("Settle it with: recant conflicts resolve %s %s --if-version %s --action ACTION",
 				shellWord(req.Id), shellWord(req.Key), versionText(detail.Current.GetVersion()))
+			a.notef("ACTION is keep, restore, merge, or set with --value JSON.")
 		}
 		return nil
 	})
@@ -92,10 +93,19 @@ func (a *app) printConflict(d *recantpb.ConflictDetail) {
 	if len(d.Merged) == 0 {
 		merged = "not offered: " + d.NoMerge
 	}
-	a.printTable(append(rows,
+	rows = append(rows,
 		[]string{"Before", valueText(before, tableValueChars)},
 		[]string{"Current", valueText(current, tableValueChars)},
-		[]string{"Difference", differences(before, current)},
 		[]string{"Merged", merged},
-	))
+	)
+	// Long values look alike once they are cut, so each step is also given by its fields.
+	if bad := d.Bad.GetValue(); d.Bad != nil {
+		rows = append(rows, []string{"Before to bad", differences(before, bad)}, []string{"Bad to current", differences(bad, current)})
+	} else {
+		rows = append(rows, []string{"Before to current", differences(before, current)})
+	}
+	if len(d.Merged) > 0 {
+		rows = append(rows, []string{"Current to merged", differences(current, d.Merged)})
+	}
+	a.printTable(rows)
 }

@@ -78,7 +78,7 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 func (a *app) noteNextSteps(r *recantpb.Rollback) {
 	id := shellWord(r.Id)
 	if r.Counts.GetOpen() > 0 {
-		a.notef("Review the conflicts with: recant conflicts list %s", id)
+		a.notef("Review the conflicts with: recant conflicts groups %s", id)
 	}
 	switch r.State {
 	case recantpb.RollbackState_ROLLBACK_STATE_PLANNED:

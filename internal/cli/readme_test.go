@@ -13,6 +13,8 @@ import (
 // varying matches what differs from one run to the next.
 var varying = regexp.MustCompile(`\brb-\w+|\b[0-9a-f]{16}\b|\b\d{4}-\d\d-\d\dT[\d:.]+Z|127\.0\.0\.1:\d+(?m: +\d+$)?`)
 
+var settling = regexp.MustCompile(`resolve rb-\w+ policy/2 --if-version \w+`)
+
 func normalized(transcript string) string {
 	lines := strings.Split(strings.TrimSpace(varying.ReplaceAllString(transcript, "*")), "\n")
 	for i, line := range lines {
@@ -35,6 +37,8 @@ func TestREADME(t *testing.T) {
 			if command, ok := strings.CutPrefix(line, "$ "); ok {
 				// The default ports may be taken.
 				command = strings.Replace(command, "local up", "local up --base-port 0", 1)
+				// A reader copies these from the last advice.
+				command = settling.ReplaceAllLiteralString(command, `resolve $(recant conflicts show last policy/2 2>&1 | sed -n 's/.* resolve \(.*\) --action ACTION/\1/p')`)
 				script.WriteString("cat <<'END'\n" + line + "END\n" + command)
 			}
 		}

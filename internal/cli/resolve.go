@@ -35,11 +35,12 @@ func (a *app) resolveCommand() *cobra.Command {
   set      write the value given (one key only)
 
 A merge keeps whatever the later edits computed from the bad value, so look at their actors and
-fields first: "conflicts groups" counts them, and "conflicts show" has them for one key.
+fields first: "conflicts groups --by actors,fields" counts them, and "conflicts show" has one key's.
 
 One key needs --if-version. A job needs --as-of, the moment that you reviewed, and skips the keys that
 have changed since. "conflicts show" and --dry-run print the command to run.`,
 		Example: `  recant conflicts resolve ID policy/2 --action merge --if-version 18f9c2a4d1e07b35
+  recant conflicts resolve ID --action merge --mergeable --dry-run
   recant conflicts resolve ID --action merge --actor billing --match only --dry-run
   recant conflicts resolve ID --action keep --all --as-of 18f9c2a4d1e07b35 --reason "checked by hand"`,
 	}
@@ -241,9 +242,13 @@ func (a *app) jobsCommand() *cobra.Command {
 			},
 			columns: []string{"id", "state", "action", "as_of", "started_by", "resolved", "skipped", "filter", "reason"},
 			cells: func(j *recantpb.Resolution) []string {
+				action, resolved := apijson.Name(j.Action), j.Counts.GetResolved()
+				if j.DryRun {
+					action, resolved = action+" (dry run)", 0
+				}
 				return []string{
-					j.Id, apijson.Name(j.State), apijson.Name(j.Action), timeText(j.AsOf), j.StartedBy,
-					fmt.Sprint(j.Counts.GetResolved()), fmt.Sprint(j.Counts.GetSkipped()), filterWords(j.Filter), j.Reason,
+					j.Id, apijson.Name(j.State), action, timeText(j.AsOf), j.StartedBy,
+					fmt.Sprint(resolved), fmt.Sprint(j.Counts.GetSkipped()), filterWords(j.Filter), j.Reason,
 				}
 			},
 		})

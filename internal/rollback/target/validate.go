@@ -20,7 +20,7 @@ func Validate(sel *recantpb.Selector) error {
 	case lists && undoes, filters && (lists || undoes):
 		return recantpb.Invalidf("select by a filter, by changes or by rollback, but by only one of the three")
 	case byWho && sel.GetRun() == "" && sel.GetFrom() == 0 && !sel.GetAllTime():
-		return recantpb.Invalidf("a selector by actor or prefix reaches back through all of history: add run or from, or all_time if you mean that")
+		return recantpb.Invalidf("a selector by actor or prefix reaches back through all of history: add a run or a from time, or say all_time (--all-time) if you mean that")
 	case max(sel.GetFrom(), sel.GetTo()) > uint64(hlc.Max):
 		return recantpb.Invalidf("from and to must each be a version or a time")
 	case sel.GetTo() != 0 && sel.GetFrom() > sel.GetTo():

@@ -59,13 +59,18 @@ A round that fails keeps its logs.`,
 	return cmd
 }
 
-// options returns a round's options. Of every five seeds, two have five nodes; of every three, one has small disks.
+// options returns a round's options. Of every five seeds, two have five nodes, and one has six that come
+// and go. Of the others, a third have small disks.
 func (l *longForm) options(seed uint64, slot int) suite.Options {
 	shape := [][2]int{{5, 5}, {3, 3}, {3, 3}, {5, 3}, {3, 3}}[seed%5]
+	moving := len(l.only) == 0 && seed%5 == 4 || suite.ChangesMembers(l.only)
+	if moving {
+		shape = [2]int{6, 3}
+	}
 	return suite.Options{
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: workload.Heavy(), Faults: l.perRound, Only: l.only,
-		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0,
+		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving, Moving: moving,
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type entry struct {
 	*pb.Change
 	row history.Row
-	// write is the request that made it. A revert has none.
+	// write is the request that made it. A revert or a resolve has none.
 	write *history.Write
 	// heirs are the changes that are tainted if this one is.
 	heirs []*entry
@@ -26,12 +26,14 @@ type ledger struct {
 	entries                                     []*entry
 	keys                                        []string
 	byKey, byActor, byRun, byRollback, byReason map[string][]*entry
+	// byRollback has only reverts. naming has a rollback's resolves too.
+	naming map[string][]*entry
 }
 
 func newLedger(h *history.History) *ledger {
 	l := &ledger{
 		byKey: map[string][]*entry{}, byActor: map[string][]*entry{}, byRun: map[string][]*entry{},
-		byRollback: map[string][]*entry{}, byReason: map[string][]*entry{},
+		byRollback: map[string][]*entry{}, byReason: map[string][]*entry{}, naming: map[string][]*entry{},
 	}
 	for _, change := range h.Ledger {
 		l.entries = append(l.entries, &entry{Change: change, row: history.ChangeRow(change)})
@@ -41,6 +43,9 @@ func newLedger(h *history.History) *ledger {
 		l.byKey[e.Key] = append(l.byKey[e.Key], e)
 		l.byActor[e.Actor] = append(l.byActor[e.Actor], e)
 		l.byRun[e.Run] = append(l.byRun[e.Run], e)
+		if e.Rollback != "" {
+			l.naming[e.Rollback] = append(l.naming[e.Rollback], e)
+		}
 		if e.Op == pb.Op_OP_REVERT {
 			l.byRollback[e.Rollback] = append(l.byRollback[e.Rollback], e)
 		} else {
@@ -133,7 +138,7 @@ func (l *ledger) matching(f filter, after uint64) func(yield func(*entry) bool) 
 	case len(f.keys) > 0:
 		candidates = union(l.byKey, f.keys)
 	case f.rollback != "":
-		candidates = l.byRollback[f.rollback]
+		candidates = l.naming[f.rollback]
 	case f.run != "":
 		candidates = l.byRun[f.run]
 	case len(f.actors) > 0:

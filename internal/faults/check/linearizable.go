@@ -30,7 +30,7 @@ type step struct {
 	describe func() string
 }
 
-// linearizableKeys: the reads, writes, failed conditions and reverts of each key have one order
+// linearizableKeys: the reads, writes, failed conditions, reverts and resolves of each key have one order
 // that agrees with real time. A write in doubt is taken to have happened if the ledger has it, at
 // any time after it was sent; if it is left out wrongly, whoever saw it fails the check.
 func (c *checker) linearizableKeys() {
@@ -46,6 +46,16 @@ func (c *checker) linearizableKeys() {
 			add(e.Key, u.Released.Seq, u.endSeq, step{
 				func(r register) (bool, register) { return r.version == e.Prev, register{e.Version, len(e.Value) > 0} },
 				func() string { return fmt.Sprintf("the revert %v of rollback %s", version(e.Version), u.id) },
+			})
+		}
+	}
+	for _, u := range c.undos {
+		for _, r := range u.resolves() {
+			add(r.Key, r.begin, r.end, step{
+				func(reg register) (bool, register) {
+					return reg.version == r.Prev, register{r.Version, len(r.Value) > 0}
+				},
+				func() string { return fmt.Sprintf("the resolve %s as %v", r.Reason, version(r.Version)) },
 			})
 		}
 	}

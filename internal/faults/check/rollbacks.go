@@ -32,6 +32,9 @@ type undo struct {
 	isTarget map[*entry]bool
 	targets  map[string][]*entry
 	afterCut int
+	// edited has the keys whose final outcome is a conflict, and tainted the targets and all that was built on them.
+	edited  map[string]bool
+	tainted map[*entry]bool
 }
 
 func (c *checker) newUndos() (undos []*undo) {
@@ -52,13 +55,15 @@ func (c *checker) newUndos() (undos []*undo) {
 		s := rb.Request.Select
 		for e := range c.matching(filter{s.Actors, s.Keys, s.Prefix, s.Run, s.Rollback, s.From, s.To}, 0) {
 			switch {
-			case e.Op == pb.Op_OP_REVERT && s.Rollback == "":
+			case e.Op == pb.Op_OP_REVERT && s.Rollback == "", e.Op == pb.Op_OP_RESOLVE && s.Rollback != "":
 			case e.Version > u.cut:
 				u.afterCut++
 			default:
 				u.isTarget[e], u.targets[e.Key] = true, append(u.targets[e.Key], e)
 			}
 		}
+		u.findEdited()
+		u.findTainted()
 		undos = append(undos, u)
 	}
 	return undos

@@ -94,8 +94,9 @@ func (c *checker) futureRefused() {
 // mishap reports whether a failure is the cluster's doing, and not an answer that the workload asked for.
 func mishap(f *history.Failure) bool {
 	// A rollback may finish before the request to pause, resume or cancel it arrives.
-	tooLate := f.What == "control rollback" && f.Err.Code == pb.Code_CODE_INVALID
-	return !f.Future && !f.GaveUp && !tooLate && f.Err.Code != pb.Code_CODE_ACTOR_SUSPENDED
+	// So may a resolution. The refusals of a resolve are judged by faithfulResolves.
+	refused := slices.Contains([]string{"control rollback", "cancel resolution", "resolve"}, f.What) && f.Err.Code == pb.Code_CODE_INVALID
+	return !f.Future && !f.GaveUp && !refused && f.Err.Code != pb.Code_CODE_ACTOR_SUSPENDED
 }
 
 // validRequestsAccepted: a fault never makes a good request, token or cursor look like a bad one.

@@ -72,7 +72,7 @@ func (c *checker) atMostOnce() {
 // faithfulRecords: each change in the ledger is one that was asked for, with its actor, reads and exact value.
 func (c *checker) faithfulRecords() {
 	for _, e := range c.entries {
-		if e.Op == pb.Op_OP_REVERT {
+		if e.Op == pb.Op_OP_REVERT || e.Op == pb.Op_OP_RESOLVE {
 			continue
 		}
 		if problem := c.compareWithRequest(e); !c.holds(problem == "") {

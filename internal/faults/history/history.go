@@ -168,8 +168,30 @@ type Rollback struct {
 	Statuses  []Status
 	Outcomes  []Outcomes
 	Conflicts []Conflicts
+	// Resolves and Resolutions settle its conflicts, singly and in bulk. Their reasons are unique.
+	Resolves    []*Resolve
+	Resolutions []*Resolution
 	// Record is the history of the rollback's own system key.
 	Record []*pb.Change
+}
+
+// Resolve is one intended resolve. Every attempt has the same idempotency key.
+type Resolve struct {
+	Request  *pb.ResolveRequest
+	Attempts []Attempt
+}
+
+// Resolution is one intended job that resolves in bulk.
+type Resolution struct {
+	Request *pb.CreateResolutionRequest
+	// Asked is when it was first sent, and Ended when it was first seen at its end, if ever.
+	Asked, Ended Moment
+	// Cancelled means that a request to cancel it was sent.
+	Cancelled bool
+	// Statuses has the replies about it, in order.
+	Statuses []*pb.Resolution
+	// Skipped is its whole list of skipped keys, read after its end. It is nil until then.
+	Skipped map[string]pb.SkipReason
 }
 
 // Status is a rollback as one reply showed it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,29 +19,44 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/faults/workload"
 	"github.com/harbor-mutual/recant/internal/local"
+	"github.com/harbor-mutual/recant/internal/node"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
 // rig is a local cluster whose peer traffic passes through the suite's network.
 type rig struct {
 	*local.Cluster
-	net    *network
-	names  []string
-	layout *cluster.Layout
+	net *network
+	// names has the members that faults may strike. Cluster.Nodes also has those that have left.
+	names []string
+	// members has the nodes that clients call.
+	members atomic.Pointer[[]workload.Node]
+	layout  *cluster.Layout
+	zoned   bool
 }
 
 // newRig creates a cluster and starts it. The caller must close the rig even if there is an error.
 func newRig(ctx context.Context, o Options) (r *rig, err error) {
-	r = &rig{net: newNetwork()}
+	r = &rig{net: newNetwork(), zoned: o.Moving}
 	options := local.Options{Dir: o.Dir, Binary: o.Binary, Nodes: o.Nodes, Replicas: o.Replicas, BasePort: o.BasePort}
+	if o.Moving {
+		options.Zones = zones
+	}
 	if r.Cluster, err = local.Up(ctx, options); err != nil {
+		return r, err
+	}
+	for _, n := range r.Nodes {
+		r.names = append(r.names, n.Name)
+	}
+	r.publishMembers()
+	if o.Moving { // nodes then pass addresses on to each other, so none can have a view of its own
+		r.layout, err = node.KnownLayout(r.path(r.names[0]))
 		return r, err
 	}
 	if err := r.Down(ctx); err != nil {
 		return r, err
 	}
 	for _, n := range r.Nodes {
-		r.names = append(r.names, n.Name)
 		if err := r.routeThroughProxies(n.Name); err != nil {
 			return r, err
 		}
@@ -81,10 +97,13 @@ func (r *rig) routeThroughProxies(name string) error {
 
 // close kills the nodes, and leaves their folders.
 func (r *rig) close() (err error) {
-	for _, name := range r.names {
-		err = errors.Join(err, r.Kill(name), r.forgetMark(name))
+	defer r.net.close()
+	if r.layout == nil {
+		return nil
 	}
-	r.net.close()
+	for _, n := range r.Nodes {
+		err = errors.Join(err, r.Kill(n.Name), r.forgetMark(n.Name))
+	}
 	return err
 }
 
@@ -96,9 +115,14 @@ func (r *rig) others(names ...string) []string {
 	return slices.DeleteFunc(slices.Clone(r.names), func(name string) bool { return slices.Contains(names, name) })
 }
 
+// indexOf returns a node's place in the order of joining.
+func (r *rig) indexOf(name string) int {
+	return slices.IndexFunc(r.Nodes, func(n local.Node) bool { return n.Name == name })
+}
+
 // forgetMark does to a node's mark what a reboot does.
 func (r *rig) forgetMark(name string) error {
-	err := os.Remove(fmt.Sprintf("/dev/shm/recant-%s-%d.mark", r.layout.ID, slices.Index(r.names, name)+1))
+	err := os.Remove(fmt.Sprintf("/dev/shm/recant-%s-%d.mark", r.layout.ID, r.indexOf(name)+1))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -109,43 +133,53 @@ func (r *rig) setClock(name string, offset time.Duration) error {
 	return os.WriteFile(r.path(name, "clock-offset"), []byte(offset.String()), 0o600)
 }
 
-func (r *rig) workloadNodes() (nodes []workload.Node) {
+// publishMembers sends the clients to the nodes in r.names.
+func (r *rig) publishMembers() {
+	var nodes []workload.Node
 	for _, n := range r.Nodes {
-		nodes = append(nodes, workload.Node{Name: n.Name, HTTP: n.HTTP, GRPC: n.GRPC})
+		if slices.Contains(r.names, n.Name) {
+			nodes = append(nodes, workload.Node{Name: n.Name, HTTP: n.HTTP, GRPC: n.GRPC})
+		}
 	}
-	return nodes
+	r.members.Store(&nodes)
 }
 
-// status asks one node, on a new connection.
-func (r *rig) status(ctx context.Context, node int) (*pb.StatusResponse, error) {
-	conn, err := grpc.NewClient(r.Nodes[node].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func (r *rig) workloadNodes() []workload.Node { return *r.members.Load() }
+
+// ask calls one node, on a new connection.
+func ask[Req, Resp any](ctx context.Context, r *rig, name string, method func(pb.RecantClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
+	n, err := r.Node(name)
 	if err != nil {
-		return nil, err
+		return resp, err
+	}
+	conn, err := grpc.NewClient(n.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return resp, err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+r.Token), 2*time.Second)
 	defer cancel()
-	return pb.NewRecantClient(conn).Status(ctx, &pb.StatusRequest{})
+	return method(pb.NewRecantClient(conn), ctx, req)
 }
 
 // awaitWhole returns once every node in turn sees every replica taking part, and all have applied
 // what any had at first. With preferred, each group must also be led by its first replica.
 func (r *rig) awaitWhole(ctx context.Context, preferred bool) (status *pb.StatusResponse, err error) {
 	var goal *pb.StatusResponse
-	for node := 0; node < len(r.Nodes); {
+	for i := 0; i < len(r.names); {
 		var why error
-		if status, why = r.status(ctx, node); why == nil {
-			why = lacking(status, goal, preferred)
+		if status, why = ask(ctx, r, r.names[i], pb.RecantClient.Status, &pb.StatusRequest{}); why == nil {
+			why = errors.Join(lacking(status, goal, preferred), r.misplaced(status))
 		}
 		switch {
 		case why == nil && goal == nil:
 			goal = status
 		case why == nil:
-			node++
+			i++
 		case ctx.Err() != nil:
 			return nil, errors.Join(err, ctx.Err())
 		default:
-			err, node = why, 0
+			err, i = why, 0
 			time.Sleep(50 * time.Millisecond)
 		}
 	}

@@ -30,11 +30,13 @@ type episode struct {
 	*round
 	*rand.Rand
 	heals []func() error
+	// sequel, if set, runs once the other faults are healed.
+	sequel func() error
 	// down has the nodes that it has stopped, and mayStop those that have a right to stop themselves.
 	down, mayStop map[string]bool
 	// minority has nodes that it has left with no majority of any shard.
-	minority              []string
-	badClock, restartsAll bool
+	minority                           []string
+	badClock, restartsAll, lostForGood bool
 }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
@@ -94,7 +96,7 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 	hurry := e.IntN(4) == 0
 	victim, aim := e.aim(status)
 
-	began := time.Now()
+	began, injected := time.Now(), Total(e.result.Faults)
 	var err error
 	for _, f := range faults {
 		target := victim
@@ -102,15 +104,18 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 			target = pick(e.Rand, e.names...)
 		}
 		err = errors.Join(err, e.inject(f, target, aim))
-		hurry = hurry && f.family != diskFamily
+		hurry = hurry && !f.family.needsWhole()
 	}
+	measured = measured && Total(e.result.Faults) > injected
 	window := history.Window{From: time.Now(), Nodes: []string{victim}, Label: main.name}
 	sleep(e.ctx, hold)
 	window.To = time.Now()
 	if len(e.minority) > 0 {
 		e.windows = append(e.windows, history.Window{Kind: history.Minority, From: window.From, To: window.To, Nodes: e.minority, Label: main.name})
 	}
-	err = errors.Join(err, e.heal())
+	if err = errors.Join(err, e.heal()); err == nil && e.sequel != nil {
+		err = e.sequel()
+	}
 
 	// With every node restarting and one clock wrong, the first two to meet cannot tell which is right.
 	noTrueTime := e.badClock && e.restartsAll
@@ -135,9 +140,12 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 // accompany returns the episode's faults, in the order in which they begin.
 func (e *episode) accompany(main fault, alone bool) []fault {
 	chosen := map[family]fault{main.family: main}
-	for n := pick(e.Rand, 0, 0, 1, 2); n > 0 && !alone; n-- {
-		// A disk fault comes only as the main one, which starts from a whole cluster.
-		if f := pick(e.Rand, e.faults...); f.family != diskFamily && f.family != main.family {
+	n := pick(e.Rand, 0, 0, 1, 2)
+	if e.options.Moving { // a move is most worth disturbing
+		n *= 3
+	}
+	for ; n > 0 && !alone; n-- {
+		if f := pick(e.Rand, e.faults...); !f.family.needsWhole() && f.family != main.family {
 			chosen[f.family] = f
 		}
 	}

@@ -27,12 +27,18 @@ type fault struct {
 type family int
 
 const (
-	diskFamily family = iota
+	memberFamily family = iota
+	diskFamily
 	clockFamily
 	networkFamily
 	processFamily
 )
 
+// needsWhole says that a fault of the family comes only as an episode's main one, on a whole cluster.
+func (f family) needsWhole() bool { return f <= diskFamily }
+
+func moving(o Options) bool     { return o.Moving }
+func fixed(o Options) bool      { return !o.Moving }
 func privileged(o Options) bool { return o.Privileged }
 func smallDisks(o Options) bool { return o.SmallDisks }
 
@@ -68,14 +74,21 @@ func allFaults() []fault {
 		{"start with a wrong clock", clockFamily, nil, (*episode).startWithWrongClock, nil},
 
 		{"old disk", diskFamily, nil, (*episode).restoreOldDisk, nil},
-		{"old disk that could outvote", diskFamily, nil, (*episode).temptOldDisk, nil},
+		{"old disk that could outvote", diskFamily, nil, (*episode).temptOldDisk, fixed},
 		{"emptied disk", diskFamily, nil, (*episode).emptyDisk, nil},
-		{"damaged log", diskFamily, nil, damaging("log/*.log"), nil},
-		{"damaged history", diskFamily, nil, damaging("store/history/*/*.seg"), nil},
-		{"damaged rows", diskFamily, nil, damaging("store/rows/*.sst", "store/rows/MANIFEST-*"), nil},
+		{"damaged log", diskFamily, nil, damaging("log/*.log"), fixed},
+		{"damaged history", diskFamily, nil, damaging("store/history/*/*.seg"), fixed},
+		{"damaged rows", diskFamily, nil, damaging("store/rows/*.sst", "store/rows/MANIFEST-*"), fixed},
 		{"nearly full disk", diskFamily, failover, filling(1, nearlyFullPercents), smallDisks},
 		{"all disks nearly full", diskFamily, nil, filling(everyNode, nearlyFullPercents), smallDisks},
 		{"full disk", diskFamily, nil, filling(1, []int64{0}), smallDisks},
+
+		{"join", memberFamily, nil, (*episode).join, moving},
+		{"drain", memberFamily, nil, (*episode).drain, moving},
+		{"drain called off", memberFamily, nil, (*episode).drainBriefly, moving},
+		{"removal", memberFamily, nil, (*episode).remove, moving},
+		{"node lost for good", memberFamily, failover, (*episode).loseNode, moving},
+		{"zone lost for good", memberFamily, failover, (*episode).loseZone, moving},
 	}
 }
 
@@ -92,6 +105,9 @@ func (e *episode) victims(victim string, count int) []string {
 func killing(count int, powerLoss bool) func(*episode, string) error {
 	return func(e *episode, victim string) error {
 		victims := e.victims(victim, count)
+		if powerLoss && e.lostForGood {
+			return errWouldWait
+		}
 		e.restartsAll = len(victims) == len(e.names)
 		if survivors := e.others(victims...); len(survivors) <= len(e.layout.Groups[0])/2 {
 			e.minority = survivors
@@ -114,6 +130,9 @@ func killing(count int, powerLoss bool) func(*episode, string) error {
 
 // killRepeatedly kills a rebooted node again while it is still finding its feet.
 func (e *episode) killRepeatedly(victim string) error {
+	if e.lostForGood {
+		return errWouldWait
+	}
 	err := errors.Join(e.kill(victim), e.forgetMark(victim))
 	for range 2 {
 		var restart sync.WaitGroup

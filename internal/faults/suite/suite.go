@@ -53,6 +53,8 @@ type Options struct {
 	Privileged bool
 	// SmallDisks puts the data on file systems in memory that can be filled. It needs Privileged.
 	SmallDisks bool
+	// Moving makes the main faults changes of membership, in a cluster of three zones. Its links cannot be cut.
+	Moving bool
 }
 
 // Result is what came of a round.
@@ -116,12 +118,17 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	}
 	defer logFile.Close()
 	r.log = log.New(logFile, "", log.Ltime|log.Lmicroseconds|log.LUTC)
+	if o.Moving {
+		if err := r.shortenDelay(); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := r.recover(true); err != nil {
 		return nil, err
 	}
 
 	h, err := workload.Run(ctx, workload.Config{
-		Nodes: r.workloadNodes(), Token: r.Token, Seed: o.Seed, Mix: o.Mix,
+		Nodes: r.workloadNodes(), Members: r.workloadNodes, Token: r.Token, Seed: o.Seed, Mix: o.Mix,
 		Faults: r.playAll, OnStep: r.onStep, Patience: Patience, ClockTolerance: ClockTolerance,
 	})
 	if err != nil {
@@ -149,10 +156,10 @@ func (o Options) usableFaults() ([]fault, error) {
 		}
 	}
 	faults = slices.DeleteFunc(faults, func(f fault) bool {
-		return f.needs != nil && !f.needs(o) || len(named) > 0 && !slices.Contains(named, f.name)
+		return f.needs != nil && !f.needs(o) || o.Moving && f.family == networkFamily || len(named) > 0 && !slices.Contains(named, f.name)
 	})
 	if len(faults) == 0 || len(o.Script) > 0 && len(faults) < len(slices.Compact(slices.Sorted(slices.Values(named)))) {
-		return nil, fmt.Errorf("the faults %q need privileges or small disks", named)
+		return nil, fmt.Errorf("the faults %q need privileges, small disks or another kind of cluster", named)
 	}
 	return faults, nil
 }
@@ -167,13 +174,17 @@ func (r *round) playAll(ctx context.Context) []history.Window {
 
 	random := rand.New(rand.NewPCG(r.options.Seed, 0))
 	r.unlucky = pick(random, r.names...)
+	mains := r.faults
+	if r.options.Moving {
+		mains = slices.DeleteFunc(slices.Clone(mains), func(f fault) bool { return !f.family.needsWhole() })
+	}
 	status, err := r.recover(false)
 	for i := 0; err == nil && ctx.Err() == nil && (i < len(r.options.Script) || Total(r.result.Faults) < r.options.Faults); i++ {
-		main, scripted := pick(random, r.faults...), i < len(r.options.Script)
+		main, scripted := pick(random, mains...), i < len(r.options.Script)
 		if scripted {
 			main = r.faults[slices.IndexFunc(r.faults, func(f fault) bool { return f.name == r.options.Script[i] })]
 		}
-		if status == nil && (scripted || main.family == diskFamily) {
+		if status == nil && (scripted || main.family.needsWhole()) {
 			if status, err = r.recover(false); err != nil {
 				break
 			}
@@ -237,7 +248,8 @@ func (r *round) awaitStep(name string) (step workload.Step, reached bool) {
 
 // findCrashes catches a panic that a later kill or restart would hide.
 func (r *round) findCrashes() error {
-	for _, name := range r.names {
+	for _, n := range r.Nodes {
+		name := n.Name
 		text, err := os.ReadFile(r.LogPath(name))
 		if err != nil {
 			return err

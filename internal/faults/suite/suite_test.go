@@ -21,15 +21,23 @@ func TestMain(m *testing.M) {
 
 // TestShortForm is one round of the main faults that need no privileges, under a load that suits two cores.
 func TestShortForm(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes about a minute")
-	}
-	mix := workload.Light()
-	mix.Staff, mix.JobBatch, mix.JobKeys, mix.StoryKeys, mix.ProbeEvery = 8, 200, 2000, 400, 100*time.Millisecond
-	o := suite.Options{Dir: t.TempDir(), Seed: 1, Mix: mix, Script: []string{
+	play(t, suite.Options{Script: []string{
 		"clean stop", "kill", "pause", "isolation", "one-way cut, inward", "clock steps", "power loss",
 		"old disk that could outvote", "damaged log", "emptied disk", "power loss of all", "damaged history",
-	}}
+	}})
+}
+
+func TestShortFormWithMovingMembers(t *testing.T) {
+	play(t, suite.Options{Nodes: 5, Moving: true, Script: []string{"join", "drain", "removal", "zone lost for good"}})
+}
+
+func play(t *testing.T, o suite.Options) {
+	if testing.Short() {
+		t.Skip("it takes up to a minute")
+	}
+	o.Dir, o.Seed, o.Mix = t.TempDir(), 1, workload.Light()
+	o.Mix.Staff, o.Mix.JobBatch, o.Mix.JobKeys, o.Mix.StoryKeys = 8, 200, 2000, 400
+	o.Mix.ProbeEvery, o.Mix.Resolves = 100*time.Millisecond, true
 	result, err := suite.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)

@@ -47,6 +47,9 @@ type method[Req, Resp any] func(api, context.Context, Req, ...grpc.CallOption) (
 
 // send makes one call through the caller's door, and notes it if it fails.
 func send[Req, Resp any](ctx context.Context, c *caller, what string, m method[Req, Resp], req Req) (Resp, *history.Call, *pb.Error) {
+	if c.door.gone.Load() {
+		c.move()
+	}
 	opts := c.next
 	c.next = options{}
 	head := &headers{idempotencyKey: opts.idempotencyKey}
@@ -125,7 +128,7 @@ func (c *caller) observe(version uint64) {
 	}
 }
 
-func (c *caller) move() { c.door = pick(c, c.doors) }
+func (c *caller) move() { c.door = pick(c, c.doors.Load().all) }
 
 // rest waits for about pause, and reports whether to go on.
 func (c *caller) rest(ctx context.Context, pause time.Duration) bool {

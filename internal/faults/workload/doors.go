@@ -3,16 +3,10 @@ package workload
 import (
 	"context"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"strconv"
-	"time"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/client"
@@ -32,6 +26,12 @@ type api interface {
 	ListRollbacks(context.Context, *pb.ListRollbacksRequest, ...grpc.CallOption) (*pb.ListRollbacksResponse, error)
 	ListRollbackKeys(context.Context, *pb.ListRollbackKeysRequest, ...grpc.CallOption) (*pb.ListRollbackKeysResponse, error)
 	ListConflicts(context.Context, *pb.ListConflictsRequest, ...grpc.CallOption) (*pb.ListConflictsResponse, error)
+	Resolve(context.Context, *pb.ResolveRequest, ...grpc.CallOption) (*pb.Ref, error)
+	CreateResolution(context.Context, *pb.CreateResolutionRequest, ...grpc.CallOption) (*pb.Resolution, error)
+	GetResolution(context.Context, *pb.GetResolutionRequest, ...grpc.CallOption) (*pb.Resolution, error)
+	CancelResolution(context.Context, *pb.CancelResolutionRequest, ...grpc.CallOption) (*pb.Resolution, error)
+	ListResolutions(context.Context, *pb.ListResolutionsRequest, ...grpc.CallOption) (*pb.ListResolutionsResponse, error)
+	ListSkips(context.Context, *pb.ListSkipsRequest, ...grpc.CallOption) (*pb.ListSkipsResponse, error)
 	Routes(context.Context, *pb.RoutesRequest, ...grpc.CallOption) (*pb.RoutesResponse, error)
 	Status(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusResponse, error)
 }
@@ -42,6 +42,8 @@ type door struct {
 	kind, node string
 	// client is set if this door is the Go client.
 	client *client.Client
+	// gone is set once its node has left the cluster.
+	gone atomic.Bool
 }
 
 // headers travels in a call's context, to the door and back.
@@ -69,68 +71,6 @@ func (h *headers) each(token string, set func(name, value string)) {
 }
 
 func versionText(version uint64) string { return fmt.Sprintf("%016x", version) }
-
-// openDoors puts the gRPC doors first, in the order of the nodes.
-func (r *run) openDoors(ctx context.Context) (closeAll func(), err error) {
-	dial := r.Dial
-	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
-	}
-	transport := &http.Transport{
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
-		TLSClientConfig:     r.TLS.Clone(),
-		MaxIdleConnsPerHost: 64,
-	}
-	var opened []io.Closer
-	closeAll = func() {
-		transport.CloseIdleConnections()
-		for _, c := range opened {
-			_ = c.Close() // nothing is in flight
-		}
-	}
-
-	creds := insecure.NewCredentials()
-	if r.TLS != nil {
-		creds = credentials.NewTLS(r.TLS)
-	}
-	var addrs []string
-	for _, n := range r.Nodes {
-		conn, err := grpc.NewClient("passthrough:///"+n.GRPC,
-			grpc.WithContextDialer(dial), grpc.WithTransportCredentials(creds), grpc.WithUnaryInterceptor(r.intercept),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)),
-			// A restarted node is most worth calling in its first moments.
-			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond},
-				MinConnectTimeout: 2 * time.Second,
-			}))
-		if err != nil {
-			return closeAll, err
-		}
-		opened, addrs = append(opened, conn), append(addrs, n.GRPC)
-		r.doors = append(r.doors, &door{api: pb.NewRecantClient(conn), kind: "grpc", node: n.Name})
-	}
-	for _, n := range r.Nodes {
-		if n.HTTP != "" {
-			r.doors = append(r.doors, &door{api: &httpAPI{&http.Client{Transport: transport}, n.HTTP, r.Token}, kind: "http", node: n.Name})
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
-	defer cancel()
-	c, err := client.Dial(ctx, client.Config{
-		Addrs: addrs, Token: r.Token, TLS: r.TLS, RetryFor: patientTimeout * 2 / 3,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
-	})
-	if err != nil {
-		return closeAll, fmt.Errorf("dialing the cluster: %w", err)
-	}
-	opened = append(opened, c)
-	// The client has two doors' share of the callers, as a node has.
-	byClient := &door{api: clientAPI{c.Service(), c}, kind: "client", client: c}
-	r.doors = append(r.doors, byClient, byClient)
-	return closeAll, nil
-}
 
 func (r *run) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 	head := headersOf(ctx)
@@ -183,4 +123,12 @@ func (a clientAPI) Write(ctx context.Context, req *pb.WriteRequest, _ ...grpc.Ca
 
 func (a clientAPI) CreateRollback(ctx context.Context, req *pb.CreateRollbackRequest, _ ...grpc.CallOption) (*pb.Rollback, error) {
 	return a.client.CreateRollback(client.WithIdempotencyKey(ctx, headersOf(ctx).idempotencyKey), req)
+}
+
+func (a clientAPI) Resolve(ctx context.Context, req *pb.ResolveRequest, _ ...grpc.CallOption) (*pb.Ref, error) {
+	return a.RecantClient.Resolve(client.WithIdempotencyKey(ctx, headersOf(ctx).idempotencyKey), req)
+}
+
+func (a clientAPI) CreateResolution(ctx context.Context, req *pb.CreateResolutionRequest, _ ...grpc.CallOption) (*pb.Resolution, error) {
+	return a.RecantClient.CreateResolution(client.WithIdempotencyKey(ctx, headersOf(ctx).idempotencyKey), req)
 }

@@ -134,6 +134,30 @@ func (a *httpAPI) ListConflicts(ctx context.Context, req *pb.ListConflictsReques
 	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/conflicts", toJSON(req, "id"), new(pb.ListConflictsResponse))
 }
 
+func (a *httpAPI) Resolve(ctx context.Context, req *pb.ResolveRequest, _ ...grpc.CallOption) (*pb.Ref, error) {
+	return do(ctx, a, http.MethodPost, "rollbacks/"+req.Id+"/resolve", toJSON(req, "id"), new(pb.Ref))
+}
+
+func (a *httpAPI) CreateResolution(ctx context.Context, req *pb.CreateResolutionRequest, _ ...grpc.CallOption) (*pb.Resolution, error) {
+	return do(ctx, a, http.MethodPost, "rollbacks/"+req.Id+"/resolutions", toJSON(req, "id"), new(pb.Resolution))
+}
+
+func (a *httpAPI) GetResolution(ctx context.Context, req *pb.GetResolutionRequest, _ ...grpc.CallOption) (*pb.Resolution, error) {
+	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/resolutions/"+req.Job, nil, new(pb.Resolution))
+}
+
+func (a *httpAPI) CancelResolution(ctx context.Context, req *pb.CancelResolutionRequest, _ ...grpc.CallOption) (*pb.Resolution, error) {
+	return do(ctx, a, http.MethodPost, "rollbacks/"+req.Id+"/resolutions/"+req.Job+"/cancel", nil, new(pb.Resolution))
+}
+
+func (a *httpAPI) ListResolutions(ctx context.Context, req *pb.ListResolutionsRequest, _ ...grpc.CallOption) (*pb.ListResolutionsResponse, error) {
+	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/resolutions", toJSON(req, "id"), new(pb.ListResolutionsResponse))
+}
+
+func (a *httpAPI) ListSkips(ctx context.Context, req *pb.ListSkipsRequest, _ ...grpc.CallOption) (*pb.ListSkipsResponse, error) {
+	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/resolutions/"+req.Job+"/skipped", toJSON(req, "id", "job"), new(pb.ListSkipsResponse))
+}
+
 func (a *httpAPI) Routes(ctx context.Context, _ *pb.RoutesRequest, _ ...grpc.CallOption) (*pb.RoutesResponse, error) {
 	return do(ctx, a, http.MethodGet, "routes", nil, new(pb.RoutesResponse))
 }

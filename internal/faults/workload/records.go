@@ -257,7 +257,8 @@ func (r *run) probeOften(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			c := r.newCaller(r.doors[i%len(r.Nodes)])
+			byNode := r.doors.Load().byNode
+			c := r.newCaller(byNode[i%len(byNode)])
 			probes.Go(func() { c.probe(ctx) })
 		}
 	}

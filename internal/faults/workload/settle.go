@@ -20,7 +20,7 @@ func (c *caller) settle(ctx context.Context) error {
 		defer cancel()
 		return step(ctx)
 	}
-	byNode := c.doors[:len(c.Nodes)]
+	byNode := c.doors.Load().byNode
 	for _, c.door = range byNode {
 		if err := patiently(c.awaitWrites); err != nil {
 			return err
@@ -92,6 +92,9 @@ func (c *caller) listRollbacks(ctx context.Context) error {
 }
 
 func (c *caller) settleRollback(ctx context.Context, rb *history.Rollback, id string) error {
+	if err := c.settleResolutions(ctx, rb, id); err != nil {
+		return err
+	}
 	if err := c.report(ctx, rb, id); err != nil {
 		return err
 	}

@@ -131,6 +131,12 @@ func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) st
 	if c.report(ctx, rb, id) != nil {
 		return ""
 	}
+	if c.Mix.Resolves && len(rb.Conflicts) > 0 && c.chance(70) {
+		c.resolveConflicts(ctx, rb, id)
+		if c.report(ctx, rb, id) != nil {
+			return ""
+		}
+	}
 	return id
 }
 

@@ -8,6 +8,7 @@ package workload
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -31,6 +32,8 @@ type Node struct {
 // Config describes a run.
 type Config struct {
 	Nodes []Node
+	// Members, if set, returns the nodes to call from now on, in a cluster that gains and loses some.
+	Members func() []Node
 	// Token has every role.
 	Token string
 	// TLS is nil for plain connections.
@@ -69,6 +72,8 @@ type Mix struct {
 	// A story is a bad job on StoryKeys new records, and its rollback. Zero means no stories.
 	StoryKeys  int
 	StoryPause time.Duration
+	// Resolves has most stories go on to settle their conflicts, singly and in bulk.
+	Resolves bool
 	// ProbeEvery is how often every group is written to, to time a failover. Zero means never.
 	ProbeEvery time.Duration
 }
@@ -89,7 +94,7 @@ func Heavy() Mix {
 		Staff: 16, StaffPause: 30 * time.Millisecond, HotKeys: 16,
 		Auditors: 3, AuditorPause: 150 * time.Millisecond,
 		Jobs: 3, JobPause: 400 * time.Millisecond, JobBatch: 500, JobKeys: 20_000, JobValueBytes: 1000,
-		StoryKeys: 2000, StoryPause: 300 * time.Millisecond,
+		StoryKeys: 2000, StoryPause: 300 * time.Millisecond, Resolves: true,
 		ProbeEvery: 50 * time.Millisecond,
 	}
 }
@@ -113,6 +118,8 @@ const (
 	StepCancel    = "cancel"
 	StepOutcomes  = "outcomes"
 	StepConflicts = "conflicts"
+	StepResolve   = "resolve"
+	StepBulk      = "bulk resolve"
 	StepFirstPage = "first audit page"
 	StepNextPage  = "next audit page"
 )
@@ -121,14 +128,14 @@ const (
 func Steps() []string {
 	return []string{
 		StepCreate, StepPlanning, StepStart, StepRunning, StepPause, StepResume, StepCancel,
-		StepOutcomes, StepConflicts, StepFirstPage, StepNextPage,
+		StepOutcomes, StepConflicts, StepResolve, StepBulk, StepFirstPage, StepNextPage,
 	}
 }
 
 // run is the state that a run's callers share.
 type run struct {
 	Config
-	doors []*door
+	doors atomic.Pointer[doorSet]
 	// name makes the run's keys, actors and idempotency keys its own.
 	name string
 
@@ -149,9 +156,9 @@ type run struct {
 func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	r := &run{Config: cfg, name: fmt.Sprintf("f%d-%x", cfg.Seed, time.Now().UnixMilli())}
 	r.h = &history.History{Prefix: r.name + "/", ClockTolerance: cfg.ClockTolerance}
-	closeDoors, err := r.openDoors(ctx)
-	defer closeDoors()
-	if err != nil {
+	porter := newPorter(r)
+	defer porter.close()
+	if err := porter.open(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.learnGroups(ctx); err != nil {
@@ -162,7 +169,7 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	var callers sync.WaitGroup
 	repeat := func(n int, pause time.Duration, act func(*caller, context.Context)) {
 		for i := range n {
-			c := r.newCaller(r.doors[i%len(r.doors)])
+			c := r.newCaller(r.doors.Load().all[i%len(r.doors.Load().all)])
 			callers.Go(func() {
 				for c.rest(traffic, pause) {
 					act(c, traffic)
@@ -179,12 +186,16 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	if m.ProbeEvery > 0 {
 		callers.Go(func() { r.probeOften(traffic) })
 	}
+	var unreachable error
+	if cfg.Members != nil {
+		callers.Go(func() { unreachable = porter.follow(traffic) })
+	}
 	windows := cfg.Faults(ctx)
 	stop()
 	callers.Wait()
 
 	r.h.Windows = windows
-	if err := r.newCaller(r.doors[0]).settle(ctx); err != nil {
+	if err := errors.Join(unreachable, r.newCaller(r.doors.Load().byNode[0]).settle(ctx)); err != nil {
 		r.h.Unsettled = err.Error()
 	}
 	return r.h, nil
@@ -192,7 +203,7 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 
 // learnGroups asks which shards fail over together, and finds a key in each group.
 func (r *run) learnGroups(ctx context.Context) error {
-	c := r.newCaller(r.doors[0])
+	c := r.newCaller(r.doors.Load().byNode[0])
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	routes, _, err := insist(ctx, c, "routes", api.Routes, &pb.RoutesRequest{})

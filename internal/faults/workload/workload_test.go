@@ -21,6 +21,7 @@ func TestASoundClusterKeepsItsPromises(t *testing.T) {
 			return nil
 		},
 	}
+	cfg.Mix.Resolves = true
 	for _, n := range cluster.Layout.Nodes {
 		cfg.Nodes = append(cfg.Nodes, workload.Node{Name: n.Name, HTTP: n.URL(), GRPC: n.GRPC})
 	}

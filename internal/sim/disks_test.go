@@ -151,16 +151,21 @@ func TestACompactionThatMeetsDamage(t *testing.T) {
 func TestARestartThatMeetsDamage(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, others := s.roles()
+		flips := 0
 		for range 8 {
 			s.write(leader, 100)
 			others[0].stop()
 			tables := slices.DeleteFunc(others[0].disk.Files(rowsDir), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 			if len(tables) > 0 { // it has none if it had just begun to rebuild
 				others[0].disk.Flip(tables[0])
+				flips++
 			}
 			others[0].start()
 			time.Sleep(time.Second)
 			s.roles()
+		}
+		if flips < 4 { // a restart with none is followed by one with some
+			s.t.Errorf("only %d of the restarts had a table to damage", flips)
 		}
 	})
 }

@@ -35,6 +35,8 @@ type machine struct {
 	disk    *simdisk.Disk
 	skew    atomic.Int64
 	process atomic.Pointer[process]
+	// rebooted says that it has lost power at some time.
+	rebooted atomic.Bool
 }
 
 type process struct {
@@ -110,6 +112,7 @@ func (m *machine) kill() { m.end("killed", (*simnet.Stack).Kill, m.disk.Kill) }
 func (m *machine) killAtOnce() { m.end("killed at once", (*simnet.Stack).Kill, m.disk.KillAtOnce) }
 
 func (m *machine) losePower(keepPercent int) {
+	m.rebooted.Store(true)
 	m.end("power lost", (*simnet.Stack).PowerOff, func() { m.disk.LosePower(keepPercent) })
 }
 

@@ -13,6 +13,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/sim/simdisk"
 )
 
+// hearingTime is how long a node that starts is given to hear the other clocks.
+const hearingTime = time.Second
+
 // storm starts random faults, which overlap. Each runs in a goroutine and undoes itself.
 type storm struct {
 	*world
@@ -25,7 +28,11 @@ type storm struct {
 	// busy marks the machines whose process some fault is in charge of.
 	busy map[*machine]*atomic.Bool
 
-	firstLag, firstLead, firstDelay, firstRestart first
+	// inForce counts the faults that have not been undone, apart from the wrong clock.
+	inForce   atomic.Int32
+	lastStart atomic.Pointer[time.Time]
+
+	firstLag, firstLead, firstDelay, firstBlindStart first
 }
 
 // episode is one fault, with its own random numbers.
@@ -86,22 +93,27 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 			time.Sleep(upTo(rng, 10*(w.latency+w.syncTime)))
 		}
 		f, e := pick(rng, faults...), episode{s, rand.New(rand.NewPCG(rng.Uint64(), 0))}
-		episodes.Go(func() { f.run(e) })
+		if last := s.lastStart.Load(); last != nil && time.Since(*last) < hearingTime {
+			s.firstBlindStart.note()
+		}
+		s.inForce.Add(1)
+		episodes.Go(func() { f.run(e); s.inForce.Add(-1) })
 	}
 	episodes.Wait()
 	w.logf("healed")
 	if s.lostData.Load() {
-		w.vouchIfStranded(w.except(s.frail...))
+		w.vouchIfStranded(slices.DeleteFunc(w.except(s.frail...), func(m *machine) bool { return !m.rebooted.Load() }))
 	}
 	return s.noTrueTime()
 }
 
 // noTrueTime returns the stretch in which a node that started beside a wrong clock may have had no way
 // to outvote it. With only one other clock heard, it takes the earlier. Over slow links, it cannot
-// tell a clock that is ahead from a packet that is late.
+// tell a clock that is ahead from a packet that is late. A start is blind only if another fault
+// meets it, so a node that restarts alone must keep true time whatever the clocks say.
 func (s *storm) noTrueTime() []history.Window {
-	from := onceAll(&s.firstLag, &s.firstRestart)
-	if lead := onceAll(&s.firstLead, &s.firstDelay, &s.firstRestart); from == nil || lead != nil && lead.Before(*from) {
+	from := onceAll(&s.firstLag, &s.firstBlindStart)
+	if lead := onceAll(&s.firstLead, &s.firstDelay, &s.firstBlindStart); from == nil || lead != nil && lead.Before(*from) {
 		from = lead
 	}
 	if from == nil {
@@ -231,8 +243,11 @@ func (e episode) takeDown(m *machine, end func(*machine)) {
 	}
 	end(m)
 	e.last(m.start)
-	e.firstRestart.note()
 	e.busy[m].Store(false)
+	e.lastStart.Store(new(time.Now()))
+	if e.inForce.Load() > 1 || slices.ContainsFunc(e.machines, func(other *machine) bool { return e.busy[other].Load() }) {
+		e.firstBlindStart.note()
+	}
 }
 
 func (e episode) cleanStop() { e.takeDown(e.anyMachine(), (*machine).stop) }

@@ -180,3 +180,38 @@ func BenchmarkUndo(b *testing.B) {
 		})
 	}
 }
+
+// A key's second target comes long after its first, and must not have the key decided again, even
+// by a worker that has had to read back which keys were met.
+func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
+	const n = 12_000
+	h := newHarness(t)
+	d := h.badDay("job", n)
+	h.write(n, func(i int) *recantpb.Write { return patch(d.job, d.key(n-1-i)) })
+	plan := d.request()
+	plan.DryRun = true
+	id := h.create(plan)
+	want := &recantpb.RollbackCounts{Targets: 2 * n, Keys: n, Reverted: n - n/5, Conflict: n / 5, Derived: n / 10, Open: n/5 + n/10}
+	check := func(status *recantpb.Rollback) {
+		t.Helper()
+		outcomes := h.outcomes(id)
+		if status.GetCounts().String() != want.String() || len(outcomes) != n {
+			t.Fatalf("%v with %d outcomes and the counts %v, want %v", status.GetState(), len(outcomes), status.GetCounts(), want)
+		}
+		for i, got := range outcomes {
+			if got.GetKey() != d.key(i) || (got.GetOutcome() == recantpb.Outcome_OUTCOME_CONFLICT) != (i%5 == 0) {
+				t.Fatalf("%v: outcome %d is %v", status.GetState(), i, got)
+			}
+		}
+	}
+	check(h.await(id, planned))
+	h.control(id, start)
+	for allowed := 10 * time.Millisecond; h.status(id).GetState() != complete; allowed += allowed / 2 {
+		time.Sleep(allowed)
+		for _, action := range []recantpb.RollbackAction{pause, resume} {
+			// Either is refused if the rollback has just completed.
+			_, _ = try(h.ctx, h, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: action})
+		}
+	}
+	check(h.status(id))
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (c *Control) Run(ctx context.Context) {
 		select {
 		case id := <-c.host.View.Ahead:
 			c.CatchUpWith(ctx, id)
-			sleep(ctx, stepEvery/4)
+			wait.Sleep(ctx, stepEvery/4)
 		case <-ctx.Done():
 			return
 		}
@@ -59,7 +60,7 @@ func (c *Control) sendPulses(ctx context.Context) {
 			}
 		}
 		if slices.ContainsFunc(pulse.Led, func(g *wire.LedGroup) bool { return g.Members != nil }) {
-			sleep(ctx, stepEvery)
+			wait.Sleep(ctx, stepEvery)
 		} else {
 			c.rest(ctx, pulseEvery(layout), newer)
 		}
@@ -166,14 +167,4 @@ func (s layoutServer) Since(_ context.Context, have *wire.LayoutVersion) (*wire.
 func changesSince(l *cluster.Layout, version uint64) (*wire.LayoutChanges, error) {
 	text, err := json.Marshal(l.Since(version))
 	return &wire.LayoutChanges{Json: text}, err
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -30,7 +31,7 @@ func (c *Control) record(ctx context.Context, r *replica.Replica) {
 		layout, newer := c.host.View.Watch()
 		if err := c.recordUpTo(ctx, r, layout); err != nil {
 			c.host.Log.Debug("could not record a change to a node yet", "error", err)
-			sleep(ctx, time.Second)
+			wait.Sleep(ctx, time.Second)
 			continue
 		}
 		select {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -104,7 +105,7 @@ func Join(ctx context.Context, dial peer.DialFunc, addresses []string, tokenText
 		if err == nil {
 			return identity, nil
 		}
-		if refused(err) || turn >= len(addresses) && time.Since(began) > joinPatience || !sleep(ctx, joinRetryGap) {
+		if refused(err) || turn >= len(addresses) && time.Since(began) > joinPatience || !wait.Sleep(ctx, joinRetryGap) {
 			return nil, fmt.Errorf("joining through %s: %w", address, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/control/plan"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 	var planned *cluster.Layout // with last, it gave no change
 	var last plan.Facts
 	var watched []time.Time // by node: since when its pulses would have been heard here
-	for woke := time.Now(); sleep(ctx, max(stepEvery, pulseEvery(c.host.Layout())/4)); woke = time.Now() {
+	for woke := time.Now(); wait.Sleep(ctx, max(stepEvery, pulseEvery(c.host.Layout())/4)); woke = time.Now() {
 		layout := c.host.Layout()
 		if time.Since(woke) > missedPulses*pulseEvery(layout) { // the silence was this node's own
 			watched = nil

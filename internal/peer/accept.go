@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -51,7 +52,7 @@ func (t *Transport) accept(ctx context.Context, listener net.Listener, calls *ha
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
-			sleep(ctx, redialAfter) // out of file descriptors, or stopping
+			wait.Sleep(ctx, redialAfter) // out of file descriptors, or stopping
 			continue
 		}
 		wg.Go(func() { t.serve(ctx, tls.Server(raw, config), calls, receiver) })
@@ -201,10 +202,3 @@ func (l *handoverListener) Accept() (net.Conn, error) {
 
 func (l *handoverListener) Close() error   { l.close(); return nil }
 func (l *handoverListener) Addr() net.Addr { return l.addr }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -39,7 +40,7 @@ func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(conte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
-		for ; ctx.Err() == nil; sleep(ctx, lateAfter) {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
 			if !answers(ctx, conn) && ctx.Err() == nil {
 				t.dropConn(to, conn)
 			}

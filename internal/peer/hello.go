@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -34,9 +35,9 @@ func (t *Transport) greet(ctx context.Context) {
 			l.redialIfUnheard(unheardAfter)
 		}
 		if t.Clock.Known() {
-			sleep(ctx, helloEvery)
+			wait.Sleep(ctx, helloEvery)
 		} else {
-			sleep(ctx, helloEvery/5)
+			wait.Sleep(ctx, helloEvery/5)
 		}
 	}
 }

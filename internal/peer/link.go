@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -95,12 +96,7 @@ func (l *link) enqueue(kind Kind, encode Encoder) (queued, first bool) {
 	return true, first
 }
 
-func (l *link) nudge() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
+func (l *link) nudge() { wait.Nudge(l.wake) }
 
 func (l *link) run(ctx context.Context) {
 	for ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -66,7 +67,7 @@ func (r *Replica) startFetch(source cluster.NodeID) {
 		err := r.fetchCopy(ctx, source)
 		if err != nil {
 			h.Log.Warn("could not fetch a copy", "shards", r, "error", err)
-			sleep(h.ctx, heartbeatTicks*tickEvery)
+			wait.Sleep(h.ctx, heartbeatTicks*tickEvery)
 		} else {
 			h.Log.Info("fetched a copy", "shards", r, "from", h.Layout().Node(source).Name)
 		}

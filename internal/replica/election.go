@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -197,7 +198,7 @@ func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {
 // to take it, or when ctx ends. The node goes on following.
 func (h *Host) Resign(ctx context.Context) {
 	h.stopping.Store(true)
-	for leading := true; leading && sleep(ctx, tickEvery/5); {
+	for leading := true; leading && wait.Sleep(ctx, tickEvery/5); {
 		leading = slices.ContainsFunc(h.Replicas(), func(r *Replica) bool {
 			live := r.liveVoters()
 			return r.Leader() == h.Self && len(live) > 1

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"context"
 	"sync"
-	"time"
+
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 // mailbox is a queue with many senders and one receiver, who takes all that has gathered at once.
@@ -21,7 +21,7 @@ func (m *mailbox[T]) put(item T) {
 	m.mu.Lock()
 	m.items = append(m.items, item)
 	m.mu.Unlock()
-	nudge(m.ready)
+	wait.Nudge(m.ready)
 }
 
 // take swaps the queue for the slice that it returned last time.
@@ -32,13 +32,6 @@ func (m *mailbox[T]) take(last []T) []T {
 	items := m.items
 	m.items = last[:0]
 	return items
-}
-
-func nudge(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // signal wakes everyone who waits for the next event.
@@ -62,15 +55,5 @@ func (s *signal) fire() {
 	if s.next != nil {
 		close(s.next)
 		s.next = nil
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

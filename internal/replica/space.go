@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -32,7 +33,7 @@ func (d *diskSpace) refuses(entries []*raftpb.Entry) bool {
 func (h *Host) DiskSpace() (free uint64, full bool) { return h.disk.free.Load(), h.disk.full() }
 
 func (h *Host) watchDisk(ctx context.Context) error {
-	for awake := true; awake; awake = sleep(ctx, 2*tickEvery) {
+	for awake := true; awake; awake = wait.Sleep(ctx, 2*tickEvery) {
 		usage, err := h.WAL.FS.GetDiskUsage(h.WAL.Dir)
 		if err != nil {
 			return fmt.Errorf("measuring free space: %w", err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 )
 
 func (h *Host) checkpoints(ctx context.Context) error {
-	for last := time.Now(); sleep(ctx, 2*tickEvery); {
+	for last := time.Now(); wait.Sleep(ctx, 2*tickEvery); {
 		if h.Store.RowsDamaged() { // all groups share them, so no one group's copy can mend them
 			return fmt.Errorf("the heads and indexes: %w", store.ErrDamaged)
 		}
@@ -42,7 +43,7 @@ func (h *Host) checkpoints(ctx context.Context) error {
 // scrub reads everything, so that damage is found while the other replicas can still mend it.
 func (h *Host) scrub(ctx context.Context) error {
 	job := h.Budget.Start(budget.Upkeep, "scrub")
-	for pause := firstScrubAfter; sleep(ctx, pause); pause = scrubEvery {
+	for pause := firstScrubAfter; wait.Sleep(ctx, pause); pause = scrubEvery {
 		for _, r := range h.Replicas() {
 			err := r.store.Scrub(func() error { return job.Step(ctx) })
 			job.Pause()

@@ -14,6 +14,7 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -106,7 +107,7 @@ func (c *courier) advance(saved hlc.Timestamp) {
 // offer starts a delivery that nobody waits for. A plan's conflicts mark no reads, so it needs none.
 func (c *courier) offer() {
 	if !c.pass.GetDry() {
-		signal(c.woken)
+		wait.Nudge(c.woken)
 	}
 }
 
@@ -208,7 +209,7 @@ func (c *courier) await(ctx context.Context, asOf hlc.Timestamp) error {
 		if c.filed >= asOf {
 			return nil
 		}
-		signal(c.woken)
+		wait.Nudge(c.woken)
 		return c.news
 	})
 }

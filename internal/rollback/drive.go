@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -114,7 +115,7 @@ func untilDone[Req route.Message, Resp progressReport](ctx context.Context, h *h
 // traceAlongside keeps the trace near the present without saving it, so that most keys' spans are
 // saved in one row when the pass ends.
 func (h *home) traceAlongside(ctx context.Context, rec *record, t *tracer) {
-	for upTo := rec.cut; h.persist(ctx, rec.key(), func() error { return t.await(ctx, upTo, false) }) && sleep(ctx, traceEvery); {
+	for upTo := rec.cut; h.persist(ctx, rec.key(), func() error { return t.await(ctx, upTo, false) }) && wait.Sleep(ctx, traceEvery); {
 		upTo = max(upTo, h.replica.Store().Applied().Stamp)
 	}
 }
@@ -126,7 +127,7 @@ func (h *home) follow(ctx context.Context, rec *record) error {
 	if err != nil {
 		return err
 	}
-	for behind := false; behind || sleep(ctx, followStep); {
+	for behind := false; behind || wait.Sleep(ctx, followStep); {
 		if behind = false; time.Since(time.Unix(0, h.decidedAt.Load())) < followStep {
 			continue // a rollback at work needs the budget more
 		}
@@ -163,6 +164,6 @@ func (h *home) followFrom(ctx context.Context, t *tracer, next hlc.Timestamp) (b
 	if err := t.await(ctx, upTo, true); err != nil {
 		return false, err
 	}
-	sleep(ctx, followRest*time.Since(began))
+	wait.Sleep(ctx, followRest*time.Since(began))
 	return now > upTo.Add(followStep), nil
 }

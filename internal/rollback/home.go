@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
@@ -81,14 +82,7 @@ func (s *Rollbacks) homeOf(r *replica.Replica) (*home, error) {
 	return nil, replica.ErrNotLeader
 }
 
-func (h *home) wake() { signal(h.woken) }
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (h *home) wake() { wait.Nudge(h.woken) }
 
 // review gives each system record a task for its newest version.
 func (h *home) review() error {
@@ -137,12 +131,12 @@ func (h *home) replaceTask(key string, version hlc.Timestamp) {
 
 // persist repeats work until it succeeds, and reports false if ctx ends first.
 func (s *Rollbacks) persist(ctx context.Context, what string, work func() error) bool {
-	for wait := firstRetry; ; wait = min(2*wait, slowRetry) {
+	for pause := firstRetry; ; pause = min(2*pause, slowRetry) {
 		err := work()
 		if err == nil {
 			return true
 		}
-		if !sleep(ctx, wait) {
+		if !wait.Sleep(ctx, pause) {
 			return false
 		}
 		if !errors.Is(err, replica.ErrNotLeader) {

@@ -10,7 +10,6 @@ package rollback
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -130,16 +129,6 @@ func toEach[Req any](groups []cluster.GroupID, req Req) map[cluster.GroupID]Req 
 
 func pageRows(limit uint32) uint32 {
 	return min(cmp.Or(limit, recantpb.DefaultPageRows), recantpb.MaxPageRows)
-}
-
-// sleep reports whether it slept the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // unfinished is for a failure after something was recorded, which "unavailable" would deny.

@@ -12,6 +12,7 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -171,7 +172,7 @@ func (t *tracer) ask(upTo hlc.Timestamp, saved bool) *news {
 	if saved {
 		t.saveTo = max(t.saveTo, upTo)
 	}
-	signal(t.woken)
+	wait.Nudge(t.woken)
 	return t.news
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -156,10 +157,7 @@ func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp],
 		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, node) }); len(tasks) == 0 {
 			return
 		}
-		select {
-		case <-time.After(min(firstPause<<min(tasks[0].attempts/2, 8), longestPause)):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, min(firstPause<<min(tasks[0].attempts/2, 8), longestPause))
 		// One slow attempt must not use up the patience before the other replicas have been tried.
 		if ctx.Err() == nil && (time.Now().Before(giveUp) || tasks[0].attempts < leastAttempts) {
 			m.drive(ctx, tasks, giveUp)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 // packet is bytes on their way, or with err, the end of them.
@@ -37,12 +39,7 @@ func (n *Network) newPair(a, b *Stack) (near, far *conn) {
 	return near, far
 }
 
-func (c *conn) wake() {
-	select {
-	case c.woken <- struct{}{}:
-	default:
-	}
-}
+func (c *conn) wake() { wait.Nudge(c.woken) }
 
 func (c *conn) fail(err error) {
 	c.err, c.inbound = err, nil

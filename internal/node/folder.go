@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -70,7 +71,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 			return nil, "", err
 		}
 	}
-	if err := writeSynced(fs, o.Dir, authorityFile, []byte(identities[0].Authority)); err != nil {
+	if err := durable.Replace(fs, fs.PathJoin(o.Dir, authorityFile), []byte(identities[0].Authority)); err != nil {
 		return nil, "", err
 	}
 	token, _, err = auth.NewSigner(identities[0].TokenKey, layout.ID, time.Now).
@@ -94,28 +95,7 @@ func writeIdentity(fs vfs.FS, dir string, id *cluster.Identity) error {
 	if err != nil {
 		return err
 	}
-	return writeSynced(fs, dir, identityFile, text)
-}
-
-// writeSynced replaces a file atomically and durably.
-func writeSynced(fs vfs.FS, dir, name string, data []byte) error {
-	draft := fs.PathJoin(dir, name+".new")
-	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(draft, fs.PathJoin(dir, name)); err != nil {
-		return err
-	}
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.Replace(fs, fs.PathJoin(dir, identityFile), text)
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {

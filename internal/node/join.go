@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/control"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -70,5 +71,5 @@ func joinKey(o Options) (crypto.Signer, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return key, text, writeSynced(o.FS, o.Dir, joinKeyFile, []byte(text))
+	return key, text, durable.Replace(o.FS, o.FS.PathJoin(o.Dir, joinKeyFile), []byte(text))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 )
 
 const (
@@ -51,7 +52,7 @@ func saveLayout(o Options, layout *cluster.Layout) error {
 	if err != nil {
 		return err
 	}
-	return writeSynced(o.FS, o.Dir, layoutFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)), text...))
+	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, layoutFile), append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)), text...))
 }
 
 // keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has removed this node.

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/hlc"
 )
 
@@ -41,7 +42,7 @@ func (c policyCopy) Load() (hlc.Timestamp, []byte, error) {
 }
 
 func (c policyCopy) Save(version hlc.Timestamp, value []byte) error {
-	return writeSynced(c.fs, c.dir, policyFile, fmt.Appendf(nil, "%s\n%s", version, value))
+	return durable.Replace(c.fs, c.fs.PathJoin(c.dir, policyFile), fmt.Appendf(nil, "%s\n%s", version, value))
 }
 
 // rescueFile holds the token that Options.Rescue asks for.
@@ -52,7 +53,7 @@ func (n *node) offerRescue(ctx context.Context) error {
 	for ; n.Rescue && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		if n.host.Clock.Known() {
 			n.Log.Warn("this node accepts a rescue token for an hour", "file", n.FS.PathJoin(n.Dir, rescueFile))
-			return writeSynced(n.FS, n.Dir, rescueFile, []byte(n.tokens.Rescue()+"\n"))
+			return durable.Replace(n.FS, n.FS.PathJoin(n.Dir, rescueFile), []byte(n.tokens.Rescue()+"\n"))
 		}
 	}
 	return nil

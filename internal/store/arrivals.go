@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
@@ -52,7 +53,7 @@ func (g *Group) noteArrival(col, number int, segment column.Segment) error {
 		}
 		note = append(list.Append(note), numbers...)
 	}
-	if err := column.SyncDir(g.store.fs, g.dir); err != nil {
+	if err := durable.SyncDir(g.store.fs, g.dir); err != nil {
 		return err
 	}
 	g.arrived.Store(&all)

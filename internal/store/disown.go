@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
-	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
 // disownedFile, beside a group's segments, makes Disown outlast a restart.
@@ -35,7 +33,7 @@ func (g *Group) Disown(keepIn, reason string) error {
 	if g.disowned.Swap(true) {
 		return nil
 	}
-	err := errors.Join(g.keepEvidence(keepIn, reason), writeFile(g.store.fs, g.dir, disownedFile, reason))
+	err := errors.Join(g.keepEvidence(keepIn, reason), durable.Write(g.store.fs, g.store.fs.PathJoin(g.dir, disownedFile), []byte(reason)))
 	_ = g.notice(errDisowned) // only now, because the repair deletes the files
 	return err
 }
@@ -54,8 +52,10 @@ func (g *Group) keepEvidence(dir, reason string) error {
 		err = errors.Join(err, files.Link(files.PathJoin(g.dir, name), files.PathJoin(dir, name)))
 	}
 	parent := files.PathDir(dir)
-	return errors.Join(err, writeFile(files, dir, "state", state), writeFile(files, dir, "reason.txt", reason),
-		column.SyncDir(files, parent), column.SyncDir(files, files.PathDir(parent)))
+	return errors.Join(err,
+		durable.Write(files, files.PathJoin(dir, "state"), []byte(state)),
+		durable.Write(files, files.PathJoin(dir, "reason.txt"), []byte(reason)),
+		durable.SyncDir(files, parent), durable.SyncDir(files, files.PathDir(parent)))
 }
 
 func (g *Group) recallDisowned() error {
@@ -76,19 +76,9 @@ func (g *Group) reclaim() error {
 		return nil
 	}
 	files := g.store.fs
-	if err := errors.Join(files.RemoveAll(files.PathJoin(g.dir, disownedFile)), column.SyncDir(files, g.dir)); err != nil {
+	if err := errors.Join(files.RemoveAll(files.PathJoin(g.dir, disownedFile)), durable.SyncDir(files, g.dir)); err != nil {
 		return fmt.Errorf("group %d: %w", g.id, err)
 	}
 	g.disowned.Store(false)
 	return nil
-}
-
-// writeFile writes a small file durably.
-func writeFile(files vfs.FS, dir, name, text string) error {
-	file, err := files.Create(files.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(text))
-	return errors.Join(err, file.Sync(), file.Close(), column.SyncDir(files, dir))
 }

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
@@ -63,7 +63,7 @@ func (s *Store) Add(id cluster.GroupID) (*Group, error) {
 		return g, nil
 	}
 	g := s.newGroup(id)
-	if err := errors.Join(g.open(0), column.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir))); err != nil {
+	if err := errors.Join(g.open(0), durable.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir))); err != nil {
 		return nil, errors.Join(err, g.closeColumns())
 	}
 	s.syncMu.Lock()
@@ -91,7 +91,7 @@ func (s *Store) forget(g *Group) error {
 		return err
 	}
 	// A receipt that still listed the group would take its missing rows for damage.
-	if err := errors.Join(s.fs.RemoveAll(s.fs.PathJoin(s.dir, receiptFile)), column.SyncDir(s.fs, s.dir)); err != nil {
+	if err := errors.Join(s.fs.RemoveAll(s.fs.PathJoin(s.dir, receiptFile)), durable.SyncDir(s.fs, s.dir)); err != nil {
 		return err
 	}
 	return cmp.Or(s.db.Clear(g.space()), s.writeReceipt())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
@@ -78,7 +79,7 @@ func (g *Group) receive(in *chunkReader, state *groupState, batch *kv.Batch) err
 			return err
 		}
 	}
-	if err := column.SyncDir(g.store.fs, g.dir); err != nil {
+	if err := durable.SyncDir(g.store.fs, g.dir); err != nil {
 		return err
 	}
 	if err := batch.Set(g.space(), stateKey, string(state.encode())); err != nil {

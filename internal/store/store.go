@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
@@ -141,7 +142,7 @@ func (s *Store) openGroups() error {
 	if err := inParallel(s.Groups(), func(g *Group) error { return g.open(reached[g.id]) }); err != nil {
 		return err
 	}
-	return errors.Join(column.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir)), column.SyncDir(s.fs, s.dir), column.SyncDir(s.fs, s.fs.PathDir(s.dir)))
+	return errors.Join(durable.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir)), durable.SyncDir(s.fs, s.dir), durable.SyncDir(s.fs, s.fs.PathDir(s.dir)))
 }
 
 func inParallel[T any](items []T, do func(T) error) error {
@@ -179,11 +180,11 @@ func Wipe(fs vfs.FS, dir string) error {
 	if err := fs.Rename(rows, doomed); err != nil {
 		return err
 	}
-	if err := column.SyncDir(fs, dir); err != nil {
+	if err := durable.SyncDir(fs, dir); err != nil {
 		return err
 	}
 	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)),
-		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), column.SyncDir(fs, dir))
+		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), durable.SyncDir(fs, dir))
 }
 
 // StoredBytes returns the size of all history, and of the rows as of the last checkpoint.

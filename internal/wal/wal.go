@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -91,17 +92,10 @@ func openSyncedDir(fs vfs.FS, dir string) (vfs.File, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncClose(fs.OpenDir(fs.PathDir(dir))); err != nil {
+	if err := durable.SyncDir(fs, fs.PathDir(dir)); err != nil {
 		return nil, err
 	}
 	return fs.OpenDir(dir)
-}
-
-func syncClose(f vfs.File, err error) error {
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // Append makes records durable, with one sync. Each must have its State.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minlz"
 
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
@@ -249,7 +250,7 @@ func (s *Snapshot) Sync() error {
 		err = errors.Join(err, s.open.SyncData())
 	}
 	if s.newFiles {
-		err = errors.Join(err, SyncDir(s.column.fs, s.column.opts.Dir))
+		err = errors.Join(err, durable.SyncDir(s.column.fs, s.column.opts.Dir))
 	}
 	return err
 }
@@ -268,15 +269,6 @@ func (c *Column) Writeback() error {
 	}
 	_, err := file.SyncTo(size)
 	return err
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(fs vfs.FS, name string) error {
-	dir, err := fs.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // StoredBytes returns the size of the segments and the tail.

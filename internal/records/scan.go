@@ -88,7 +88,7 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 		if err != nil {
 			return nil, err
 		}
-		if stored.Value == nil || req.Prefix == "" && strings.HasPrefix(key, recantpb.SystemPrefix) {
+		if stored.Value == nil || req.Prefix == "" && recantpb.IsSystemKey(key) {
 			skipped++
 			continue
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -23,7 +22,7 @@ func (s *Rollbacks) ListConflicts(ctx context.Context, by records.Author, req *r
 	if recantpb.ConflictKind_name[int32(req.GetKind())] == "" || recantpb.ConflictState_name[int32(req.GetState())] == "" {
 		return nil, recantpb.Invalidf("the kind must be edited or derived, and the state open or resolved")
 	}
-	if err := target.CheckText("prefix", req.GetPrefix(), recantpb.MaxKeyBytes); err != nil {
+	if err := recantpb.CheckText("prefix", req.GetPrefix(), recantpb.MaxKeyBytes); err != nil {
 		return nil, err
 	}
 	filter := req.Filter()
@@ -80,7 +79,7 @@ func (s *Rollbacks) handleConflicts(ctx context.Context, r *replica.Replica, req
 // GetConflict returns one entry of the conflict list, with a page of its flagged changes.
 func (s *Rollbacks) GetConflict(ctx context.Context, by records.Author, req *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
 	key := req.GetKey()
-	if err := target.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
+	if err := recantpb.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
 		return nil, err
 	}
 	l, err := s.openTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "conflict %q", key), req.GetCursor(), 0)

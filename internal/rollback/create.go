@@ -59,7 +59,7 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 // newRecord validates a request and returns its record, which lacks a cut and a state.
 func newRecord(by records.Author, req *recantpb.CreateRollbackRequest) (record, error) {
 	sel := req.GetSelect()
-	if err := cmp.Or(target.Validate(sel), target.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes)); err != nil {
+	if err := cmp.Or(target.Validate(sel), recantpb.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes)); err != nil {
 		return record{}, err
 	}
 	if req.GetSuspendActor() && len(sel.GetActors()) == 0 {

@@ -106,7 +106,7 @@ func (s *Rollbacks) homeGroup(p *pb.Pass) cluster.GroupID {
 
 // load returns a rollback's newest record.
 func (s *Rollbacks) load(ctx context.Context, id string) (*record, error) {
-	if err := target.CheckText("rollback", id, recantpb.MaxNameBytes); err != nil {
+	if err := recantpb.CheckText("rollback", id, recantpb.MaxNameBytes); err != nil {
 		return nil, err
 	}
 	stored, err := s.read(ctx, recordPrefix+id)

@@ -3,7 +3,6 @@ package rollback
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -88,7 +87,7 @@ func handleNextChange(_ context.Context, r *replica.Replica, req *pb.Stamp) (*pb
 	return never, nil
 }
 
-func isSystem(c *change.Change) bool { return strings.HasPrefix(c.Key, recantpb.SystemPrefix) }
+func isSystem(c *change.Change) bool { return recantpb.IsSystemKey(c.Key) }
 
 // handleMissing replies with the references that name no change. None may be in the future.
 func (s *Rollbacks) handleMissing(ctx context.Context, r *replica.Replica, req *pb.Refs) (*pb.Refs, error) {

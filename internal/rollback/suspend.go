@@ -11,7 +11,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -37,7 +36,10 @@ func (d suspension) proto(by string, version hlc.Timestamp) *recantpb.Suspension
 
 // SetSuspension suspends an actor or lifts that, and returns once every group obeys.
 func (s *Rollbacks) SetSuspension(ctx context.Context, by records.Author, req *recantpb.SetSuspensionRequest) (*recantpb.Suspension, error) {
-	if err := cmp.Or(target.CheckActor(req.GetActor()), target.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes)); err != nil {
+	if err := cmp.Or(
+		recantpb.CheckRequired("actor", req.GetActor(), recantpb.MaxNameBytes),
+		recantpb.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes),
+	); err != nil {
 		return nil, err
 	}
 	recorded, err := s.recordSuspension(ctx, authorOf(by), suspension{req.GetActor(), req.GetSuspended(), req.GetReason()})

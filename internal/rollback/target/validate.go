@@ -2,8 +2,6 @@ package target
 
 import (
 	"cmp"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -29,15 +27,15 @@ func Validate(sel *recantpb.Selector) error {
 		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a selector lists at most %d actors, keys or changes", recantpb.MaxBatchItems)
 	}
 	err := cmp.Or(
-		CheckText("via", sel.GetVia(), recantpb.MaxNameBytes),
-		CheckText("run", sel.GetRun(), recantpb.MaxNameBytes),
-		CheckText("rollback", sel.GetRollback(), recantpb.MaxNameBytes),
+		recantpb.CheckText("via", sel.GetVia(), recantpb.MaxNameBytes),
+		recantpb.CheckText("run", sel.GetRun(), recantpb.MaxNameBytes),
+		recantpb.CheckText("rollback", sel.GetRollback(), recantpb.MaxNameBytes),
 	)
 	if sel.GetPrefix() != "" {
 		err = cmp.Or(err, checkKey("prefix", sel.GetPrefix()))
 	}
 	for _, actor := range sel.GetActors() {
-		err = cmp.Or(err, CheckActor(actor))
+		err = cmp.Or(err, recantpb.CheckRequired("actor", actor, recantpb.MaxNameBytes))
 	}
 	for _, key := range sel.GetKeys() {
 		err = cmp.Or(err, checkKey("key", key))
@@ -48,28 +46,9 @@ func Validate(sel *recantpb.Selector) error {
 	return err
 }
 
-// CheckText refuses text that is not UTF-8 or is longer than maxBytes.
-func CheckText(what, text string, maxBytes int) error {
-	if len(text) > maxBytes || !utf8.ValidString(text) {
-		return recantpb.Invalidf("%s %.40q must be UTF-8 text of at most %d bytes", what, text, maxBytes)
-	}
-	return nil
-}
-
-// CheckActor refuses what cannot be an actor's name.
-func CheckActor(actor string) error {
-	if actor == "" {
-		return recantpb.Invalidf("an actor's name cannot be empty")
-	}
-	return CheckText("actor", actor, recantpb.MaxNameBytes)
-}
-
 func checkKey(what, key string) error {
-	if key == "" {
-		return recantpb.Invalidf("a key cannot be empty")
-	}
-	if strings.HasPrefix(key, recantpb.SystemPrefix) {
+	if recantpb.IsSystemKey(key) {
 		return recantpb.Invalidf("%s %.40q belongs to the system, whose records cannot be rolled back", what, key)
 	}
-	return CheckText(what, key, recantpb.MaxKeyBytes)
+	return recantpb.CheckRequired(what, key, recantpb.MaxKeyBytes)
 }

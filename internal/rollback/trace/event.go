@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // Kind is what an event means to one rollback.
@@ -47,7 +48,7 @@ func (e *Encoder) Add(kind Kind, c *change.Change) {
 		follows = c.Restores
 	case Edit, Overwrite:
 		for _, read := range c.Reads {
-			e.reads = binary.AppendUvarint(appendField(e.reads, read.Key), uint64(c.Version-read.Version))
+			e.reads = binary.AppendUvarint(codec.AppendBytes(e.reads, read.Key), uint64(c.Version-read.Version))
 		}
 	default:
 	}
@@ -55,8 +56,8 @@ func (e *Encoder) Add(kind Kind, c *change.Change) {
 		e.buf = slices.Grow(e.buf, cap(e.buf)+256) // append would grow by only a quarter
 	}
 	e.buf = append(binary.AppendUvarint(e.buf, uint64(c.Version-e.last)), byte(kind))
-	e.buf = binary.AppendUvarint(appendField(e.buf, c.Key), uint64(c.Version-follows))
-	e.buf = appendField(e.buf, e.reads)
+	e.buf = binary.AppendUvarint(codec.AppendBytes(e.buf, c.Key), uint64(c.Version-follows))
+	e.buf = codec.AppendBytes(e.buf, e.reads)
 	e.last = c.Version
 }
 
@@ -71,55 +72,20 @@ type event struct {
 }
 
 // next overwrites e, which holds the batch's previous event, with the one that follows.
-func (e *event) next(r *reader) {
-	e.version += hlc.Timestamp(r.uvarint())
-	e.kind = Kind(r.byte())
-	e.key = r.field()
-	e.follows = e.version - hlc.Timestamp(r.uvarint())
-	e.reads = r.field()
+func (e *event) next(r *codec.Reader) {
+	e.version += hlc.Timestamp(r.Uvarint())
+	e.kind = Kind(r.Byte())
+	e.key = r.Bytes()
+	e.follows = e.version - hlc.Timestamp(r.Uvarint())
+	e.reads = r.Bytes()
 }
 
 var errMalformed = errors.New("trace: malformed data")
 
-func appendField[T string | []byte](buf []byte, field T) []byte {
-	return append(binary.AppendUvarint(buf, uint64(len(field))), field...)
-}
-
-// reader takes values off a buffer. After an error the buffer is empty and every value is zero.
-type reader struct {
-	buf []byte
-	err error
-}
-
-func (r *reader) fail() { r.buf, r.err = nil, errMalformed }
-
-func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.buf)
-	if n <= 0 {
-		r.fail()
-		return 0
+// malformed returns errMalformed if one of r's fields did not fit.
+func malformed(r *codec.Reader) error {
+	if r.Failed() {
+		return errMalformed
 	}
-	r.buf = r.buf[n:]
-	return v
-}
-
-func (r *reader) byte() byte {
-	if len(r.buf) == 0 {
-		r.fail()
-		return 0
-	}
-	b := r.buf[0]
-	r.buf = r.buf[1:]
-	return b
-}
-
-func (r *reader) field() []byte {
-	n := r.uvarint()
-	if n > uint64(len(r.buf)) {
-		r.fail()
-		return nil
-	}
-	field := r.buf[:n]
-	r.buf = r.buf[n:]
-	return field
+	return nil
 }

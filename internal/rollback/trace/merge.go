@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 type pulled struct {
@@ -18,12 +19,12 @@ type pulled struct {
 type stream struct {
 	batches chan pulled
 	through hlc.Timestamp // the end of the present batch
-	rest    reader
+	rest    codec.Reader
 	event   event // the next one; its version is hlc.Max once the batch is used up
 }
 
 func (s *stream) step() error {
-	if len(s.rest.buf) == 0 {
+	if !s.rest.More() {
 		s.event.version = hlc.Max
 		return nil
 	}
@@ -31,7 +32,7 @@ func (s *stream) step() error {
 	if s.event.version > s.through {
 		return errMalformed
 	}
-	return s.rest.err
+	return malformed(&s.rest)
 }
 
 // merger puts the groups' events in version order.
@@ -85,7 +86,7 @@ func (m *merger) refill(ctx context.Context, watermark hlc.Timestamp) (hlc.Times
 			if p.err != nil {
 				return 0, p.err
 			}
-			s.through, s.rest, s.event = p.Through, reader{buf: p.Events}, event{}
+			s.through, s.rest, s.event = p.Through, codec.NewReader(p.Events), event{}
 			if err := s.step(); err != nil {
 				return 0, err
 			}

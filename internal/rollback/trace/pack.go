@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // A large save is written as a pack: its span rows, in order, a few hundred to a block, with each
@@ -63,7 +64,7 @@ func packed(pack string, rows iter.Seq2[[]byte, []byte]) iter.Seq[store.Row] {
 			for shared < min(len(name), len(last)) && name[shared] == last[shared] {
 				shared++
 			}
-			block = appendField(appendField(binary.AppendUvarint(block, uint64(shared)), name[shared:]), value)
+			block = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(block, uint64(shared)), name[shared:]), value)
 			if last = append(last[:shared], name[shared:]...); len(block) >= blockBytes && !flush() {
 				return
 			}
@@ -83,7 +84,7 @@ type cursor struct {
 	batch        int // the size of the next; zero at the end
 	fetched      []store.Row
 
-	block       reader
+	block       codec.Reader
 	name, value []byte
 }
 
@@ -104,7 +105,7 @@ func (c *cursor) fetch() error {
 }
 
 func (c *cursor) next() (ok bool, err error) {
-	if len(c.block.buf) == 0 {
+	if !c.block.More() {
 		if len(c.fetched) == 0 && c.batch > 0 {
 			err = c.fetch()
 		}
@@ -116,15 +117,15 @@ func (c *cursor) next() (ok bool, err error) {
 			c.name, c.value = append(c.name[:0], row.Key...), row.Value
 			return true, nil
 		}
-		c.block, c.name = reader{buf: row.Value}, c.name[:0]
+		c.block, c.name = codec.NewReader(row.Value), c.name[:0]
 	}
-	shared := c.block.uvarint()
+	shared := c.block.Uvarint()
 	if shared > uint64(len(c.name)) {
 		return false, errMalformed
 	}
-	c.name = append(c.name[:shared], c.block.field()...)
-	c.value = c.block.field()
-	return c.block.err == nil, c.block.err
+	c.name = append(c.name[:shared], c.block.Bytes()...)
+	c.value = c.block.Bytes()
+	return !c.block.Failed(), malformed(&c.block)
 }
 
 // scanSpans calls visit, in order and until it returns false, with the span rows whose names have

@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // Rows is the durable, ordered space that one trace has to itself.
@@ -74,7 +75,7 @@ func appendRun(name, value []byte, run []unsaved) (_, _ []byte) {
 			if bytes.Equal(because, s.key) {
 				because = nil
 			}
-			value = appendField(binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.other)), because)
+			value = codec.AppendBytes(binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.other)), because)
 		default:
 			value = append(value, plainSpan)
 		}
@@ -94,30 +95,30 @@ func encodeRun(key []byte, spans []span) store.Row {
 
 // addRun appends those of a row's spans that are new and at or below asOf.
 func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) error {
-	r := reader{buf: value}
-	for from := first; len(r.buf) > 0; {
-		from += hlc.Timestamp(r.uvarint())
-		s := span{from: from, state: state(r.uvarint())}
-		switch r.byte() {
+	r := codec.NewReader(value)
+	for from := first; r.More(); {
+		from += hlc.Timestamp(r.Uvarint())
+		s := span{from: from, state: state(r.Uvarint())}
+		switch r.Byte() {
 		case plainSpan:
 		case jumpSpan:
-			s.jumps, s.restores = true, from-hlc.Timestamp(r.uvarint())
+			s.jumps, s.restores = true, from-hlc.Timestamp(r.Uvarint())
 		case becauseSpan:
-			s.because = change.Ref{Key: h.Key, Version: from - hlc.Timestamp(r.uvarint())}
-			if other := r.field(); len(other) > 0 {
+			s.because = change.Ref{Key: h.Key, Version: from - hlc.Timestamp(r.Uvarint())}
+			if other := r.Bytes(); len(other) > 0 {
 				s.because.Key = string(other)
 			}
 		default:
-			r.fail()
+			r.Fail()
 		}
 		if s.restores >= from {
-			r.fail()
+			r.Fail()
 		}
-		if r.err == nil && from <= asOf && (len(h.spans) == 0 || from > h.spans[len(h.spans)-1].from) {
+		if !r.Failed() && from <= asOf && (len(h.spans) == 0 || from > h.spans[len(h.spans)-1].from) {
 			h.spans = append(h.spans, s)
 		}
 	}
-	return r.err
+	return malformed(&r)
 }
 
 // Histories yields, in key order, each key with the prefix and at or above from that has a span at

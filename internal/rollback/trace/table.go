@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // slot is what the sweep needs to know of a key in order to take most events without reading a row.
@@ -62,8 +63,8 @@ func (t *table) warm(events []event) {
 	for i := range events {
 		places[n] = maphash.Bytes(t.seed, events[i].key) & mask
 		if n++; len(events[i].reads) > 0 {
-			reads := reader{buf: events[i].reads}
-			places[n] = maphash.Bytes(t.seed, reads.field()) & mask
+			reads := codec.NewReader(events[i].reads)
+			places[n] = maphash.Bytes(t.seed, reads.Bytes()) & mask
 			n++
 		}
 	}

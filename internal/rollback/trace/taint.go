@@ -5,6 +5,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -107,14 +108,14 @@ func (t *Trace) begin(s *slot, next *unsaved) {
 
 // taintedRead returns the first of an event's declared reads that is tainted, or a zero version.
 func (t *Trace) taintedRead(ctx context.Context, e *event) ([]byte, hlc.Timestamp, error) {
-	r := reader{buf: e.reads}
-	for len(r.buf) > 0 {
-		key, version := r.field(), e.version-hlc.Timestamp(r.uvarint())
+	r := codec.NewReader(e.reads)
+	for r.More() {
+		key, version := r.Bytes(), e.version-hlc.Timestamp(r.Uvarint())
 		if bad, err := t.isTainted(ctx, key, version); bad || err != nil {
 			return key, version, err
 		}
 	}
-	return nil, 0, r.err
+	return nil, 0, malformed(&r)
 }
 
 func (t *Trace) isTainted(ctx context.Context, key []byte, version hlc.Timestamp) (bool, error) {

@@ -46,14 +46,6 @@ func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
 	return sum, g.notice(err)
 }
 
-// RecomputeChain returns what Chain should, from the history files alone. It calls step as Scrub
-// does.
-func (g *Group) RecomputeChain(upTo hlc.Timestamp, step func() error) (Hash, error) {
-	span := Range{UpTo: min(upTo, g.Applied().Stamp)}
-	sum, err := g.replay(Hash{}, span, step, anyHash)
-	return sum, g.notice(err)
-}
-
 func noStep() error { return nil }
 
 func anyHash(hlc.Timestamp, Hash) error { return nil }

@@ -237,7 +237,7 @@ func (d dice) checkAll(t testing.TB, g *Group, m model) {
 		d.checkScans(t, g, m)
 	}
 	upTo := d.time(m)
-	same(t, "Chain", must(g.Chain(upTo))(t), must(g.RecomputeChain(upTo, noStep))(t))
+	same(t, "Chain", must(g.Chain(upTo))(t), must(g.replay(Hash{}, Range{UpTo: min(upTo, g.Applied().Stamp)}, noStep, anyHash))(t))
 	check(t, g.Scrub(noStep))
 	same(t, "Damaged", g.Damaged(), false)
 }

@@ -48,6 +48,8 @@ const (
 	longestCharge = 5 * sliceLength
 	// burst is how much unused time the budget saves up.
 	burst = 10 * time.Millisecond
+	// queryCredit is the debt up to which a person's page need not wait. Other work then pays it off.
+	queryCredit = 100 * time.Millisecond
 	// accountLife is how long a caller's past use counts against it once it is idle.
 	accountLife = time.Second
 )
@@ -182,11 +184,11 @@ func (b *Budget) withdraw(j *Job) {
 // dispatch starts slices, least-served account first, while there are slots and no debt.
 func (b *Budget) dispatch() {
 	for len(b.waiting) > 0 && b.running < b.slots {
-		if debt := time.Until(b.paidTo); debt > 0 {
-			b.wakeAfter(debt)
+		next := slices.MinFunc(b.waiting, func(x, y *Job) int { return cmp.Compare(x.account.used, y.account.used) })
+		if debt := time.Until(b.paidTo); debt > 0 && (next.key.class != Query || debt > queryCredit) {
+			b.wakeAfter(min(debt, queryCredit/4))
 			return
 		}
-		next := slices.MinFunc(b.waiting, func(x, y *Job) int { return cmp.Compare(x.account.used, y.account.used) })
 		b.waiting = slices.DeleteFunc(b.waiting, func(j *Job) bool { return j == next })
 		b.level = max(b.level, next.account.used)
 		b.running++

@@ -91,3 +91,20 @@ func TestBatchesPastTheQueuesBoundAreRefusedAtOnce(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAPageDoesNotWaitForAnExportsDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := fixed(0.05)
+		export, page := b.Start(Export, ""), b.Start(Query, "")
+		if err := export.Step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * sliceLength)
+		export.Pause()
+		began := time.Now()
+		if err := page.Step(t.Context()); err != nil || time.Since(began) > 0 {
+			t.Errorf("it waited %v: %v", time.Since(began), err)
+		}
+		page.Pause()
+	})
+}

@@ -6,9 +6,12 @@ workload [the drill](../docs/drill.md#the-work) models.
 
 | Page | Decides |
 | --- | --- |
+| **Speed** | |
+| [main-job](main-job.md) | The speed of the main job: an undo amid live writes and audits |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
+| [membership](membership.md) | Who decides a group's members, and how replicas move safely |
 | [time](time.md) | What a version is, and why one wrong clock cannot move it |
 | **Storage** | |
 | [byte-deltas](byte-deltas.md) | Storing edits as byte deltas, not merge patches |

@@ -66,6 +66,8 @@ type stream struct {
 	link    *link
 	wake    chan struct{}
 	replies atomic.Uint64
+	// drained says that the node ended the stream itself, after answering every request that it started.
+	drained atomic.Bool
 
 	// encoding is held while callers' buffers are read, so that a caller who gives up can know that
 	// they are its own again. It is taken before mu.
@@ -216,6 +218,7 @@ func (s *stream) receive(wire recantpb.Recant_StreamClient) error {
 	for {
 		reply, err := wire.Recv()
 		if err != nil {
+			s.drained.Store(CodeOf(err) == CodeUnavailable)
 			return err
 		}
 		s.replies.Add(1)
@@ -271,7 +274,7 @@ func (s *stream) failAll() {
 	s.failed = true
 	fail := func(parts []*part) {
 		for _, p := range parts {
-			p.done <- answer{part: p, err: s.link.failure(p.sent)}
+			p.done <- answer{part: p, err: s.link.failure(p.sent && !s.drained.Load())}
 		}
 	}
 	for _, req := range s.pending {

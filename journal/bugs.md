@@ -18,3 +18,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - With asynchronous writes, Raft lets a candidate lead on its peers' votes before its own term is on disk, so after a crash it could win that term twice with different logs. Votes now count only after the sync. Found by reading; the test shows the early win, not a divergence. `replica.TestACandidateLeadsOnlyOnceItsTermIsDurable`.
 - Overwriting a 950 KB value with an unrelated one held the group's write lock for about 100 ms, searching for shared text. `jsondoc.TestDiffGivesUpOnLargeRewrites`.
 - A creation was refused as `exists` and later applied: the node had repeated it after a stalled connection, and the first attempt arrived once the key had been deleted. A repeat now fences off earlier attempts. `sim.TestARejectedWriteIsNotAppliedByItsLateFirstAttempt`.
+- A follower that rebuilt itself deposed the sound leader, whose writes in flight ended as `outcome_unknown` (1 run in 100). A deposed leader now waits for the log to show what became of them. `sim.TestARestartThatMeetsDamage`.
+- The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check.

@@ -28,8 +28,9 @@ was judged against is exactly the state before it. The same argument is why reje
 ## What it costs
 
 - A rejected write costs a log entry.
-- When a leader is deposed, its writes in flight end as `outcome_unknown`, even those that will commit.
-  Planned handovers drain first for that reason, and writes with idempotency keys are retried by the node.
+- A deposed leader learns the fate of its writes in flight only from the next leader. At first they all ended as
+  `outcome_unknown`; now only those of a leader that is cut off do.
+  Planned handovers drain first, and writes with idempotency keys are retried by the node.
 
 ## What it bought besides speed
 

@@ -38,6 +38,7 @@ type leadership struct {
 
 	// The rest belongs to the loop.
 	refusedBy cluster.NodeID
+	endedTick int
 	// changing says that a change of members is proposed and not yet applied.
 	changing bool
 	// applicants has the nonce of each doubtful replica that does not vote.
@@ -75,6 +76,8 @@ func (h *Host) leadershipIn(g *wire.GroupTerm) *leadership {
 	return nil
 }
 
+// endLeadership refuses the proposals that are not in the log. Those that are stay with r.former, as
+// the next leader's first entry will show what became of them.
 func (r *Replica) endLeadership() {
 	l := r.lead.Swap(nil)
 	if l == nil {
@@ -82,18 +85,43 @@ func (r *Replica) endLeadership() {
 	}
 	l.end()
 	r.election.heir = 0
-	unknown := recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
-		"the leader of %s lost its place before a majority answered; send the write again with the same idempotency key", r)
+	r.giveUpOnFormer()
+	r.former, l.endedTick = l, r.host.ticks
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, p := range l.proposals {
-		if i < l.sent {
-			p.settle(unknown)
-		} else {
-			p.settle(ErrNotLeader)
-		}
+	for _, p := range l.proposals[l.sent:] {
+		p.settle(ErrNotLeader)
 	}
-	l.proposals, l.draining = nil, true
+	l.proposals, l.draining = l.proposals[:l.sent], true
+}
+
+// settleFormer is called for each applied entry. Terms never fall along a log, so once a later
+// term's entry is applied, what is left of the former term never will be.
+func (r *Replica) settleFormer(term uint64) {
+	if l := r.former; l != nil && term > l.term {
+		r.failFormer(ErrNotLeader)
+	} else if l != nil {
+		l.finish(r.store.Applied().Stamp)
+	}
+}
+
+// giveUpOnFormer is for a replica that will not learn the outcomes soon.
+func (r *Replica) giveUpOnFormer() {
+	if r.former != nil {
+		r.failFormer(recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+			"the leader of %s lost its place before a majority answered; send the write again with the same idempotency key", r))
+	}
+}
+
+func (r *Replica) failFormer(err error) {
+	l := r.former
+	r.former = nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.proposals {
+		p.settle(err)
+	}
+	l.proposals, l.sent = nil, 0
 }
 
 func (l *leadership) setDraining(draining bool) {

@@ -82,6 +82,7 @@ func (r *Replica) stopRaft() {
 	r.term.Store(0)
 	r.setLeader(0)
 	r.endLeadership()
+	r.giveUpOnFormer()
 }
 
 func (r *Replica) setLeader(id cluster.NodeID) {
@@ -110,6 +111,9 @@ func (r *Replica) tick() {
 		r.raft.Tick()
 	}
 	r.tendLeadership()
+	if r.former != nil && r.host.ticks > r.former.endedTick+hurryTicks {
+		r.giveUpOnFormer()
+	}
 
 	h := r.host
 	keep := h.RetainBytes / len(h.Replicas())
@@ -226,6 +230,9 @@ func (r *Replica) publish() {
 	r.commit.Store(status.GetCommit())
 	if l := r.lead.Load(); l != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != l.term) {
 		r.endLeadership()
+		if status.GetTerm() == l.term { // nobody deposed it, so it has lost touch with its majority
+			r.giveUpOnFormer()
+		}
 	}
 	if status.Lead == raft.None && r.Leader() != 0 && status.RaftState == raft.StateFollower && !r.election.voted {
 		r.hurry()
@@ -289,6 +296,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 		} else if err != nil {
 			return err
 		}
+		r.settleFormer(e.GetTerm())
 	}
 	applied := r.store.Applied()
 	if l := r.lead.Load(); l != nil {

@@ -20,3 +20,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A creation was refused as `exists` and later applied: the node had repeated it after a stalled connection, and the first attempt arrived once the key had been deleted. A repeat now fences off earlier attempts. `sim.TestARejectedWriteIsNotAppliedByItsLateFirstAttempt`.
 - A follower that rebuilt itself deposed the sound leader, whose writes in flight ended as `outcome_unknown` (1 run in 100). A deposed leader now waits for the log to show what became of them. `sim.TestARestartThatMeetsDamage`.
 - The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check.
+- That fence skipped conditional writes, so one refused for a suspension could be applied once the suspension was lifted. `sim.TestASuspendedWriteIsNotAppliedByItsLateFirstAttempt`.

@@ -146,8 +146,7 @@ func (s *Records) retryTable(g cluster.GroupID, w *store.Writer) retryTable {
 }
 
 // fence refuses an attempt that a later one of its call has overtaken. That one may have reported
-// a rejection, such as "exists", which no longer holds. A wrong if_version stays wrong, so calls
-// whose writes all have one are spared the look-up.
+// a rejection, such as "exists" or "actor_suspended", which no longer holds.
 func (t retryTable) fence(req *wire.Writes) error {
 	if req.Call == 0 {
 		return nil

@@ -76,7 +76,7 @@ func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, item
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)
-		if req.Call == 0 && writes[i].IfVersion == 0 && req.RequestIds[len(req.Writes)-1] != 0 {
+		if req.Call == 0 && req.RequestIds[len(req.Writes)-1] != 0 {
 			req.Call = rand.Uint64() | 1
 		}
 	}

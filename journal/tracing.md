@@ -7,14 +7,63 @@ in writes that come after the rollback. The write path must not pay for it.
 
 ## One merged sweep
 
-Three options, only reasoned about:
+Three options:
 
-- An index of readers for each version costs every write another replicated write.
-- Each group sweeps its own history and they exchange new taint. A chain then costs a round for each hop.
+- An index of readers for each version, walked hop by hop. It was built later, and is compared below.
+- Each group sweeps its own history and they exchange new taint. A chain then costs a round for each
+  hop. This was only reasoned about.
 - One sweep merges all groups in version order. Every read is below its reader, so each change is
   settled when it is met.
 
 We chose the last. It is bound to one core, and its cost follows the history since the first target.
+
+## The sweep against an index of readers
+
+Commit c412bdb has the index (`internal/rollback/readers`) and the comparison; the next commit removed
+them. It is the cheaper variant: a declared read adds a row in the reader's own group, in the same
+fragment, and every group is asked about each new run of tainted versions. Delivering reads to the
+group of the key that was read would cost a second replicated write, and was not built. The search
+ends with the history of the keys that taint reached, and the sweep's own state machine turns that
+into spans. The two designs gave identical spans on 60 random histories and in every case below.
+
+```sh
+git checkout c412bdb
+GOMAXPROCS=6 go test ./internal/rollback -run '^$' -bench Designs -benchtime 1x -count 3
+```
+
+Both run on one real store with 12 groups, with no Raft, network or budget, and keep their spans in
+memory. Traffic edits a million policies at random, with small values, and 30% of changes declare a
+read. Each cell is the range of three runs. The load average was 50 to 110 on 32 cores, so CPU time
+says more than wall time.
+
+| Each change, on one replica that also leads | Sweep | Index |
+| --- | --- | --- |
+| CPU, with checkpoints, compaction and making the traffic up | 16.8 to 17.6 µs | 20.4 to 20.9 µs |
+| Raft log | 83 bytes | 100 bytes |
+| Disk | 34 bytes | 40 to 47 bytes |
+
+| Trace | Derived keys | Sweep, CPU s | Index, CPU s | Sweep, wall s | Index, wall s | Index, rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 targets in a window of 200,000 changes, found after as many again | 5,572 | 0.20 to 0.22 | 0.24 to 0.30 | 0.10 to 0.12 | 0.08 to 0.11 | 4 |
+| A chain of 1,000 hops among 2.4 million changes | 1,000 | 2.1 to 2.4 | 0.29 to 0.31 | 0.8 to 1.2 | 0.29 to 0.38 | 1,002 |
+| Taint reaches a rate table, which 2 million changes read | 2,000,001 | 5.0 to 6.7 | 43 to 49 | 2.4 to 3.1 | 12 to 13 | 4 |
+| The first job, found after 50 windows | 83,733 | 7.5 to 10.2 | 16 to 18 | 9.8 to 15 | 12 to 18 | 10 |
+| A job as large and as late, on keys that nobody has touched since | 0 | 8.3 to 9.0 | 0.10 to 0.21 | 4.2 to 5.8 | 0.09 to 0.12 | 2 |
+
+The sweep stays. The index wins where the damage is small and the history long, by 40 to 90 times at
+best. But it adds about 3.5 µs to every change for ever, and the sweep pays about 0.85 µs for a change
+only when a rollback passes over it. The index also loses the two cases where the damage grows, because
+it reads each affected change at random, and the sweep reads them in order. We had expected it to win
+any late job; it does only if later work leaves the damaged keys alone.
+
+The set-up flatters the index. Its rounds cost nothing here, where a cluster would pay a round trip and a
+wait for the budget for each of the chain's 1,002. It holds all that it finds in memory, cannot resume
+after a crash, and does not count `after_cut`. In its favour, it had much less tuning than the sweep.
+
+Our first run traced every case as of a past moment in the finished store. That made the index walk
+back from later heads, and cost it 5 to 6 CPU seconds in the first case. Each case now runs when its
+history ends. The random test first failed on histories in which a rollback resolved a key that it had
+never met. No cluster can write those, and the generator no longer does.
 
 ## Spans as the only stored form
 
@@ -28,11 +77,24 @@ row by its key, first version and length makes its content fixed, so saves need 
 nor a fence, and can wait until the pass ends. The model test drops half of a failed save's rows and
 restarts the sweep to check this.
 
+## Packs
+
+One row for each key made saving dearer than sweeping: in a standard drill's three rollbacks, the
+driver spent 3.6 s sweeping and 5.6 s sorting, encoding and proposing rows, before any replica applied
+them. A save of 16,384 spans or more is now a *pack*, a few hundred keys to a row, and readers merge
+the packs with the loose rows. A pack is named by the history that it covers, so it still needs no
+fence. The sort is by radix, on eight bytes of the key at a time.
+
+A look-up now seeks in every pack, and the first version did that through coroutines. The fifth rollback
+of a drill then took 23 s against 3.3 s for the third: its backlog had been saved halfway, and every
+revert of a revert read its key's spans back. The slot now keeps the previous state too, and cursors
+fetch in growing batches. The fifth then took 2.1 s against 1.9, on a quieter machine, and the ninth 3.8.
+
 ## Memory
 
 The plan was a set of fingerprints plus a bounded cache of whole states. In the drill taint spreads
 to a large share of all keys, so we expected such a cache to miss on most events, at a row read each.
-Instead each key has a 48-byte slot with its present state and three versions. Rows are read only for
+Instead each key has a 56-byte slot with three states and four versions. Rows are read only for
 a stale read or a revert into the middle of a key's spans. Past 5 million keys the slots give way to
 a Bloom filter.
 
@@ -65,7 +127,8 @@ Dozens of complete rollbacks, each sweeping all new traffic, would cost about a 
 estimate. Sharing one feed among them was considered. We capped the cost instead: one step at a time
 on a node, then a rest 19 times as long. Following may lag, which costs only the time of the next
 reader. It moves only when some group has a change to a record, because barriers and its own saves
-raise stamps and would keep it going for ever.
+raise stamps and would keep it going for ever. It also waits while the node is deciding keys, since its
+steps would share the budget with a rollback that somebody is waiting for. That gain was not measured alone.
 
 ## A wrong guess
 

@@ -137,39 +137,3 @@ func (g *Group) Rows(t Table, prefix, from string) iter.Seq2[Row, error] {
 func (g *Group) Keys(prefix, from string) iter.Seq2[string, error] {
 	return scanRows(g, headPrefix, prefix, from, func(key, _ string) string { return key })
 }
-
-// RowSpan is the rows from From up to, and not including, Before.
-type RowSpan struct{ From, Before string }
-
-// RowsIn yields a table's rows in spans that ascend and do not overlap, through one cursor.
-func (g *Group) RowsIn(t Table, spans []RowSpan) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		rows, err := g.view()
-		if err != nil {
-			yield(Row{}, err)
-			return
-		}
-		defer rows.Close()
-		table := t.prefix()
-		inTable := func(ok bool) bool { return ok && strings.HasPrefix(rows.Key, table) }
-		ok := inTable(rows.Seek(table))
-		for _, span := range spans {
-			const stepsBeforeSeek = 4
-			for steps := 0; ok && rows.Key[len(table):] < span.From; steps++ {
-				if steps < stepsBeforeSeek {
-					ok = inTable(rows.Next())
-				} else {
-					ok = inTable(rows.Seek(table + span.From))
-				}
-			}
-			for ; ok && rows.Key[len(table):] < span.Before; ok = inTable(rows.Next()) {
-				if !yield(Row{rows.Key[len(table):], []byte(rows.Value)}, nil) {
-					return
-				}
-			}
-		}
-		if err := rows.Err(); err != nil {
-			yield(Row{}, g.notice(err))
-		}
-	}
-}

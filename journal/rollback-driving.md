@@ -41,16 +41,35 @@ needs a cursor in the middle of a chunk. That option was not built.
 | 300,000 | 2.9 to 5.4 s in three runs | 37 to 62 µs |
 | 3 million | 61 and 69 s | 84 and 90 µs |
 
-The aim was 25 µs, and it was missed. Each target writes three rows on each replica: its head, its
+The aim was 25 µs, and it was missed. Each target then wrote three rows on each replica: its head, its
 outcome and its spans. At 3 million, with 32 MiB of cache a node, a quarter of the CPU was Pebble's
 compaction and a sixth was head look-ups; the sweep with its saves was 5%.
 
-Looking up each target's outcome row, to see whether its key was already decided, was 8% of the
-profile at 300,000. It is now skipped when the key last changed before the group's first target. The
-gain was smaller than the noise between runs.
+## No row for each key
 
-Not tried: dropping the outcome rows and reading outcomes from the trace's spans. That would remove
-one row in three, but the list of keys would have to wait for the trace.
+A group now writes one row for each chunk, and the list of keys is read from the trace's spans, which
+are [packed](tracing.md#packs). That list now waits for the trace, and so needs every shard. Sorting the
+chunks' keys for each page, or writing the rows at the first request, were only reasoned about: one is
+quadratic, and the other makes the first page as slow as the undo.
+
+The outcome row also told a worker that a key was decided. History says the same: the key has an
+earlier target. A Bloom filter of the keys met so far spares that walk for nearly every first target.
+
+| `BenchmarkUndo`, at a load average of 50 to 110 | Before | After |
+| --- | --- | --- |
+| 300,000 targets, three alternating runs | 34 to 36 µs, 3.7 to 4.8 s | 23 µs, 1.9 to 2.3 s |
+| 3 million, the default 512 MiB of cache, one run side by side | 88 µs, 69 s | 44 µs, 30 s |
+| 3 million, 32 MiB of cache | No run finished | One run of 129 µs and 107 s; two did not finish |
+| The same, with no Bloom filters in Pebble, one run | | 45 µs, 32 s |
+
+The third row was a cliff that had nothing to do with rollbacks. Pebble's share of that cache is 2 MiB, a
+table's filter no longer fitted, and every look-up of a head read and checked the whole filter: 43% of
+the profile. A small cache now gets no filters. The default one could meet the same cliff once the
+filters in use pass 32 MiB, which was not tried.
+
+At 3 million, the largest cost left in deciding is looking up heads that are not cached, about 9 µs a
+target. Answering the judge from links instead of change records was not tried: a link does not say
+whether its change is a revert or a target.
 
 ## A test that was wrong
 

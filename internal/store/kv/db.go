@@ -60,6 +60,10 @@ type DB struct {
 	users  sync.WaitGroup
 }
 
+// filtersFromBytes is the least cache that is worth Bloom filters. A table's filter is one block of
+// up to about 2 MB, and if the cache cannot keep it, every look-up reads and checks all of it.
+const filtersFromBytes = 16 << 20
+
 // Open opens or creates the DB in dir.
 func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	compactions := newScheduler()
@@ -82,7 +86,9 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 			},
 		},
 	}
-	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if o.CacheBytes >= filtersFromBytes {
+		opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	}
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 	// Reads must not start compactions: the heads that they want are about to be rewritten anyway.
 	opts.Experimental.ReadSamplingMultiplier = -1

@@ -19,7 +19,7 @@ We chose the last. It is bound to one core, and its cost follows the history sin
 
 ## The sweep against an index of readers
 
-Commit c412bdb has the index (`internal/rollback/readers`) and the comparison; the next commit removed
+Commit c412bdb has the index (`internal/rollback/readers`) and the comparison; a later commit removed
 them. It is the cheaper variant: a declared read adds a row in the reader's own group, in the same
 fragment, and every group is asked about each new run of tainted versions. Delivering reads to the
 group of the key that was read would cost a second replicated write, and was not built. The search

@@ -79,7 +79,8 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		case transient(e) && retry.wait(ctx):
 		case !mutating[method]:
 			return readError(ctx, e)
-		case unsure:
+		// A resolve that was applied gets its first result, and a wrong if_version stays wrong.
+		case unsure && (method != recantpb.Recant_Resolve_FullMethodName || e.Code != CodeVersionMismatch):
 			return callError(ctx, stillUnknown(e))
 		default:
 			return callError(ctx, e)

@@ -21,3 +21,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A follower that rebuilt itself deposed the sound leader, whose writes in flight ended as `outcome_unknown` (1 run in 100). A deposed leader now waits for the log to show what became of them. `sim.TestARestartThatMeetsDamage`.
 - The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check.
 - That fence skipped conditional writes, so one refused for a suspension could be applied once the suspension was lifted. `sim.TestASuspendedWriteIsNotAppliedByItsLateFirstAttempt`.
+- In a clean stop, the Go client called a resolve `outcome_unknown` although its retry had met a version mismatch, which settles it. Found by the same check.

@@ -22,3 +22,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check.
 - That fence skipped conditional writes, so one refused for a suspension could be applied once the suspension was lifted. `sim.TestASuspendedWriteIsNotAppliedByItsLateFirstAttempt`.
 - In a clean stop, the Go client called a resolve `outcome_unknown` although its retry had met a version mismatch, which settles it. Found by the same check.
+- A node that found damaged rows while it was stopping exited with an error. It now sets the store aside and stops cleanly. Found by seed 3099 at da90965; it has no directed test.

@@ -69,11 +69,11 @@ func Run(ctx context.Context, o Options) error {
 	}
 	for {
 		err := runOnce(ctx, o, identity, view)
-		if !errors.Is(err, store.ErrDamaged) || identity.Layout.Replicas() == 1 || ctx.Err() != nil {
+		if !errors.Is(err, store.ErrDamaged) || identity.Layout.Replicas() == 1 {
 			return err
 		}
 		o.Log.Error("the store is damaged, and will be rebuilt from the other replicas", "error", err)
-		if err := setAsideStore(o.FS, o.Dir); err != nil {
+		if err := setAsideStore(o.FS, o.Dir); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ func do[Resp proto.Message](ctx context.Context, a *httpAPI, verb, path string, 
 	if err != nil {
 		return resp, err
 	}
+	// With this, net/http would quietly repeat a keyed write after a lost connection, and the record would miss an attempt.
+	req.GetBody = nil
 	head := headersOf(ctx)
 	head.each(a.token, req.Header.Set)
 	req.Header.Set("Content-Type", "application/json")

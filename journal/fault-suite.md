@@ -57,3 +57,29 @@ because the suite waits for every replica to catch up after each fault, with the
 
 With that fixed, the same seeds ran 505 faults with one violation: a failover of 2.147 s, when a node
 stopped receiving just after another had come back on an old disk. Its cause is not known.
+
+## Resolves and membership
+
+Both were added later, again by someone who wrote none of the system.
+
+Two people and two jobs race for the same conflicts. A key's standing in the conflict list depends only on its newest
+version, so the checker computes it for the version that each resolve replaced. That one function judges the list, each resolve,
+each refusal and each job's fates. A planted bug, a job that ignores that a key has moved on, first failed only `recovers`,
+because the stale delta made history unreadable. With the delta left out, `no-double-resolve` objected 81 times in a 14 s round.
+
+Rounds that change members have no proxies. Nodes pass addresses to each other in the layout, so a node's private view of its peers would
+be overwritten. Telling loopback connections apart in a firewall was only thought about.
+
+## Tests that their authors changed after a failure
+
+| Test | Finding |
+| --- | --- |
+| `TestAWriteWaitsForTheRetryOfTheOneBeforeIt` | Its first form was never committed. This one fails if two writes to a key travel together. It passes on the older client, which the randomized test beside it catches |
+| The specification's client repeats requests | Weaker: it hides a needless error, and most of its writes now carry a key. `calm-without-faults` covers both for the fault suite's calls only |
+| `halfDone` | As strict: it still needs some keys decided, and not all |
+| `newTestMix` | As strict, with the same tolerances. It passes on 30 seeds, so the new draws were not luck |
+| `noTrueTime` | Weaker than the promise. It excused any restart in a seed with a slow clock. Now the restart must meet another fault |
+| `vouchIfStranded` | Weaker than the promise. It vouched for any sound machine. Now only for one that has rebooted |
+| `TestARestartThatMeetsDamage` | It could pass with no damage at all. It makes 5 to 7 flips, and now needs 4 |
+
+With the two allowances narrowed, 1,000 seeds passed. What is left of them is in the promises' limits.

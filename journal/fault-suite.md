@@ -83,3 +83,9 @@ be overwritten. Telling loopback connections apart in a firewall was only though
 | `TestARestartThatMeetsDamage` | It could pass with no damage at all. It makes 5 to 7 flips, and now needs 4 |
 
 With the two allowances narrowed, 1,000 seeds passed. What is left of them is in the promises' limits.
+
+## Clean stops
+
+The Go client showed `outcome_unknown` in clean stops: once for a write whose retry met `not_found`, and in 2 of 65 timed stops for a
+resolve whose retry met a mismatch. After the fixes, the same seeds gave no error in 65. One other failure of the short form, on a
+starved machine before those fixes, is unexplained, because its message was not kept.

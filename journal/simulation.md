@@ -53,3 +53,12 @@ Seeds alone first caught all five, at seeds 3, 80, 104, 181 and 296. On later co
 any one replica can answer an audit, so it takes a whole group out of reach for seconds. That case now has a scenario.
 
 The bugs are in [bugs.md](bugs.md).
+
+## The long runs
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| a88de28 | 4,512 | One violation, fixed in 212f9ee |
+| 212f9ee | 2,156 | No violation. 17 passed the 20 s limit on saturated cores, and passed when run again |
+| da90965 | 5,043 | Seeds 3099 and 4028 failed; both are in `bugs.md` |
+| 833aaf0 | 10,000 | No violation; seed 7485 spins in 5 of 12 replays |

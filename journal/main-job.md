@@ -80,6 +80,9 @@ credit against the budget's debt.
 Fewer groups have a price: a default cluster of three nodes can grow to only six leaders. The default of four a node is in
 0d07510. One group for each shard, the starting design, was not measured here; the prototypes put its Raft cost at 44 µs against 23.
 
+Lowering the rate did not buy the gates. At 50,000/s, on 19f0a77, the staff's p99 was 331, 160 and 50 ms. The first two runs lost
+145 and 73 s of core time to the host, but the third did not. So what remains is short stalls, not a lack of CPU.
+
 ## What is left
 
 - In two of those three runs, one stall of about 120 ms came a second into the second undo. The cause is not known.

@@ -125,7 +125,11 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record, d
 	by.After = rec.cut
 	stored, err := s.moveTo(ctx, rec, state, authorOf(by))
 	if errors.Is(err, errRaced) {
-		return s.repeated(ctx, rec)
+		status, err := s.repeated(ctx, rec)
+		if recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE {
+			err = unfinished(err, "rollback "+rec.ID+" is recorded")
+		}
+		return status, err
 	}
 	if err != nil {
 		return nil, err

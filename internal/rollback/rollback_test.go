@@ -215,3 +215,15 @@ func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
 	}
 	check(h.status(id))
 }
+
+func TestNoKeyCountsAsDerivedOnItsWayToBeingEdited(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	d := h.badDay("job", 10_000)
+	id := h.create(d.request())
+	for status := h.status(id); status.GetState() != complete; status = h.status(id) {
+		if got := status.GetCounts(); got.GetDerived() > uint64(d.n/10) {
+			t.Fatalf("only %d keys are derived, but the counts are %v", d.n/10, got)
+		}
+	}
+}

@@ -122,6 +122,11 @@ func (s *Rollbacks) shardsDone(groups []*recantpb.GroupProgress) uint32 {
 
 func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {
 	met := traced.GetCounts()
+	derived := met.GetDerived()
+	if rec.state == planning || rec.state == running {
+		// The groups are ahead of the trace, so a key that it takes for undecided may be in Conflict already.
+		derived -= traced.GetUndecided()
+	}
 	return &recantpb.Rollback{
 		Id: rec.ID, State: rec.state, Select: rec.selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.cut), Reason: rec.Reason,
 		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(),
@@ -131,7 +136,7 @@ func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced 
 			AfterCut: met.GetAfterCut(),
 			Keys:     sum.Reverted + sum.Conflict + sum.AlreadyUndone,
 			Reverted: sum.Reverted, Conflict: sum.Conflict, AlreadyUndone: sum.AlreadyUndone,
-			Derived: met.GetDerived(), Open: met.GetOpen(), Resolved: met.GetResolved(),
+			Derived: derived, Open: met.GetOpen(), Resolved: met.GetResolved(),
 		},
 	}
 }

@@ -3,6 +3,7 @@ package rollback
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/go-json-experiment/json"
 
@@ -36,8 +37,8 @@ func (s *Rollbacks) read(ctx context.Context, key string) (*recantpb.Record, err
 	return rec, nil
 }
 
-// errRaced says that a system record was not the version to be replaced. It may be that an earlier
-// attempt at the same write got through, so the caller reads the record and thinks again.
+// errRaced says that another write replaced the system record first, and that this one has had no
+// effect and never will. The caller reads the record and thinks again.
 var errRaced = errors.New("the record changed")
 
 // write replaces a version of a system record, or creates it, and returns the new version. It does
@@ -49,7 +50,7 @@ func (s *Rollbacks) write(ctx context.Context, key string, replaces hlc.Timestam
 		return 0, err
 	}
 	resp, err := s.put.Call(ctx, s.rt.Layout().GroupOf(key), &pb.PutRequest{
-		Key: key, Value: value, Replaces: uint64(replaces), Author: by, Reason: reason,
+		Key: key, Value: value, Replaces: uint64(replaces), Author: by, Reason: reason, Call: rand.Uint64() | 1,
 	})
 	if err != nil {
 		return 0, err
@@ -69,19 +70,43 @@ func (s *Rollbacks) handlePut(ctx context.Context, r *replica.Replica, req *pb.P
 		return nil, err
 	}
 	defer h.wake()
-	by := req.GetAuthor()
-	c := &change.Change{Key: req.GetKey(), Op: change.Put, Actor: by.GetActor(), Via: by.GetVia(), Reason: req.GetReason()}
-	err = r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
-		old, err := w.Record(c.Key, hlc.Max)
-		if err != nil || old.Version != hlc.Timestamp(req.GetReplaces()) {
-			return err
-		}
-		content := store.Content{Value: req.GetValue()}
-		if old.Value != nil {
-			content.Delta = jsondoc.Diff(nil, old.Value, content.Value)
-		}
-		w.Raise(hlc.Timestamp(by.GetAfter()))
-		return w.Append(c, content)
+	var version hlc.Timestamp
+	err = r.Update(ctx, replica.Foreground, func(w *store.Writer) (err error) {
+		version, err = putRecord(w, req)
+		return err
 	})
-	return &pb.Stamp{Stamp: uint64(c.Version)}, err
+	return &pb.Stamp{Stamp: uint64(version)}, err
+}
+
+// putRecord returns the version that this attempt or an earlier one made, or zero if another write
+// came first. A late attempt needs no fence: once any attempt has been judged, the record has left
+// the version to be replaced, and never returns to it.
+func putRecord(w *store.Writer, req *pb.PutRequest) (hlc.Timestamp, error) {
+	key, replaces := req.GetKey(), hlc.Timestamp(req.GetReplaces())
+	next, err := w.Next(key, replaces)
+	if err != nil {
+		return 0, err
+	}
+	if next != 0 {
+		first, err := w.Change(next)
+		if err != nil || first.Request.ID != req.GetCall() {
+			return 0, err
+		}
+		return next, nil
+	}
+	old, err := w.Value(replaces)
+	if err != nil {
+		return 0, err
+	}
+	content := store.Content{Value: req.GetValue()}
+	if old != nil {
+		content.Delta = jsondoc.Diff(nil, old, content.Value)
+	}
+	by := req.GetAuthor()
+	c := &change.Change{
+		Key: key, Op: change.Put, Actor: by.GetActor(), Via: by.GetVia(), Reason: req.GetReason(), Request: change.Digest{ID: req.GetCall()},
+	}
+	w.Raise(hlc.Timestamp(by.GetAfter()))
+	err = w.Append(c, content)
+	return c.Version, err
 }

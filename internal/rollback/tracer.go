@@ -222,7 +222,7 @@ func (s *Rollbacks) handleProgress(ctx context.Context, r *replica.Replica, req 
 		return nil, err
 	}
 	p := t.progress()
-	return &pb.TraceResponse{Reached: err == nil, Through: uint64(p.Through), Counts: &recantpb.RollbackCounts{
+	return &pb.TraceResponse{Reached: err == nil, Through: uint64(p.Through), Undecided: p.Undecided, Counts: &recantpb.RollbackCounts{
 		Targets: p.Targets, AfterCut: p.AfterCut, Derived: p.Derived, Open: p.Open, Resolved: p.Resolved,
 	}}, nil
 }

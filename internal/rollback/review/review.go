@@ -73,7 +73,7 @@ const (
 	noTarget   = "no target is left to undo since the last resolve"
 	notObjects = "the record has been absent, or not an object"
 	overlap    = "a later change touched a field that a target changed"
-	tooLong    = "the record has changed too many times since"
+	tooLong    = "the record has had 200,000 or more changes since the first target"
 	tooLarge   = "the merged value would be too large"
 )
 

@@ -44,7 +44,7 @@ func TestAVeryLongLineIsNotTakenForWhole(t *testing.T) {
 		t.Errorf("at the limit: %s, %+v", whole.Merged(), whole.Profile)
 	}
 	cut := l.examine(t, review.MaxChanges+2)
-	if cut.Merged() != nil || onlyClerk.PassesProfile(&cut.Profile) || !slices.Equal(cut.Fields, []string{review.Unread, "tax"}) {
+	if cut.Merged() != nil || !strings.Contains(cut.NoMerge, "200,000 or more") || onlyClerk.PassesProfile(&cut.Profile) || !slices.Equal(cut.Fields, []string{review.Unread, "tax"}) {
 		t.Errorf("past the limit: %s, %+v", cut.Merged(), cut.Profile)
 	}
 }

@@ -1033,9 +1033,11 @@ type PutRequest struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Zero to create the record.
-	Replaces      uint64  `protobuf:"fixed64,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Author        *Author `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	Reason        string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Replaces uint64  `protobuf:"fixed64,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Author   *Author `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Reason   string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The same in every attempt at one write, and never zero.
+	Call          uint64 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *PutRequest) GetReason() string {
 	return ""
 }
 
+func (x *PutRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1161,9 +1170,11 @@ func (x *TraceRequest) GetAsOf() uint64 {
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the trace is saved up to as_of.
-	Reached       bool                     `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
-	Through       uint64                   `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
-	Counts        *recantpb.RollbackCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
+	Reached bool                     `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
+	Through uint64                   `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	Counts  *recantpb.RollbackCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
+	// How many of the derived keys have a target and no outcome yet.
+	Undecided     uint64 `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1228,13 @@ func (x *TraceResponse) GetCounts() *recantpb.RollbackCounts {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *TraceResponse) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
+	}
+	return 0
 }
 
 type ConflictsRequest struct {
@@ -1575,21 +1593,23 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\"Q\n" +
 	"\x0eExpandResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x06R\x04next\"\x99\x01\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xad\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\x06R\breplaces\x12/\n" +
 	"\x06author\x18\x04 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"N\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04call\x18\x06 \x01(\x06R\x04call\"N\n" +
 	"\fTraceRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"v\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\x94\x01\n" +
 	"\rTraceResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x121\n" +
-	"\x06counts\x18\x03 \x01(\v2\x19.recant.v1.RollbackCountsR\x06counts\"\x89\x02\n" +
+	"\x06counts\x18\x03 \x01(\v2\x19.recant.v1.RollbackCountsR\x06counts\x12\x1c\n" +
+	"\tundecided\x18\x04 \x01(\x04R\tundecided\"\x89\x02\n" +
 	"\x10ConflictsRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12+\n" +

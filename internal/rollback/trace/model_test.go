@@ -201,6 +201,8 @@ func (m *model) counts(asOf hlc.Timestamp) (c Counts) {
 		}
 		listed := m.finding(key, asOf).conflict
 		count(&c.Derived, listed.GetKind() == recantpb.ConflictKind_CONFLICT_KIND_DERIVED)
+		past := m.past(key, asOf)
+		count(&c.Undecided, listed != nil && first(past, Target) != nil && first(past, Conflict, Overtaken, Undo, Revertible, AlreadyUndone) == nil)
 		count(&c.Open, listed.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN)
 		count(&c.Resolved, listed.GetState() == recantpb.ConflictState_CONFLICT_STATE_RESOLVED)
 	}

@@ -179,28 +179,38 @@ func (h *History) Onset(asOf hlc.Timestamp) hlc.Timestamp {
 type Counts struct {
 	Targets, AfterCut       uint64 // changes
 	Derived, Open, Resolved uint64 // keys in the conflict list
+	// Undecided of the derived keys have a target and no outcome yet. Nearly all will turn out edited.
+	Undecided uint64
 }
 
-// tally returns the counts that a key in the given state is part of, or nil.
-func (c *Counts) tally(s state) []*uint64 {
+// tally returns the counts that a key in the given state is part of, followed by nils.
+func (c *Counts) tally(s state) (counts [3]*uint64) {
 	if !s.listed() {
-		return nil
+		return counts
 	}
 	in := &c.Resolved
 	if s.open() {
 		in = &c.Open
 	}
-	if s.has(edited) {
-		return []*uint64{in}
+	switch {
+	case s.has(edited):
+		return [3]*uint64{in}
+	case s.has(aimed) && !s.has(reverted|undone):
+		return [3]*uint64{in, &c.Derived, &c.Undecided}
+	default:
+		return [3]*uint64{in, &c.Derived}
 	}
-	return []*uint64{in, &c.Derived}
 }
 
 func (c *Counts) move(from, to state) {
 	for _, n := range c.tally(from) {
-		*n--
+		if n != nil {
+			*n--
+		}
 	}
 	for _, n := range c.tally(to) {
-		*n++
+		if n != nil {
+			*n++
+		}
 	}
 }

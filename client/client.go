@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,8 @@ type Client struct {
 	routes  atomic.Pointer[routes]
 	turn    atomic.Uint32 // spreads the calls that any node can answer
 	stale   chan *node    // a node to ask for newer routes
+	// firstAsked is random, so that clients ask different nodes.
+	firstAsked int
 
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc
@@ -75,7 +78,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	case config.RetryFor == 0:
 		config.RetryFor = DefaultRetryFor
 	}
-	c := &Client{config: config, nodes: map[string]*node{}, stale: make(chan *node, 1)}
+	c := &Client{config: config, nodes: map[string]*node{}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.service = recantpb.NewRecantClient(anyNode{c})
 	c.routes.Store(&routes{all: &ring{nodes: c.nodesAt(config.Addrs)}})

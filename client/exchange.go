@@ -53,7 +53,7 @@ func (s *splitter) partFor(to destination) *part {
 			return p
 		}
 	}
-	p := &part{destination: to, index: make([]int, 0, 2*s.items/len(s.routes.all.nodes))}
+	p := &part{destination: to, bulk: s.items > recantpb.MaxForegroundItems, index: make([]int, 0, 2*s.items/len(s.routes.all.nodes))}
 	s.parts = append(s.parts, p)
 	return p
 }

@@ -42,6 +42,7 @@ type fakeCluster struct {
 
 type fakeRequest struct {
 	node, items int
+	bulk        bool
 	after       uint64
 	at          time.Time
 }
@@ -235,7 +236,7 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	keys, writes := req.GetGet().GetKeys(), req.GetWrite().GetWrites()
-	f.requests = append(f.requests, fakeRequest{node: n.index, items: len(keys) + len(writes), after: req.After, at: time.Now()})
+	f.requests = append(f.requests, fakeRequest{node: n.index, items: len(keys) + len(writes), bulk: req.Bulk, after: req.After, at: time.Now()})
 	reply = &recantpb.StreamResponse{Id: req.Id, RoutesEpoch: f.epoch}
 	switch {
 	case len(keys)+len(writes) > recantpb.MaxBatchItems || req.SizeVT() > recantpb.MaxBatchBytes:

@@ -83,7 +83,7 @@ func (l *link) watch() {
 			continue
 		}
 		timeout := probeTimeout << min(strikes.Load(), maxStrikes)
-		if _, err := c.fetchRoutes(l.conn, timeout); !isReply(err) && l.replies.Load() == heard {
+		if err := c.probe(l.conn, timeout); !isReply(err) && l.replies.Load() == heard {
 			strikes.Add(1)
 			l.fail(fmt.Errorf("no answer to a probe: %s", status.Convert(err).Message()))
 		}

@@ -120,8 +120,8 @@ func (n *node) awaitReturn() {
 		if err != nil {
 			continue
 		}
-		_, err = c.fetchRoutes(conn, 2*probeTimeout) // the handshakes come first
-		_ = conn.Close()                             // fails only if closed twice
+		err = c.probe(conn, 2*probeTimeout) // the handshakes come first
+		_ = conn.Close()                    // fails only if closed twice
 		if isReply(err) {
 			n.epoch.Store(0)
 			n.down.Store(false)
@@ -130,11 +130,16 @@ func (n *node) awaitReturn() {
 	}
 }
 
-// fetchRoutes is also the probe: a node answers it from memory, whatever else it waits for.
-func (c *Client) fetchRoutes(conn *grpc.ClientConn, timeout time.Duration) (*recantpb.RoutesResponse, error) {
+// probe is a call that a node answers from memory, whatever else it waits for.
+func (c *Client) probe(conn *grpc.ClientConn, timeout time.Duration) error {
+	_, err := c.fetchRoutes(conn, &recantpb.RoutesRequest{Probe: true}, timeout)
+	return err
+}
+
+func (c *Client) fetchRoutes(conn *grpc.ClientConn, req *recantpb.RoutesRequest, timeout time.Duration) (*recantpb.RoutesResponse, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
-	return recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), &recantpb.RoutesRequest{})
+	return recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), req)
 }
 
 // isReply reports whether a call's result came from the node, and not from a failed connection.

@@ -14,6 +14,9 @@ const (
 	shunFor = 3 * time.Second
 	// refreshGap bounds how often the routes are fetched.
 	refreshGap = 25 * time.Millisecond
+	// maxAsked nodes take turns at a client's audits and the like. Each opens connections to answer
+	// them, which a few nodes can keep warm and a thousand cannot.
+	maxAsked = 8
 )
 
 // routes is one answer to "who leads what". It can be wrong: any node forwards to the leader.
@@ -64,7 +67,10 @@ func (r *ring) live(start int) *node {
 // anyNode returns a live node, or if there is none, one to try regardless.
 func (c *Client) anyNode() *node {
 	all := c.routes.Load().all
-	start := int(c.turn.Add(1) % uint32(len(all.nodes)))
+	start := int(c.turn.Add(1) % uint32(min(len(all.nodes), maxAsked)))
+	if len(all.nodes) > maxAsked {
+		start = (start + c.firstAsked) % len(all.nodes)
+	}
 	if n := all.live(start); n != nil {
 		return n
 	}
@@ -120,7 +126,7 @@ func (c *Client) refreshRoutes() {
 		case n := <-c.stale:
 			// On any failure the old routes stay, and the next reply asks again.
 			if l, err := n.link(interactive); err == nil {
-				if reply, err := c.fetchRoutes(l.conn, probeTimeout); err == nil && c.adopt(reply) == nil {
+				if reply, err := c.fetchRoutes(l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply) == nil {
 					n.epoch.Store(reply.RoutesEpoch)
 				}
 			}

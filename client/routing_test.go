@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -160,6 +161,45 @@ func TestConcurrentCallsShareRequestsAndLoneOnesDoNotWait(t *testing.T) {
 		calls.Wait()
 		if got := len(f.seen()); got > callers/2 {
 			t.Errorf("%d calls took %d requests", 2*callers, got)
+		}
+	})
+}
+
+func TestSmallPartsOfBatchesShareRequestsAndStayBulk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobs, items = 30, 90 // about 30 for each node
+		f := startFake(t)
+		c := dial(t, f.config())
+		f.delay = func(*recantpb.StreamRequest) time.Duration { return 5 * time.Millisecond }
+		var calls sync.WaitGroup
+		for job := range jobs {
+			calls.Go(func() {
+				keys, writes := make([]string, items), make([]client.Write, items)
+				for i := range keys {
+					keys[i] = fmt.Sprint(job*items + i)
+					writes[i] = overwrite(keys[i], keys[i])
+				}
+				results := c.Write(t.Context(), writes)
+				records, err := c.GetMany(t.Context(), keys)
+				for i, key := range keys {
+					if err != nil || results[i].Err != nil || records[i].Version != results[i].Version || string(records[i].Value) != key {
+						t.Errorf("%s: wrote %+v, read %v", key, results[i], err)
+						return
+					}
+				}
+			})
+		}
+		calls.Wait()
+		requests := f.seen()
+		if parts := 2 * jobs * fakeNodes; len(requests) > parts/2 {
+			t.Errorf("%d parts took %d requests", parts, len(requests))
+		}
+		if slices.ContainsFunc(requests, func(r fakeRequest) bool { return !r.bulk }) {
+			t.Errorf("some would pass for people's: %+v", requests)
+		}
+		mustPut(t, c, "person", "1")
+		if f.seen()[0].bulk {
+			t.Error("a single save would wait behind batches")
 		}
 	})
 }

@@ -15,16 +15,23 @@ import (
 
 // Small calls share requests. One leaves at once unless its kind already has a window of shared
 // requests in flight. It then leaves, with all that queued beside it, when one of those returns,
-// so batches grow with the load and an idle client adds no delay.
+// so batches grow with the load and an idle client adds no delay. Jobs' batches do the same on their
+// own lane, once the cluster is so large that each node's part of one is small.
 const (
-	getWindow   = 2
-	writeWindow = 4
-	// maxHold keeps slow or distant replies from holding up the calls behind them.
-	maxHold = 2 * time.Millisecond
-	// A shared request stays small, so that nodes still treat it as foreground work.
-	maxSharedItems = 32
+	getWindow      = 2
+	writeWindow    = 4
 	maxSharedBytes = 256 << 10
 )
+
+// sharing has each lane's limits. hold keeps slow or distant replies from holding up the calls behind
+// them. People's requests stay small, so that nodes still treat them as foreground work.
+var sharing = [laneCount]struct {
+	hold  time.Duration
+	items int
+}{
+	interactive: {2 * time.Millisecond, 32},
+	bulk:        {20 * time.Millisecond, 256},
+}
 
 // part is the share of one call that goes to one destination: keys to get, or writes.
 type part struct {
@@ -33,6 +40,7 @@ type part struct {
 	writes []*recantpb.Write
 	index  []int // each item's place in the call
 	bytes  int
+	bulk   bool          // the whole call is a job's
 	done   chan<- answer // has room for the answer
 
 	link            *link
@@ -90,7 +98,7 @@ func (l *link) submit(p *part) {
 	s := &l.stream
 	p.link = l
 	q := &s.writes
-	if l.lane == bulk || p.detour != nil {
+	if p.detour != nil || l.lane == bulk && (!p.bulk || len(p.index) > recantpb.MaxForegroundItems) {
 		q = &s.solo
 	} else if p.keys != nil {
 		q = &s.gets
@@ -126,6 +134,7 @@ func (s *stream) run() {
 	}
 	c.spawn(func() { l.fail(s.receive(wire)) })
 
+	maxHold := sharing[l.lane].hold
 	hold := time.NewTimer(maxHold)
 	defer hold.Stop()
 	for holding, overdue := true, false; ; {
@@ -168,7 +177,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 	for _, p := range parts[1:] {
 		keys, writes = append(keys, p.keys...), append(writes, p.writes...)
 	}
-	req := &recantpb.StreamRequest{Id: id, After: s.link.node.client.after.Load()}
+	req := &recantpb.StreamRequest{Id: id, After: s.link.node.client.after.Load(), Bulk: parts[0].bulk}
 	if keys != nil {
 		req.Call = &recantpb.StreamRequest_Get{Get: &recantpb.GetRequest{Keys: keys}}
 	} else {
@@ -195,7 +204,7 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 				continue
 			}
 			items, bytes = items+len(p.index), bytes+p.bytes
-			if parts != nil && (q.window == 0 || items > maxSharedItems || bytes > maxSharedBytes) {
+			if parts != nil && (q.window == 0 || items > sharing[s.link.lane].items || bytes > maxSharedBytes) {
 				break
 			}
 			p.sent = true

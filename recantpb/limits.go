@@ -11,6 +11,9 @@ const (
 	MaxNameBytes   = 256 // an actor, a run or an idempotency key
 	MaxReasonBytes = 4096
 
+	// A call with more than MaxForegroundItems is a job's. Fewer are people's edits that a client has gathered.
+	MaxForegroundItems = 64
+
 	// MaxMessageBytes leaves room for a full batch's keys and framing.
 	MaxMessageBytes = 2 * MaxBatchBytes
 )

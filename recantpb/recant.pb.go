@@ -1295,7 +1295,9 @@ type StreamRequest struct {
 	//
 	//	*StreamRequest_Get
 	//	*StreamRequest_Write
-	Call          isStreamRequest_Call `protobuf_oneof:"call"`
+	Call isStreamRequest_Call `protobuf_oneof:"call"`
+	// The items are a node's share of jobs' batches, so they give way to people however few they are.
+	Bulk          bool `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *StreamRequest) GetWrite() *WriteRequest {
 		}
 	}
 	return nil
+}
+
+func (x *StreamRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
 }
 
 type isStreamRequest_Call interface {
@@ -6398,7 +6407,9 @@ func (x *SignInChange) GetGeneration() uint32 {
 }
 
 type RoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks only whether the node answers. The reply is empty.
+	Probe         bool `protobuf:"varint,1,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6431,6 +6442,13 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
 	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *RoutesRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 type NodeAddress struct {
@@ -7628,12 +7646,13 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.recant.v1.ErrorR\x05error\"A\n" +
 	"\rWriteResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.recant.v1.WriteResultR\aresults\"\x99\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.recant.v1.WriteResultR\aresults\"\xad\x01\n" +
 	"\rStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12)\n" +
 	"\x03get\x18\x03 \x01(\v2\x15.recant.v1.GetRequestH\x00R\x03get\x12/\n" +
-	"\x05write\x18\x04 \x01(\v2\x17.recant.v1.WriteRequestH\x00R\x05writeB\x06\n" +
+	"\x05write\x18\x04 \x01(\v2\x17.recant.v1.WriteRequestH\x00R\x05write\x12\x12\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulkB\x06\n" +
 	"\x04call\"\xea\x01\n" +
 	"\x0eStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -8034,8 +8053,9 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
-	"generation\"\x0f\n" +
-	"\rRoutesRequest\"I\n" +
+	"generation\"%\n" +
+	"\rRoutesRequest\x12\x14\n" +
+	"\x05probe\x18\x01 \x01(\bR\x05probe\"I\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x12\n" +

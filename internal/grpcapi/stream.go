@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -169,13 +170,17 @@ func (s *stream) call(req *request, resp *recantpb.StreamResponse) error {
 	caller := req.caller
 	caller.Ticket = &req.incoming.ticket
 	caller.After = max(caller.After, hlc.Timestamp(req.After))
+	ctx := s.conn.Context()
+	if req.Bulk {
+		ctx = records.InBulk(ctx)
+	}
 	switch call := req.Call.(type) {
 	case *recantpb.StreamRequest_Get:
-		get, err := s.service.Get(s.conn.Context(), caller, call.Get)
+		get, err := s.service.Get(ctx, caller, call.Get)
 		resp.Reply = &recantpb.StreamResponse_Get{Get: get}
 		return err
 	case *recantpb.StreamRequest_Write:
-		write, err := s.service.Write(s.conn.Context(), caller, call.Write)
+		write, err := s.service.Write(ctx, caller, call.Write)
 		resp.Reply = &recantpb.StreamResponse_Write{Write: write}
 		return err
 	default:

@@ -85,7 +85,7 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		}
 		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
 		for g, items := range todo {
-			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: len(keys) > bulkItems}
+			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: isBulk(ctx, len(keys))}
 			if ticket != nil {
 				if reqs[g].Caller = ticket.Caller(); first {
 					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(len(items)*firstRoundKeyBytes)), true

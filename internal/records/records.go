@@ -3,6 +3,7 @@
 package records
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -21,6 +22,16 @@ type Author struct {
 	Actor          string
 	After          hlc.Timestamp
 	IdempotencyKey string
+}
+
+type bulkKey struct{}
+
+// InBulk returns a context whose calls are a job's, however small. In a large cluster, each node gets
+// only a few items of a batch.
+func InBulk(ctx context.Context) context.Context { return context.WithValue(ctx, bulkKey{}, true) }
+
+func isBulk(ctx context.Context, items int) bool {
+	return items > recantpb.MaxForegroundItems || ctx.Value(bulkKey{}) != nil
 }
 
 // Records serves the calls on records.

@@ -19,8 +19,6 @@ const (
 	// A transaction holds its group's write lock, so it ends after about a millisecond's work.
 	maxTransactionWrites = 256
 	maxTransactionBytes  = 1 << 20
-	// A call with more than bulkItems is a job's. Fewer are people's edits that a client has gathered.
-	bulkItems = 64
 )
 
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
@@ -43,6 +41,7 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 		reqs := make(map[cluster.GroupID]*wire.Writes, len(todo))
 		for g, items := range todo {
 			reqs[g] = nextWrites(by, writes, followed, items)
+			reqs[g].Bulk = isBulk(ctx, len(writes))
 		}
 		for g, result := range method.CallEach(ctx, reqs) {
 			items := todo[g]
@@ -66,7 +65,7 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, items []int) *wire.Writes {
 	n := min(len(items), maxTransactionWrites)
 	req := &wire.Writes{
-		Subject: by.Subject, After: uint64(by.After), Bulk: len(writes) > bulkItems,
+		Subject: by.Subject, After: uint64(by.After),
 		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
 	}
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {

@@ -19,8 +19,11 @@ type Cluster interface {
 }
 
 // Routes returns where each shard's replicas are.
-func (s *Service) Routes(ctx context.Context, c Caller, _ *recantpb.RoutesRequest) (*recantpb.RoutesResponse, error) {
+func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequest) (*recantpb.RoutesResponse, error) {
 	return serve(ctx, s, c, rule{name: "routes", unordered: true}, func() (*recantpb.RoutesResponse, error) {
+		if req.GetProbe() {
+			return &recantpb.RoutesResponse{}, nil
+		}
 		return s.deps.Router.Routes(), nil
 	})
 }

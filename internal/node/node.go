@@ -116,7 +116,7 @@ func (n *node) assemble(st *store.Store) error {
 	if err != nil {
 		return err
 	}
-	n.router, n.metrics = route.New(n.host), newRegistry(n.host)
+	n.router, n.metrics = route.New(n.host, n.DirectUpTo), newRegistry(n.host)
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host})
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	signer, err := evidence.NewSigner(n.identity)

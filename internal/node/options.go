@@ -45,12 +45,15 @@ type Options struct {
 	Store        store.Options
 	LogFileBytes int64
 	RetainBytes  int
+	// DirectUpTo is the largest cluster in which reads of many groups use no relays.
+	DirectUpTo int
 }
 
 func (o Options) withDefaults() Options {
 	o.Log, o.Cores = cmp.Or(o.Log, slog.Default()), cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
 	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, "/dev/shm")
 	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
+	o.DirectUpTo = cmp.Or(o.DirectUpTo, 64)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
 	if o.Listen == nil {
 		o.Listen = listenTCP

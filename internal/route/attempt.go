@@ -16,11 +16,11 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-func (m *Method[Req, Resp]) attempt(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) {
-	if node == m.router.host.Self {
+func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	if to.node == m.router.host.Self {
 		m.runHere(ctx, tasks)
 	} else {
-		m.runOn(ctx, node, tasks)
+		m.runOn(ctx, to, tasks)
 	}
 }
 
@@ -39,7 +39,7 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 	})
 }
 
-// serve is runHere for another node.
+// serve is runHere, or relay, for another node.
 func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *wire.Bundle {
 	tasks := make([]*task[Req, Resp], len(call.Parts))
 	var sound []*task[Req, Resp]
@@ -49,7 +49,11 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *wire.
 			sound = append(sound, tasks[i])
 		}
 	}
-	m.runHere(ctx, sound)
+	if call.Relay {
+		m.relay(ctx, sound)
+	} else {
+		m.runHere(ctx, sound)
+	}
 
 	reply := &wire.Bundle{}
 	for _, t := range tasks {
@@ -60,7 +64,9 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *wire.
 		if part.Error = recantpb.AsError(t.err, recantpb.Code_CODE_UNAVAILABLE); t.elsewhere {
 			part.Error = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", describe(t.err))
 		}
-		if r := m.router.host.Replica(t.group); r != nil {
+		if call.Relay {
+			part.Leader = uint32(m.router.leaderOf(t.group))
+		} else if r := m.router.host.Replica(t.group); r != nil {
 			part.Leader = uint32(r.Leader())
 		}
 		reply.Parts = append(reply.Parts, part)
@@ -68,9 +74,9 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *wire.
 	return reply
 }
 
-func (m *Method[Req, Resp]) runOn(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) {
-	rt := m.router
-	reply, err := m.exchange(ctx, node, tasks)
+func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	rt, node := m.router, to.node
+	reply, err := m.exchange(ctx, to, tasks)
 	if err != nil {
 		_, unsent := errors.AsType[peer.UnreachableError](err)
 		code := recantpb.Code_CODE_UNAVAILABLE
@@ -100,8 +106,8 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, node cluster.NodeID, task
 	}
 }
 
-func (m *Method[Req, Resp]) exchange(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) (reply *wire.Bundle, err error) {
-	call := &wire.Bundle{Method: m.name, Clock: uint64(m.router.Clock().Latest())}
+func (m *Method[Req, Resp]) exchange(ctx context.Context, to hop, tasks []*task[Req, Resp]) (reply *wire.Bundle, err error) {
+	call := &wire.Bundle{Method: m.name, Relay: to.relay, Clock: uint64(m.router.Clock().Latest())}
 	for _, t := range tasks {
 		body, err := t.req.MarshalVT()
 		if err != nil {
@@ -109,7 +115,7 @@ func (m *Method[Req, Resp]) exchange(ctx context.Context, node cluster.NodeID, t
 		}
 		call.Parts = append(call.Parts, &wire.Part{Group: uint32(t.group), Body: body})
 	}
-	err = m.router.host.Peers.Call(ctx, node, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err = m.router.host.Peers.Call(ctx, to.node, func(ctx context.Context, conn *grpc.ClientConn) error {
 		reply, err = wire.NewRoutingClient(conn).Call(ctx, call)
 		return err
 	})

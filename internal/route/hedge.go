@@ -40,18 +40,22 @@ func (s *slowNodes) has(id cluster.NodeID) bool {
 
 // attemptHedged is attempt, but asks other replicas too if the node is late, and takes the first
 // whole answer. It waits for the loser to give up, so no handler outlives the call.
-func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, node cluster.NodeID, tasks []*task[Req, Resp]) {
+func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	pace := &m.directPace
+	if to.relay {
+		pace = &m.relayedPace
+	}
 	var spares []*task[Req, Resp] // set if they all succeeded
-	began, after, done := time.Now(), m.pace.hedgeAfter(), make(chan struct{})
+	began, after, done := time.Now(), pace.hedgeAfter(), make(chan struct{})
 	hedge := time.AfterFunc(after, func() {
 		defer close(done)
-		if spares = m.attemptElsewhere(ctx, node, tasks); spares != nil {
+		if spares = m.attemptElsewhere(ctx, to, tasks); spares != nil {
 			cancel()
 		}
 	})
-	m.attempt(ctx, node, tasks)
+	m.attempt(ctx, to, tasks)
 	took := time.Since(began)
 	if !hedge.Stop() {
 		cancel()
@@ -62,23 +66,23 @@ func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, node cluster.Node
 			t.resp, t.err, t.elsewhere = spares[i].resp, nil, false
 		}
 		if took -= after; took < after {
-			m.router.slow.add(node)
+			m.router.slow.add(to.node)
 		}
 	}
-	m.pace.note(took)
+	pace.note(took)
 }
 
 // attemptElsewhere runs copies of the tasks on other nodes, and returns them if all succeed.
-func (m *Method[Req, Resp]) attemptElsewhere(ctx context.Context, late cluster.NodeID, tasks []*task[Req, Resp]) []*task[Req, Resp] {
+func (m *Method[Req, Resp]) attemptElsewhere(ctx context.Context, late hop, tasks []*task[Req, Resp]) []*task[Req, Resp] {
 	spares := make([]*task[Req, Resp], len(tasks))
 	for i, t := range tasks {
-		spares[i] = &task[Req, Resp]{group: t.group, req: t.req, refused: append(slices.Clip(t.refused), late)}
+		spares[i] = &task[Req, Resp]{group: t.group, req: t.req, mayRelay: t.mayRelay, refused: append(slices.Clip(t.refused), late.node)}
 	}
-	byNode := m.assign(spares)
-	if byNode[late] != nil {
+	byHop := m.assign(spares)
+	if byHop[late] != nil {
 		return nil
 	}
-	inParallel(slices.Collect(maps.Keys(byNode)), func(node cluster.NodeID) { m.attempt(ctx, node, byNode[node]) })
+	inParallel(slices.Collect(maps.Keys(byHop)), func(to hop) { m.attempt(ctx, to, byHop[to]) })
 	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.err != nil }) {
 		return nil
 	}

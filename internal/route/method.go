@@ -56,7 +56,8 @@ type Method[Req, Resp Message] struct {
 	name    string
 	mode    Mode
 	handler func(context.Context, *replica.Replica, Req) (Resp, error)
-	pace    pace
+	// A call through a relay takes longer, so each kind has its own pace.
+	directPace, relayedPace pace
 }
 
 // Result is one group's answer. Err is a *recantpb.Error.
@@ -95,8 +96,10 @@ func (m *Method[Req, Resp]) CallAll(ctx context.Context, reqs map[cluster.GroupI
 // CallEach runs the method on several groups, each with a result of its own.
 func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.GroupID]Req) map[cluster.GroupID]Result[Resp] {
 	tasks := make([]*task[Req, Resp], 0, len(reqs))
+	// A relay would repeat a write on its own, which the fence between attempts does not allow for.
+	mayRelay := m.mode&Writes == 0
 	for g, req := range reqs {
-		tasks = append(tasks, &task[Req, Resp]{group: g, req: req})
+		tasks = append(tasks, &task[Req, Resp]{group: g, req: req, mayRelay: mayRelay})
 	}
 	m.drive(ctx, tasks, time.Now().Add(patience))
 	results := make(map[cluster.GroupID]Result[Resp], len(reqs))
@@ -110,6 +113,7 @@ func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.Group
 type task[Req, Resp any] struct {
 	group    cluster.GroupID
 	req      Req
+	mayRelay bool
 	attempts int
 	// refused holds the replicas that have failed since all were last tried.
 	refused []cluster.NodeID
@@ -146,15 +150,15 @@ func describe(err error) string {
 
 // drive attempts the tasks until each has a result. One node's trouble does not delay the others' retries.
 func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp], giveUp time.Time) {
-	byNode := m.assign(tasks)
-	inParallel(slices.Collect(maps.Keys(byNode)), func(node cluster.NodeID) {
-		tasks := byNode[node]
+	byHop := m.assign(tasks)
+	inParallel(slices.Collect(maps.Keys(byHop)), func(to hop) {
+		tasks := byHop[to]
 		if m.mode == AnyReplica {
-			m.attemptHedged(ctx, node, tasks)
+			m.attemptHedged(ctx, to, tasks)
 		} else {
-			m.attempt(ctx, node, tasks)
+			m.attempt(ctx, to, tasks)
 		}
-		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, node) }); len(tasks) == 0 {
+		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, to.node) }); len(tasks) == 0 {
 			return
 		}
 		wait.Sleep(ctx, min(firstPause<<min(tasks[0].attempts/2, 8), longestPause))
@@ -165,13 +169,16 @@ func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp],
 	})
 }
 
-func (m *Method[Req, Resp]) assign(tasks []*task[Req, Resp]) map[cluster.NodeID][]*task[Req, Resp] {
-	byNode := map[cluster.NodeID][]*task[Req, Resp]{}
+func (m *Method[Req, Resp]) assign(tasks []*task[Req, Resp]) map[hop][]*task[Req, Resp] {
+	byHop := map[hop][]*task[Req, Resp]{}
 	for _, t := range tasks {
-		node := m.choose(t)
-		byNode[node] = append(byNode[node], t)
+		to := hop{node: m.choose(t)}
+		if t.mayRelay {
+			to = m.router.hopTo(to.node, t.refused)
+		}
+		byHop[to] = append(byHop[to], t)
 	}
-	return byNode
+	return byHop
 }
 
 func (m *Method[Req, Resp]) choose(t *task[Req, Resp]) cluster.NodeID {

@@ -24,14 +24,16 @@ type Router struct {
 	hints     []atomic.Uint32
 	hintEpoch atomic.Uint64
 	slow      slowNodes
+	// directUpTo is the largest cluster that uses no relays.
+	directUpTo int
 
 	stamp, barrier *Method[*wire.Stamp, *wire.Stamp]
 }
 
 // New returns a router and offers its methods to peers. All methods are registered before the node runs.
-func New(host *replica.Host) *Router {
+func New(host *replica.Host, directUpTo int) *Router {
 	rt := &Router{
-		host: host, hints: make([]atomic.Uint32, cluster.ControlGroup+1),
+		host: host, directUpTo: directUpTo, hints: make([]atomic.Uint32, cluster.ControlGroup+1),
 		methods: map[string]func(context.Context, *wire.Bundle) *wire.Bundle{},
 	}
 	rt.stamp = Register(rt, "route.Stamp", Leader, confirmStamp)

@@ -29,6 +29,8 @@ type Bundle struct {
 	Parts  []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// In a reply.
 	LayoutVersion uint64 `protobuf:"varint,4,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// In a call: the receiver passes the parts on to their groups, and gathers the answers.
+	Relay         bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *Bundle) GetLayoutVersion() uint64 {
 		return x.LayoutVersion
 	}
 	return 0
+}
+
+func (x *Bundle) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
 }
 
 type Part struct {
@@ -277,12 +286,13 @@ var File_internal_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x86\x01\n" +
+	"\x19internal/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x9c\x01\n" +
 	"\x06Bundle\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12'\n" +
 	"\x05parts\x18\x03 \x03(\v2\x11.recant.wire.PartR\x05parts\x12%\n" +
-	"\x0elayout_version\x18\x04 \x01(\x04R\rlayoutVersion\"\x8e\x01\n" +
+	"\x0elayout_version\x18\x04 \x01(\x04R\rlayoutVersion\x12\x14\n" +
+	"\x05relay\x18\x05 \x01(\bR\x05relay\"\x8e\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12&\n" +

@@ -29,6 +29,7 @@ type Cluster struct {
 
 	t       testing.TB
 	marks   vfs.FS
+	tune    []func(*node.Options)
 	running []*process
 }
 
@@ -44,10 +45,10 @@ func Start(t testing.TB, nodes int) *Cluster {
 	return StartWith(t, nodes, node.Init)
 }
 
-// StartWith is Start, with the nodes' folders made by create.
-func StartWith(t testing.TB, nodes int, create node.InitFunc) *Cluster {
+// StartWith is Start, with the nodes' folders made by create, and their options changed by tune.
+func StartWith(t testing.TB, nodes int, create node.InitFunc, tune ...func(*node.Options)) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, Dir: t.TempDir(), marks: vfs.NewMem(), running: make([]*process, nodes)}
+	c := &Cluster{t: t, Dir: t.TempDir(), marks: vfs.NewMem(), tune: tune, running: make([]*process, nodes)}
 	addresses := freeAddresses(t, 3*nodes)
 	options := node.InitOptions{Dir: c.Dir, Groups: 4 * nodes} // more than the default, so that a node leads several
 	for i := range nodes {
@@ -113,11 +114,14 @@ func (c *Cluster) Restart(i int) {
 	c.running[i] = p
 	go func() {
 		defer close(p.done)
-		err := node.Run(ctx, node.Options{
+		options := node.Options{
 			Dir: c.NodeDir(i), CacheBytes: 32 << 20, MarkFS: c.marks, MarkDir: "/", Crash: p.crash,
 			Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
-		})
-		if err != nil {
+		}
+		for _, tune := range c.tune {
+			tune(&options)
+		}
+		if err := node.Run(ctx, options); err != nil {
 			c.t.Errorf("node %d: %v", i, err)
 		}
 	}()

@@ -24,3 +24,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - In a clean stop, the Go client called a resolve `outcome_unknown` although its retry had met a version mismatch, which settles it. Found by the same check.
 - A node that found damaged rows while it was stopping exited with an error. It now sets the store aside and stops cleanly. Found by seed 3099 at da90965; it has no directed test.
 - Not a bug of the system: seed 4028 at da90965 failed `linearizable-keys` because net/http had silently repeated a keyed write after its node was killed. The first attempt applied, the second was `unavailable`, and the recorder saw only one. The recorder now forbids such repeats.
+- A drain's first attempt, stalled on its way to the control group, arrived after its repeat and an undrain, and drained the node again. A removal, an undrain, a setting and the Go client's own repeats had the same flaw. The control group now remembers each request that it grants. `sim.TestALateDrainDoesNotUndoAnUndrain`, `sim.TestARepeatedChangeToTheLayoutDoesNotUndoALaterOne`.

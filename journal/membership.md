@@ -74,6 +74,15 @@ refusal of former voters has only such a test: no simulated run is known to need
 The planner first spread hot groups by total weight, and left two on one node with no single move that helped. They are now
 spread among themselves first.
 
+## Late requests
+
+Amendments were repeated after a lost reply, on the belief that setting a state twice is harmless. It is not if another request
+comes between. In simulation a stalled drain arrived seconds after an undrain, and emptied the node again; a removal would have been final.
+
+The control group now keeps a row for each granted request, named by the caller's idempotency key and what it asks. Two other
+options were only reasoned about. Not repeating would show operators `outcome_unknown` at every election. A condition on the layout's
+version would not cover a client's repeat through another node, nor a request that changed nothing. A late join needs no fence: its name is never used again.
+
 ## Measurements
 
 These are from one shared 32-core AMD EPYC machine at a load average of 40 to 120, so no latency is worth quoting.

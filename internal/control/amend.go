@@ -2,18 +2,25 @@ package control
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// grantedFor is how long a request is remembered, as for a write's idempotency key.
+const grantedFor = 10 * time.Minute
+
 // ask has the control group make a change, or none, and returns a layout that is at least that new.
-// Every amendment is harmless to repeat.
 func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, error) {
 	a.Have = c.host.Layout().Version
 	reply, err := c.amend.Call(ctx, cluster.ControlGroup, a)
@@ -24,8 +31,11 @@ func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, 
 }
 
 func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire.Amendment) (*wire.LayoutChanges, error) {
-	err := c.update(ctx, r, func(l *cluster.Layout) (*cluster.Layout, error) {
-		return l.Amend(func(draft *cluster.Layout) error { return amend(draft, a) })
+	err := c.update(ctx, r, func(w *store.Writer, l *cluster.Layout) (*cluster.Layout, error) {
+		if len(a.Request) == 0 {
+			return amended(l, a)
+		}
+		return amendedOnce(w, l, a, c.host.Clock.Now())
 	})
 	if err != nil {
 		return nil, err
@@ -33,16 +43,42 @@ func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire
 	return changesSince(c.host.Layout(), a.Have)
 }
 
-func amend(draft *cluster.Layout, a *wire.Amendment) error {
-	switch change := a.Change.(type) {
-	case *wire.Amendment_Join:
-		return join(draft, change.Join)
-	case *wire.Amendment_SetState:
-		return setState(draft, change.SetState.Name, cluster.State(change.SetState.State))
-	case *wire.Amendment_ReplaceAfterNs:
-		draft.ReplaceAfter = time.Duration(change.ReplaceAfterNs)
+// amendedOnce ignores an attempt at a request that has been granted, even if that changed nothing. An attempt
+// that was given up for lost may arrive after its repeat, and after a later request that it would undo.
+func amendedOnce(w *store.Writer, l *cluster.Layout, a *wire.Amendment, now hlc.Timestamp) (*cluster.Layout, error) {
+	key := grantedRows + string(a.Request)
+	row, err := w.Row(store.Control, key)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if row != nil && now < hlc.Timestamp(binary.BigEndian.Uint64(row)).Add(grantedFor) {
+		return l, nil
+	}
+	next, err := amended(l, a)
+	if err == nil {
+		w.SetRow(store.Control, key, binary.BigEndian.AppendUint64(nil, uint64(now)))
+	}
+	return next, err
+}
+
+// requestID tells requests apart by the caller's name for one, and by what it asks.
+func requestID(request string, what ...any) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %v", request, what))
+	return sum[:16]
+}
+
+func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
+	return l.Amend(func(draft *cluster.Layout) error {
+		switch change := a.Change.(type) {
+		case *wire.Amendment_Join:
+			return join(draft, change.Join)
+		case *wire.Amendment_SetState:
+			return setState(draft, change.SetState.Name, cluster.State(change.SetState.State))
+		case *wire.Amendment_ReplaceAfterNs:
+			draft.ReplaceAfter = time.Duration(change.ReplaceAfterNs)
+		}
+		return nil
+	})
 }
 
 // join lets a node ask again, if it has the same key. Anyone else would take over a member's votes.
@@ -83,10 +119,10 @@ var statesByAction = map[recantpb.NodeAction]cluster.State{
 	recantpb.NodeAction_NODE_ACTION_REMOVE:  cluster.Removing,
 }
 
-// ChangeNode starts or calls off a drain or a removal. The action must be one of the three.
-func (c *Control) ChangeNode(ctx context.Context, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error) {
+// ChangeNode starts or calls off a drain or a removal, once for each request. The action must be one of the three.
+func (c *Control) ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error) {
 	state := &wire.NodeState{Name: name, State: string(statesByAction[action])}
-	return c.progressAfter(ctx, name, &wire.Amendment{Change: &wire.Amendment_SetState{SetState: state}})
+	return c.progressAfter(ctx, name, &wire.Amendment{Change: &wire.Amendment_SetState{SetState: state}, Request: requestID(request, name, action)})
 }
 
 // Node says how far a node has come, by the newest layout.
@@ -126,7 +162,7 @@ func Progress(layout *cluster.Layout, n cluster.Node, held []cluster.GroupID) *r
 }
 
 // SetReplaceAfter sets how long a node may be silent before its replicas are rebuilt elsewhere.
-func (c *Control) SetReplaceAfter(ctx context.Context, delay time.Duration) error {
-	_, err := c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_ReplaceAfterNs{ReplaceAfterNs: int64(delay)}})
+func (c *Control) SetReplaceAfter(ctx context.Context, request string, delay time.Duration) error {
+	_, err := c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_ReplaceAfterNs{ReplaceAfterNs: int64(delay)}, Request: requestID(request, delay)})
 	return err
 }

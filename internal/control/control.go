@@ -26,6 +26,8 @@ const (
 	versionRow = "version"
 	// recordedRow is the version up to which history has the nodes' changes.
 	recordedRow = "recorded"
+	// grantedRows, with the ID of an operator's request, says when that was granted.
+	grantedRows = "granted/"
 )
 
 // Control is one node's part in it.
@@ -52,7 +54,7 @@ func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs 
 }
 
 // update commits what change makes of the newest layout, and shows it to this node.
-func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*cluster.Layout) (*cluster.Layout, error)) error {
+func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*store.Writer, *cluster.Layout) (*cluster.Layout, error)) error {
 	var next *cluster.Layout
 	var refusal error // like an answer, it is certain only once the transaction has committed
 	err := r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
@@ -60,7 +62,7 @@ func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*c
 		if err != nil {
 			return err
 		}
-		if next, refusal = change(current); refusal != nil {
+		if next, refusal = change(w, current); refusal != nil {
 			next = current
 		}
 		if next == current {

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/control/plan"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
@@ -61,7 +62,7 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 			continue
 		}
 		next := plan.Next(layout, facts)
-		err := c.update(ctx, r, func(newest *cluster.Layout) (*cluster.Layout, error) {
+		err := c.update(ctx, r, func(_ *store.Writer, newest *cluster.Layout) (*cluster.Layout, error) {
 			if newest.Version != layout.Version {
 				return newest, nil
 			}

@@ -3,6 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,8 +15,8 @@ import (
 type Membership interface {
 	JoinToken(life time.Duration) *recantpb.JoinToken
 	Node(ctx context.Context, name string) (*recantpb.NodeProgress, error)
-	ChangeNode(ctx context.Context, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error)
-	SetReplaceAfter(ctx context.Context, delay time.Duration) error
+	ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error)
+	SetReplaceAfter(ctx context.Context, request string, delay time.Duration) error
 }
 
 const (
@@ -72,7 +74,7 @@ func (s *Service) ChangeNode(ctx context.Context, c Caller, req *recantpb.Change
 			return nil, err
 		}
 		return recorded(ctx, s, c, w, "the request to "+action+" "+req.Node, func() (*recantpb.NodeProgress, error) {
-			return s.deps.Membership.ChangeNode(ctx, req.Node, req.Action)
+			return s.deps.Membership.ChangeNode(ctx, c.request(), req.Node, req.Action)
 		})
 	})
 }
@@ -90,10 +92,15 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 			return nil, err
 		}
 		return recorded(ctx, s, c, w, "the change of settings", func() (*recantpb.Settings, error) {
-			err := s.deps.Membership.SetReplaceAfter(ctx, time.Duration(req.ReplaceAfterS)*time.Second)
+			err := s.deps.Membership.SetReplaceAfter(ctx, c.request(), time.Duration(req.ReplaceAfterS)*time.Second)
 			return &recantpb.Settings{ReplaceAfterS: req.ReplaceAfterS}, err
 		})
 	})
+}
+
+// request is the same for calls that the caller means as one.
+func (c Caller) request() string {
+	return strconv.Quote(c.claims.Subject) + cmp.Or(c.IdempotencyKey, rand.Text())
 }
 
 func checkSeconds(field string, seconds, least, most uint64) error {

@@ -243,7 +243,9 @@ type Amendment struct {
 	//	*Amendment_Join
 	//	*Amendment_SetState
 	//	*Amendment_ReplaceAfterNs
-	Change        isAmendment_Change `protobuf_oneof:"change"`
+	Change isAmendment_Change `protobuf_oneof:"change"`
+	// The same in every attempt at one request, of which only one takes effect. A join needs none.
+	Request       []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Amendment) GetReplaceAfterNs() int64 {
 		}
 	}
 	return 0
+}
+
+func (x *Amendment) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
 }
 
 type isAmendment_Change interface {
@@ -410,12 +419,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x121\n" +
-	"\amembers\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\amembers\"\xa2\x01\n" +
+	"\amembers\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\amembers\"\xbc\x01\n" +
 	"\tAmendment\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x14\n" +
 	"\x04join\x18\x02 \x01(\fH\x00R\x04join\x125\n" +
 	"\tset_state\x18\x03 \x01(\v2\x16.recant.wire.NodeStateH\x00R\bsetState\x12*\n" +
-	"\x10replace_after_ns\x18\x04 \x01(\x03H\x00R\x0ereplaceAfterNsB\b\n" +
+	"\x10replace_after_ns\x18\x04 \x01(\x03H\x00R\x0ereplaceAfterNs\x12\x18\n" +
+	"\arequest\x18\x05 \x01(\fR\arequestB\b\n" +
 	"\x06change\"5\n" +
 	"\tNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -21,7 +21,7 @@ type Shelf interface {
 // Open returns the shelf at a location: a folder, or s3://BUCKET/PREFIX. It touches nothing yet.
 func Open(location string, s3 S3Config) (Shelf, error) {
 	if path, ok := strings.CutPrefix(location, "s3://"); ok {
-		return openBucket(path, s3)
+		return openBucket(path, s3, stallLimit)
 	}
 	if location == "" || strings.Contains(location, "://") {
 		return nil, recantpb.Invalidf("%q is neither a folder nor s3://BUCKET/PREFIX", location)

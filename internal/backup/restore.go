@@ -79,7 +79,7 @@ func (b *Backup) load(ctx context.Context, g int, stores []*store.Store, progres
 func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Progress) (_ *cluster.Layout, token string, err error) {
 	dir := o.Dir
 	o.Dir, o.Shards, o.Groups = filepath.Join(dir, stagingDir), int(b.Checkpoint.Shards), len(b.Groups)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return nil, "", err
 	}
 	if err := os.Mkdir(o.Dir, 0o700); err != nil {
@@ -90,7 +90,7 @@ func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Prog
 	if err != nil {
 		return nil, "", err
 	}
-	if err := os.WriteFile(filepath.Join(o.Dir, CheckpointFile), append(b.Signed.Clone(), '\n'), 0o600); err != nil {
+	if err := durable.ReplacePrivate(filepath.Join(o.Dir, CheckpointFile), append(b.Signed.Clone(), '\n')); err != nil {
 		return nil, "", err
 	}
 	made, err := os.ReadDir(o.Dir)

@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -26,12 +26,10 @@ func (a *app) authorityCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-			if err != nil {
+			if err := createFile(args[0], func(w io.Writer) error {
+				_, err := io.WriteString(w, authority.Certificate+authority.Key)
 				return err
-			}
-			_, err = f.WriteString(authority.Certificate + authority.Key)
-			if err := errors.Join(err, f.Close()); err != nil {
+			}); err != nil {
 				return err
 			}
 			return a.result(map[string]string{"certificate": authority.Certificate}, func() {

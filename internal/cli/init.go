@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/node"
 )
 
@@ -99,7 +99,7 @@ func (a *app) initCluster(create node.InitFunc, o node.InitOptions) error {
 		return err
 	}
 	ca, tokenFile := filepath.Join(o.Dir, "ca.pem"), filepath.Join(o.Dir, adminTokenFile)
-	if err := os.WriteFile(tokenFile, []byte(token+"\n"), 0o600); err != nil {
+	if err := durable.ReplacePrivate(tokenFile, []byte(token+"\n")); err != nil {
 		return err
 	}
 	return a.result(struct {

@@ -4,6 +4,8 @@ package durable
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +17,21 @@ func SyncDir(fs vfs.FS, dir string) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// MakeDir creates a folder and any that are missing above it, for their owner alone.
+func MakeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(filepath.Clean(dir))
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
 }
 
 // Write creates a file in place. A crash before it returns may leave the file incomplete.
@@ -33,6 +50,27 @@ func Replace(fs vfs.FS, path string, data []byte) error {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// DraftPrefix begins the name of a file that ReplacePrivate has not finished.
+const DraftPrefix = ".partial-"
+
+// ReplacePrivate is Replace for a file that only its owner may read, and calls may overlap. It works
+// on the real disk, as a vfs.FS cannot set a file's mode.
+func ReplacePrivate(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	draft, err := os.CreateTemp(dir, DraftPrefix)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return SyncDir(vfs.Default, dir)
 }
 
 func fill(fs vfs.FS, path string, data []byte) error {

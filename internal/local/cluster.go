@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/durable"
 	"golang.org/x/sys/unix"
 )
 
@@ -166,14 +167,5 @@ func (c *Cluster) write(file string, value any) error {
 	if err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(c.Dir, file+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	_, err = draft.Write(append(text, '\n'))
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), filepath.Join(c.Dir, file))
+	return durable.ReplacePrivate(filepath.Join(c.Dir, file), append(text, '\n'))
 }

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/node"
 )
 
@@ -84,7 +84,7 @@ func openOrCreate(o Options) (c *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	fresh := &Cluster{Dir: dir}

@@ -80,7 +80,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 }
 
 func createFolder(fs vfs.FS, dir string, id *cluster.Identity) error {
-	if err := fs.MkdirAll(dir, 0o700); err != nil { // the mode keeps the keys private
+	if err := durable.MakeDir(fs, dir); err != nil { // its mode keeps the keys private
 		return err
 	}
 	members := func(g cluster.GroupID) []byte { return replica.FirstMembers(id.Layout, g) }

@@ -60,7 +60,7 @@ func Join(ctx context.Context, o Options, j JoinOptions) error {
 
 // joinKey is durable before it is used, as it is how the cluster knows a node that asks again.
 func joinKey(o Options) (crypto.Signer, string, error) {
-	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
+	if err := durable.MakeDir(o.FS, o.Dir); err != nil {
 		return nil, "", err
 	}
 	if text, err := readFile(o.FS, o.FS.PathJoin(o.Dir, joinKeyFile)); err == nil {

@@ -14,41 +14,15 @@ import (
 	"github.com/harbor-mutual/recant/internal/durable"
 )
 
-// partialPrefix begins the name of a file that is still being written.
-const partialPrefix = ".partial-"
-
 // folder is a shelf that only its owner can read.
 type folder string
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
 	path := filepath.Join(string(f), name)
-	section := filepath.Dir(path)
-	if err := makeDir(section); err != nil {
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(section, partialPrefix)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return durable.SyncDir(vfs.Default, section)
-}
-
-// makeDir is os.MkdirAll, made durable.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := makeDir(filepath.Dir(dir)); err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(dir, 0o700), durable.SyncDir(vfs.Default, filepath.Dir(dir)))
+	return durable.ReplacePrivate(path, data)
 }
 
 func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error) {
@@ -67,7 +41,7 @@ func (f folder) List(_ context.Context, section string) (map[string]int64, error
 	}
 	sizes := map[string]int64{}
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), partialPrefix) {
+		if strings.HasPrefix(entry.Name(), durable.DraftPrefix) {
 			continue
 		}
 		info, err := entry.Info()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,6 +22,8 @@ const (
 	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
 	lateAfter   = 300 * time.Millisecond
 	pingTimeout = 700 * time.Millisecond
+	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile.
+	flowingBytes = 64 << 10
 	// idleAfter closes the connections that one audit or status opened to every node.
 	idleAfter = 2 * time.Minute
 )
@@ -30,31 +33,49 @@ type UnreachableError struct{ Node string }
 
 func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be reached", e.Node) }
 
+// callConn is the connection for calls to one node.
+type callConn struct {
+	*grpc.ClientConn
+	receivedBytes atomic.Int64
+}
+
+type countingConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
 // Call runs a gRPC call on any node of the cluster. The call may take as long as it needs, but
 // fails within about a second if the node is paused or cut off.
 func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
 	conn, err := t.conn(to)
-	if err != nil || !awaitReady(ctx, conn) {
+	if err != nil || !awaitReady(ctx, conn.ClientConn) {
 		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
-			if !answers(ctx, conn) && ctx.Err() == nil {
+			if !conn.answers(ctx) && ctx.Err() == nil {
 				t.dropConn(to, conn)
 			}
 		}
 	})
 	defer watch.Stop()
-	return call(ctx, conn)
+	return call(ctx, conn.ClientConn)
 }
 
-func answers(ctx context.Context, conn *grpc.ClientConn) bool {
+func (c *callConn) answers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	return err == nil
+	before := c.receivedBytes.Load()
+	_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err == nil || c.receivedBytes.Load()-before >= flowingBytes
 }
 
 func awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
@@ -72,7 +93,7 @@ func awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
 	return state == connectivity.Ready
 }
 
-func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
+func (t *Transport) conn(to cluster.NodeID) (*callConn, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.conns == nil {
@@ -85,8 +106,17 @@ func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
 	if node.Peer == "" || node.State == cluster.Removed {
 		return nil, UnreachableError{node.Name}
 	}
-	conn, err := grpc.NewClient("passthrough:///"+node.Peer,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.dial(ctx, node, callProtocol) }),
+	conn := new(callConn)
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		secure, err := t.dial(ctx, node, callProtocol)
+		if err != nil {
+			return nil, err
+		}
+		return countingConn{secure, &conn.receivedBytes}, nil
+	}
+	var err error
+	conn.ClientConn, err = grpc.NewClient("passthrough:///"+node.Peer,
+		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer has done TLS already
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 1, MaxDelay: redialAfter},
@@ -102,7 +132,7 @@ func (t *Transport) conn(to cluster.NodeID) (*grpc.ClientConn, error) {
 }
 
 // dropConn fails every call on a connection. The next call dials again.
-func (t *Transport) dropConn(to cluster.NodeID, conn *grpc.ClientConn) {
+func (t *Transport) dropConn(to cluster.NodeID, conn *callConn) {
 	t.mu.Lock()
 	if t.conns[to] == conn {
 		delete(t.conns, to)

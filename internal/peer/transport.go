@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -34,6 +35,8 @@ const (
 	// maxMessageBytes fits a caller's largest batch, or the log entry that it turns into.
 	maxMessageBytes = 128 << 20
 	callWindowBytes = 8 << 20
+	// A caller that is quiet for callerSilence is pinged, and dropped after as long again.
+	callerSilence = 30 * time.Second
 )
 
 // DialFunc opens a connection to host:port.
@@ -69,7 +72,7 @@ type Transport struct {
 	server    *grpc.Server
 
 	mu    sync.Mutex
-	conns map[cluster.NodeID]*grpc.ClientConn // nil once closed
+	conns map[cluster.NodeID]*callConn // nil once closed
 }
 
 // New returns a transport that does nothing until Run.
@@ -78,10 +81,14 @@ func New(c Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*grpc.ClientConn{}}
+	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}}
 	t.server = grpc.NewServer(
 		grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
-		grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes), grpc.InTapHandle(t.admitCall))
+		grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes), grpc.InTapHandle(t.admitCall),
+		// Stop waits for a connection that has yet to greet, by default for two minutes.
+		grpc.ConnectionTimeout(2*dialTimeout),
+		// A copy to a node that has gone silent would hold its files, and keep the log long.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: callerSilence, Timeout: callerSilence}))
 	grpc_health_v1.RegisterHealthServer(t.server, health.NewServer())
 	t.links.Store(&linkSet{})
 	t.agreement = hlc.NewAgreement(c.Clock, c.Wall, c.View.Layout().Node(c.Identity.Self).Zone, nil)

@@ -172,7 +172,7 @@ paths:
     get:
       operationId: listRollbacks
       tags: [rollbacks]
-      summary: List rollbacks
+      summary: List rollbacks, newest first
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -389,7 +389,7 @@ paths:
     get:
       operationId: listResolutions
       tags: [conflicts]
-      summary: List bulk resolutions
+      summary: List bulk resolutions, newest first
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"

@@ -27,6 +27,7 @@ type resolutionDocument struct {
 	Filter    jsontext.Value `json:"filter"`
 	Action    string         `json:"action"`
 	AsOf      string         `json:"as_of"`
+	Created   string         `json:"created"`
 	DryRun    bool           `json:"dry_run,omitzero"`
 	StartedBy string         `json:"started_by"`
 	Via       string         `json:"via,omitzero"`
@@ -58,6 +59,7 @@ type resolution struct {
 	filter  *recantpb.ConflictFilter
 	action  recantpb.ResolveAction
 	asOf    hlc.Timestamp
+	created hlc.Timestamp
 }
 
 func resolutionKey(rollback, job string) string { return resolutionPrefix + rollback + "/" + job }
@@ -69,12 +71,13 @@ func (j *resolution) atWork() bool { return j.state == planning || j.state == ru
 func parseResolution(value []byte, version hlc.Timestamp) (*resolution, error) {
 	j := &resolution{version: version}
 	err := json.Unmarshal(value, &j.resolutionDocument)
-	var stateErr, filterErr, actionErr, asOfErr error
+	var stateErr, filterErr, actionErr, asOfErr, createdErr error
 	j.state, stateErr = apijson.ParseName[recantpb.RollbackState](j.State)
 	j.filter, filterErr = apijson.DecodeConflictFilter(j.Filter)
 	j.action, actionErr = apijson.ParseName[recantpb.ResolveAction](j.Action)
 	j.asOf, asOfErr = hlc.Parse(j.AsOf)
-	if err := cmp.Or(err, stateErr, filterErr, actionErr, asOfErr); err != nil {
+	j.created, createdErr = hlc.Parse(j.Created)
+	if err := cmp.Or(err, stateErr, filterErr, actionErr, asOfErr, createdErr); err != nil {
 		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "cannot read the resolution record with version %s: %v", version, err)
 	}
 	return j, nil
@@ -111,6 +114,7 @@ func (s *Rollbacks) CreateResolution(ctx context.Context, by records.Author, req
 		state = planning
 	}
 	by.After = max(by.After, j.asOf)
+	j.Created = max(by.After, s.rt.Clock().Now()).String()
 	stored, err := s.moveResolution(ctx, j, state, authorOf(by))
 	if err == nil {
 		return s.describeResolution(stored, settledTotals{}, 0), nil
@@ -206,21 +210,17 @@ func (s *Rollbacks) CancelResolution(ctx context.Context, by records.Author, req
 	}
 }
 
-// ListResolutions returns a page of a rollback's jobs, in the order of their IDs.
+// ListResolutions returns a page of a rollback's jobs, newest first.
 func (s *Rollbacks) ListResolutions(ctx context.Context, by records.Author, req *recantpb.ListResolutionsRequest) (*recantpb.ListResolutionsResponse, error) {
 	if _, err := s.load(ctx, req.GetId()); err != nil {
 		return nil, err
 	}
-	page, err := s.records.Scan(ctx, by, &recantpb.ScanRequest{Prefix: resolutionKey(req.GetId(), ""), Limit: pageRows(req.GetLimit()), Cursor: req.GetCursor()})
+	page, next, err := newestFirst(ctx, s.records, by, resolutionKey(req.GetId(), ""), req, parseResolution)
 	if err != nil {
 		return nil, err
 	}
-	resp := &recantpb.ListResolutionsResponse{Cursor: page.GetCursor()}
-	for _, stored := range page.GetRecords() {
-		j, err := parseResolution(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
-		if err != nil {
-			return nil, err
-		}
+	resp := &recantpb.ListResolutionsResponse{Cursor: next}
+	for _, j := range page {
 		status, err := s.resolutionStatus(ctx, j)
 		if err != nil {
 			return nil, err

@@ -35,29 +35,26 @@ func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *rec
 	return s.status(ctx, rec)
 }
 
-// ListRollbacks returns a page of statuses in the order of their IDs, with each trace as it stands.
+// ListRollbacks returns a page of statuses, newest first, with each trace as it stands.
 func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
-	page, err := s.records.Scan(ctx, by, &recantpb.ScanRequest{Prefix: recordPrefix, Limit: pageRows(req.GetLimit()), Cursor: req.GetCursor()})
+	page, next, err := newestFirst(ctx, s.records, by, recordPrefix, req, parseRecord)
 	if err != nil {
 		return nil, err
 	}
 	const statusesAtOnce = 8
-	list := make([]*recantpb.Rollback, len(page.GetRecords()))
+	list := make([]*recantpb.Rollback, len(page))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(statusesAtOnce)
-	for i, stored := range page.GetRecords() {
-		calls.Go(func() error {
-			rec, err := parseRecord(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
-			if err == nil {
-				list[i], err = s.status(ctx, rec)
-			}
+	for i, rec := range page {
+		calls.Go(func() (err error) {
+			list[i], err = s.status(ctx, rec)
 			return err
 		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	return &recantpb.ListRollbacksResponse{Rollbacks: list, Cursor: page.GetCursor()}, nil
+	return &recantpb.ListRollbacksResponse{Rollbacks: list, Cursor: next}, nil
 }
 
 // statusAfter is status for a request that has taken effect.

@@ -41,7 +41,7 @@ export function jobList(id) {
     { title: 'Filter', cell: ({ filter }) => selectorTerms(filter ?? {}) },
     { title: 'By', cell: (job) => job.started_by, style: 'name' },
     { title: 'Resolved', cell: (job) => (job.dry_run ? '–' : count(job.counts.resolved)), style: 'number' },
-  ], jobs.toSorted((a, b) => (a.as_of < b.as_of ? 1 : -1))));
+  ], jobs));
   return paged('resolutions', (cursor) => api.get(jobsPath(id), { limit: 50, cursor }), draw);
 }
 

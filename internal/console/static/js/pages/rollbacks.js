@@ -13,8 +13,6 @@ import { selectorTerms } from './rollback.js';
 // The API lists rollbacks by ID, which is random, so a page is made large enough to hold them all.
 const PAGE_ROWS = 200;
 
-const newestFirst = (a, b) => ((a.cut ?? '') < (b.cut ?? '') ? 1 : -1);
-
 export function rollbacksPage() {
   const draw = (rollbacks) => table([
     { title: 'Rollback', cell: ({ id }) => rollbackLink(id, { 'data-row': true }), style: 'tight' },
@@ -25,7 +23,7 @@ export function rollbacksPage() {
     { title: 'Targets', cell: ({ counts }) => count(counts.targets), style: 'number' },
     { title: 'Reverted', cell: ({ state, counts }) => (state.startsWith('plan') ? '–' : count(counts.reverted)), style: 'number' },
     { title: 'Open conflicts', cell: ({ id, counts }) => (counts.open ? h('a', { href: href('conflicts', { id }) }, count(counts.open)) : '0'), style: 'number' },
-  ], rollbacks.toSorted(newestFirst));
+  ], rollbacks);
   const whenEmpty = empty('No rollbacks yet', 'Find the bad changes in ', h('a', { href: href('audit') }, 'Audit'), ', then plan a rollback from that search. A plan changes nothing.');
   return [
     heading('Rollbacks', { actions: button('Plan a rollback…', () => go('plan'), { style: 'primary', role: 'operator' }) }),

@@ -25,3 +25,10 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A node that found damaged rows while it was stopping exited with an error. It now sets the store aside and stops cleanly. Found by seed 3099 at da90965; it has no directed test.
 - Not a bug of the system: seed 4028 at da90965 failed `linearizable-keys` because net/http had silently repeated a keyed write after its node was killed. The first attempt applied, the second was `unavailable`, and the recorder saw only one. The recorder now forbids such repeats.
 - A drain's first attempt, stalled on its way to the control group, arrived after its repeat and an undrain, and drained the node again. A removal, an undrain, a setting and the Go client's own repeats had the same flaw. The control group now remembers each request that it grants. `sim.TestALateDrainDoesNotUndoAnUndrain`, `sim.TestARepeatedChangeToTheLayoutDoesNotUndoALaterOne`.
+- With an AWS endpoint and no `AWS_REGION`, backups went to us-east-1's dual-stack host: minio-go replaces the host by its region's. Found by reading its source. `shelf.TestTheEndpointThatIsNamedIsTheOneCalled`.
+- One broken download failed a whole restore, and a stalled transfer hung for ever: minio-go repeats and times a request only up to the reply's headers. `shelf.TestADownloadThatBreaksOffIsRepeated`, `shelf.TestAnUploadThatStallsIsRepeated`.
+- On a slow link a copy could never finish, as the ping that watches it queued behind its data. `peer.TestALongReplyOnASlowLinkIsNotTakenForSilence`.
+- gRPC's server defaults let a silent peer hold a copy's files for two hours, and a stop for two minutes. `peer.TestAReplyToASilentCallerEnds`, `peer.TestACallerThatNeverGreetsDoesNotHoldUpAStop`.
+- `admin.token`, a restore's checkpoint, a new authority's key and the names of new folders were not synced, and the token kept the mode of a file that it replaced. `durable.TestNewFoldersSurviveALossOfPower`, `durable.TestASecretDoesNotInheritAnOldFilesMode`; no test cuts the power under the three files.
+- A node that was cut off answered audits for a revoked token for as long as the cut lasted. `sim.TestACutOffNodeStopsAnsweringForThePast`.
+- Rollbacks and resolutions were listed in the order of their random IDs, and the console sorted each page on its own. `rollback.TestListsAreNewestFirstAcrossPages`.

@@ -13,6 +13,14 @@ its saved copy. That left a node that was down during a revocation, and comes ba
 groups' leaders for their copies. At first it asked them only after the record's leader had timed out. On five nodes that took 2.03 s, and a
 starting node serves after 1.5 s, so there was a gap. It now asks both at once.
 
+A node that was cut off at first went on answering audits for a revoked token, for as long as the cut lasted. Three rules were reasoned about, and the last was built:
+
+| After 10 s without word from | Refuse | Cost |
+| --- | --- | --- |
+| The record's leader | Everything | One group takes down all the others |
+| The record's leader | Only the past | One group's outage stops every audit, even of healthy shards, although nothing can be revoked during it |
+| Any leader with a majority | Only the past | None that a healthy node pays. A side of a split that holds some majority keeps its old copy |
+
 Between healthy nodes, the tests saw a change arrive in 0.54 to 0.99 s. A known token still costs one map look-up, 0.11 µs
 (`go test ./internal/auth -bench .`): its claims remember the last policy version that accepted them.
 

@@ -131,9 +131,13 @@ func (n *node) assemble(st *store.Store) error {
 		return err
 	}
 	n.control = control.New(n.router, n.host, n.identity, recs)
+	inTouch := n.signIn.InTouch
+	if n.Rescue { // whoever runs the node may need the history on the last disk
+		inTouch = nil
+	}
 	n.service = service.New(service.Deps{
-		Signer: n.tokens,
-		Clock:  clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
+		Signer: n.tokens, InTouch: inTouch,
+		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
 		Cluster:   overseer{n.host, n.control}, Membership: n.control, Ended: n.ended, Registry: n.metrics,

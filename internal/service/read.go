@@ -36,7 +36,7 @@ func readRule(name string, asOf uint64) rule {
 	if asOf != 0 {
 		return rule{name: name + "_as_of", anyOf: auditors}
 	}
-	return rule{name: name, anyOf: readers}
+	return rule{name: name, anyOf: readers, present: name != "scan"} // a scan's cursor names a past moment
 }
 
 func (c Caller) checkReadKey(key string) error {

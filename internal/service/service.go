@@ -31,6 +31,8 @@ type Deps struct {
 	Membership Membership
 	Evidence   Evidence
 	Backups    Backups
+	// InTouch returns an error while the node cannot hear of revocations. It may be nil.
+	InTouch func() error
 	// Ended is closed when the node waits for no more requests. It may be nil.
 	Ended <-chan struct{}
 	// Registry takes the request metrics. If it is nil, they are not exported.
@@ -90,6 +92,8 @@ type rule struct {
 	// unordered says that the call ignores the causal token, so that it works on a node that does
 	// not know the time yet.
 	unordered bool
+	// present says that the call reads nothing without a majority's word.
+	present bool
 }
 
 // serve runs call if the rule lets the caller in, gives its error a code, and counts it.
@@ -113,6 +117,12 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 }
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule) error {
+	// A node can answer for the past all alone, and must not go on doing so for a token that was revoked.
+	if !r.changes && !r.present && !r.unordered && s.deps.InTouch != nil {
+		if err := s.deps.InTouch(); err != nil {
+			return err
+		}
+	}
 	// A stream's token was verified when it opened, which may be long ago.
 	if err := s.deps.Signer.Check(c.claims); err != nil {
 		return err

@@ -2,7 +2,7 @@
 //
 // Requests are judged by that copy, so they never wait for the policy's shard. A node that cannot
 // reach the shard takes any newer copy that another leader has, and otherwise goes by its own, which
-// it saves so that a restart forgets no revocation.
+// it saves so that a restart forgets no revocation. One that reaches no shard at all stops answering for the past.
 package signin
 
 import (
@@ -31,6 +31,8 @@ const (
 	pollEvery = time.Second
 	// askLimit keeps a shard that is down from holding up the others' answers.
 	askLimit = time.Second
+	// isolatedAfter is how long a copy is trusted once no leader with a majority answers. It outlasts several elections.
+	isolatedAfter = 10 * time.Second
 	// minGap bounds the polls that tokens with unknown keys can cause.
 	minGap = 10 * time.Millisecond
 	// maxWitnesses keeps a large cluster's nodes from all calling each other. News spreads from one to the next.
@@ -60,10 +62,10 @@ type Follower struct {
 	sure bool
 
 	// next is the poll that has not yet begun, so its answer covers whatever has happened by now.
-	next        atomic.Pointer[poll]
-	hurry       chan struct{}
-	informed    atomic.Bool
-	confirmedAt atomic.Pointer[time.Time]
+	next  atomic.Pointer[poll]
+	hurry chan struct{}
+	// informedAt is when the last poll that any leader answered began, and confirmedAt that for the policy's own.
+	informedAt, confirmedAt atomic.Pointer[time.Time]
 }
 
 type poll struct {
@@ -93,7 +95,20 @@ func New(signer *auth.Signer, rt *route.Router, disk Copy, metrics prometheus.Re
 }
 
 // Informed reports whether any leader has told this node of the policy since it started.
-func (f *Follower) Informed() bool { return f.informed.Load() }
+func (f *Follower) Informed() bool { return f.informedAt.Load() != nil }
+
+// InTouch returns an error if this node is cut off from every shard, and so cannot hear of revocations.
+func (f *Follower) InTouch() error {
+	recent := func() bool {
+		at := f.informedAt.Load()
+		return at != nil && time.Since(*at) < isolatedAfter
+	}
+	if recent() || f.refresh() == nil || recent() {
+		return nil
+	}
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
+		"this node reaches no shard's majority, so it cannot tell whether the token has been revoked; ask another node")
+}
 
 func (f *Follower) refresh() error {
 	p := f.next.Load()
@@ -144,6 +159,7 @@ func (f *Follower) poll(ctx context.Context) error {
 
 // ask adopts the newest of the groups' answers. It fails if any group does.
 func (f *Follower) ask(ctx context.Context, method *route.Method[*wire.Stamp, *recantpb.Record], groups ...cluster.GroupID) (err error) {
+	began := time.Now()
 	known, _ := f.signer.Adopted()
 	reqs := map[cluster.GroupID]*wire.Stamp{}
 	for _, g := range groups {
@@ -156,7 +172,7 @@ func (f *Follower) ask(ctx context.Context, method *route.Method[*wire.Stamp, *r
 		if result.Err != nil {
 			err = result.Err
 		} else {
-			f.informed.Store(true)
+			f.informedAt.Store(&began)
 		}
 	}
 	return err
@@ -174,7 +190,10 @@ func (f *Follower) readPolicy(ctx context.Context, r *replica.Replica, known *wi
 	return &recantpb.Record{Version: uint64(version), Value: value}, err
 }
 
-func (f *Follower) shareCopy(_ context.Context, _ *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
+func (f *Follower) shareCopy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
+	if _, err := r.Confirm(ctx); err != nil { // or a node that has just been cut off would vouch for itself
+		return nil, err
+	}
 	if version, value := f.signer.Adopted(); uint64(version) > known.At {
 		return &recantpb.Record{Version: uint64(version), Value: value}, nil
 	}

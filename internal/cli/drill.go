@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 
@@ -16,6 +17,7 @@ import (
 func (a *app) drillCommand() *cobra.Command {
 	var given drill.Options
 	var search bool
+	var part string
 	cmd := &cobra.Command{
 		Use: "drill", Short: "Play a bad day on a real cluster, and check every answer", Args: takes(0, 0),
 		Long: `Play a bad day on a real cluster: staff and jobs edit records while auditors query, a bad job rewrites
@@ -24,13 +26,21 @@ many records, and an operator undoes it. Every answer is checked against the cli
 The drill starts its own cluster and removes it afterwards. With --dir, --addr or RECANT_ADDR it uses that
 cluster instead, where its records and their history stay for good.
 
+To spread the load, start it on each client machine with the same options, its own --part, and --lead.
+Part 1 prints the report.
+
 It fails on any wrong answer. A missed time or size limit is only reported.`,
 		Example: `  recant drill
   recant drill --keep
   recant drill --faults kill-all
   recant drill --profile standard --rate 50000 --server-cores 0-5 --json
-  recant drill --profile standard --server-cores 0-5 --search`,
+  recant drill --profile standard --server-cores 0-5 --search
+  recant drill --profile large --rate 150000 --addr db1:7401 --part 2/8 --lead client1:7900`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Sscanf(part+"\n", "%d/%d\n", &given.Part, &given.Parts)
+			if err != nil {
+				return recantpb.Invalidf("--part takes two numbers, such as 2/8, not %q", part)
+			}
 			o, err := a.drillOptions(cmd, given)
 			if err != nil {
 				return err
@@ -48,6 +58,7 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	countFlag(flags, &given.Records, "records", "the `number` of records")
 	countFlag(flags, &given.BadChanges, "bad-changes", "the `number` of records that the bad job rewrites")
 	countFlag(flags, &given.JobSessions, "job-sessions", "the most job `chunks` in flight")
+	flags.IntVar(&given.Exports, "exports", 1, "the `number` of whole-cluster exports that run at once")
 	flags.DurationVar(&given.Duration, "duration", 0, "the least time to measure")
 	flags.StringVar((*string)(&given.Fault), "faults", "", "what to kill in the middle of the undo: `none`, kill (one node) or kill-all")
 	flags.BoolVar(&given.Resolve, "resolve", false, "after the last undo, merge its edited conflicts in bulk")
@@ -60,9 +71,13 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	flags.StringVar(&given.ServerCores, "server-cores", "", "confine the nodes to these `cores`, such as 0-5, and keep the drill off them (Linux)")
 	flags.BoolVar(&given.Keep, "keep", false, "leave the cluster running, so that you can settle its conflicts")
 
+	flags.StringVar(&part, "part", "1/1", "this client machine's `place` among those that share the load, such as 2/8")
+	flags.StringVar(&given.Lead, "lead", "", "the `host:port` where part 1 listens for the other parts")
+	cmd.MarkFlagsRequiredTogether("part", "lead")
+
 	flags.StringVar(&a.target.dir, "dir", "", "use the local cluster in this `folder`")
 	flags.StringVar(&a.target.addr, "addr", "", "use the cluster at these `nodes`, with RECANT_TOKEN and RECANT_CA (or RECANT_ADDR)")
-	for _, pair := range [][]string{{"dir", "addr"}, {"peak", "search"}, {"peak", "rate"}, {"keep", "search"}} {
+	for _, pair := range [][]string{{"dir", "addr"}, {"peak", "search"}, {"peak", "rate"}, {"keep", "search"}, {"part", "search"}} {
 		cmd.MarkFlagsMutuallyExclusive(pair...)
 	}
 	return cmd
@@ -102,10 +117,13 @@ func (a *app) runDrill(ctx context.Context, o drill.Options, run func(context.Co
 		story.End()
 	}()
 	report, err := run(ctx, o, story)
-	if err != nil && ctx.Err() != nil {
+	switch {
+	case err != nil && ctx.Err() != nil:
 		return errors.New("the drill was interrupted")
-	} else if err != nil {
+	case err != nil:
 		return errors.New(err.Error()) // a call that the cluster found invalid is not this command misused
+	case report == nil:
+		return nil // part 1 has it
 	}
 	if err := a.result(report, func() { report.Print(a.out()) }); err != nil || report.Violations == 0 {
 		return err

@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,17 +25,30 @@ const (
 type listing struct {
 	check.Listing
 	request recantpb.AuditRequest
+	// rows has each part's rows. Only an export may find another part's.
+	rows   [][]check.Row
+	export bool
+	// last is the last row's version and part. Each part's checker sees only the order of its own rows.
+	last     uint64
+	lastPart int
 	// learn says that the log takes the reverts and resolves from this listing.
 	learn bool
 }
 
 func (d *drill) newListing(q check.Query, pageRows uint32) *listing {
-	l := &listing{Listing: check.Listing{Query: q, Acknowledged: d.log.Acknowledged()}}
+	l := &listing{Listing: check.Listing{Query: q, Acknowledged: d.log.Acknowledged()}, rows: make([][]check.Row, d.Parts)}
 	l.request.Keys, l.request.From, l.request.To, l.request.Limit = d.names.keys(q.Keys), uint64(q.From), uint64(q.To), pageRows
 	if q.Actor != check.Anyone {
 		l.request.Actors = []string{d.names.actors[q.Actor]}
 	}
 	return l
+}
+
+// of returns what the listing showed of one part.
+func (l *listing) of(part int) *check.Listing {
+	own := l.Listing
+	own.Rows = l.rows[part]
+	return &own
 }
 
 // nextPage adds a page to the listing, and returns how many rows it had.
@@ -50,14 +65,27 @@ func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int
 	l.request.Cursor, l.Complete = page.Cursor, page.Cursor == ""
 	var reads []check.Ref
 	for _, row := range page.Changes {
-		if !strings.HasPrefix(row.Key, d.names.prefix) {
+		if !strings.HasPrefix(row.Key, d.names.runPrefix) {
 			continue // other work on a cluster that the drill was given
 		}
-		var change check.Change
-		if change, reads, err = d.decode(row, reads[:0]); err != nil {
+		part, k, err := d.names.locate(row.Key)
+		if err != nil {
 			return 0, err
 		}
-		l.Rows = append(l.Rows, check.NewRow(change, reads, row.Value))
+		if part != d.team.me && !l.export || part != l.lastPart && cmp.Or(cmp.Compare(row.Version, l.last), part-l.lastPart) < 0 {
+			return 0, fmt.Errorf("wrong answer: an audit showed %s at %v out of order, or outside its filter", row.Key, client.Version(row.Version))
+		}
+		l.last, l.lastPart = row.Version, part
+		reads = reads[:0]
+		for _, read := range row.Reads {
+			ref, err := d.names.ref(part, read)
+			if err != nil {
+				return 0, err
+			}
+			reads = append(reads, ref)
+		}
+		change := d.decode(k, row)
+		l.rows[part] = append(l.rows[part], check.NewRow(change, reads, row.Value))
 		if l.learn && change.Op == check.Revert {
 			d.log.AddRevert(change)
 		} else if l.learn && change.Op == check.Resolve {
@@ -71,19 +99,8 @@ var ops = map[recantpb.Op]check.Op{
 	recantpb.Op_OP_PUT: check.Put, recantpb.Op_OP_PATCH: check.Patch, recantpb.Op_OP_REVERT: check.Revert, recantpb.Op_OP_RESOLVE: check.Resolve,
 }
 
-// decode turns an audit row into the checker's terms, and appends its reads.
-func (d *drill) decode(row *recantpb.Change, reads []check.Ref) (check.Change, []check.Ref, error) {
-	k, err := d.names.keyNumber(row.Key)
-	if err != nil {
-		return check.Change{}, nil, err
-	}
-	for _, read := range row.Reads {
-		ref, err := d.names.ref(read)
-		if err != nil {
-			return check.Change{}, nil, err
-		}
-		reads = append(reads, ref)
-	}
+// decode turns an audit row of k into the checker's terms.
+func (d *drill) decode(k check.Key, row *recantpb.Change) check.Change {
 	return check.Change{
 		Key:      k,
 		Version:  check.Version(row.Version),
@@ -92,7 +109,7 @@ func (d *drill) decode(row *recantpb.Change, reads []check.Ref) (check.Change, [
 		Actor:    d.names.actorNumber(row.Actor, row.Via),
 		Op:       ops[row.Op],
 		Rollback: d.names.rollbackNumber(row.Rollback),
-	}, reads, nil
+	}
 }
 
 // question returns the nth question that auditors ask. They take turns among four kinds.
@@ -104,8 +121,8 @@ func (d *drill) question(n int, r *rand.Rand) check.Query {
 		q.Actor, q.Keys = job, keys
 	case 1:
 		// A person's few changes are spread over all of history; a job's first page can be anywhere in it.
-		if q.Actor = anyStaff(r); r.IntN(2) == 0 {
-			q.Actor, q.From = job, d.loaded+check.Version(r.Uint64N(uint64(d.log.Acknowledged()-d.loaded)+1))
+		if q.Actor = d.mix.anyStaff(r); r.IntN(2) == 0 {
+			q.Actor, q.From = job, d.loaded+check.Version(r.Uint64N(uint64(max(d.log.Acknowledged(), d.loaded)-d.loaded)+1))
 		}
 	case 2:
 		q.Keys = []check.Key{d.mix.staffKey(r)}
@@ -117,11 +134,11 @@ func (d *drill) question(n int, r *rand.Rand) check.Query {
 	return q
 }
 
-// startAuditors asks for first pages, and runs the export, until the crew closes.
+// startAuditors asks for first pages, and runs the exports, until the crew closes.
 func (d *drill) startAuditors(c *crew) {
 	c.Go(func() {
 		r, asked := d.mix.random(), 0
-		poisson(c.open, r, auditsPerSecond, func(due time.Time) {
+		poisson(c.open, r, auditsPerSecond/float64(d.Parts), func(due time.Time) {
 			l := d.newListing(d.question(asked, r), firstPageRows)
 			asked++
 			c.do(func() error {
@@ -129,19 +146,23 @@ func (d *drill) startAuditors(c *crew) {
 					return err
 				}
 				d.meters.audits.add(due)
-				d.log.AddListing(&l.Listing)
+				d.log.AddListing(l.of(d.team.me))
 				return nil
 			})
 		})
 	})
-	c.do(func() error { return d.export(c) })
+	d.exports = make([][]*listing, d.portion(d.Exports))
+	for i := range d.exports {
+		c.do(func() error { return d.export(c, &d.exports[i]) })
+	}
 }
 
 // export reads everything since the load, over and over. Those rows are edits, which cost the
 // cluster more to show than the load's whole records.
-func (d *drill) export(c *crew) error {
+func (d *drill) export(c *crew, done *[]*listing) error {
 	for c.open.Err() == nil {
 		l := d.newListing(check.Query{From: d.loaded + 1}, exportPageRows)
+		l.export = true
 		for !l.Complete && c.open.Err() == nil {
 			rows, err := d.nextPage(c.ctx, d.cluster.exporter, l)
 			if err != nil {
@@ -149,7 +170,23 @@ func (d *drill) export(c *crew) error {
 			}
 			d.meters.exported.Add(int64(rows))
 		}
-		d.log.AddListing(&l.Listing)
+		*done = append(*done, l)
 	}
 	return nil
+}
+
+// logExports gives each part's log what all the exports showed of its records.
+func (d *drill) logExports(ctx context.Context) error {
+	out := make([][]*check.Listing, d.Parts)
+	for _, l := range slices.Concat(d.exports...) {
+		for part := range out {
+			out[part] = append(out[part], l.of(part))
+		}
+	}
+	d.exports = nil
+	in, err := swap(ctx, d.team, out)
+	for _, l := range slices.Concat(in...) {
+		d.log.AddListing(l)
+	}
+	return err
 }

@@ -25,8 +25,9 @@ const (
 )
 
 // pickBadKeys returns the bad job's records: a run in key order, of those on a random 400 of 512 shards.
+// The shards are the same in every part.
 func (d *drill) pickBadKeys(shardCount uint32, r *rand.Rand) ([]check.Key, error) {
-	rank, badShards := r.Perm(int(shardCount)), max(1, int(shardCount)*badShardsOf512/512)
+	rank, badShards := rand.New(rand.NewPCG(d.report.Seed, 0)).Perm(int(shardCount)), max(1, int(shardCount)*badShardsOf512/512)
 	var keys []check.Key
 	for i, first := 0, r.IntN(d.Records); i < d.Records && len(keys) < d.BadChanges; i++ {
 		if k := check.Key((first + i) % d.Records); rank[recantpb.ShardOf(d.names.key(k), shardCount)] < badShards {
@@ -42,9 +43,9 @@ func (d *drill) pickBadKeys(shardCount uint32, r *rand.Rand) ([]check.Key, error
 
 // badDay runs the bad job and the undo amid the mix, and returns when the measured time is over.
 func (d *drill) badDay(c *crew) error {
-	d.story.say("%s starts to rewrite %s records on %d shards", d.names.actors[badJob], thousands(d.BadChanges), d.report.BadShards)
+	d.story.say("%s starts to rewrite %s records on %d shards", d.names.actors[badJob], thousands(d.report.BadChanges), d.report.BadShards)
 	d.mix.startBadJob(d.badKeys)
-	if err := waitFor(c.ctx, func() bool { return d.mix.badDone.Load() == int64(d.BadChanges) }); err != nil {
+	if err := waitFor(c.ctx, d.mix.badJobIsDone); err != nil {
 		return err
 	}
 	d.story.say("It is done. Nobody has noticed, and staff and jobs build on its values")
@@ -56,8 +57,7 @@ func (d *drill) badDay(c *crew) error {
 	if err := waitFor(c.ctx, func() bool { return d.meters.saved.Load()+d.meters.dropped.Load() >= offered }); err != nil {
 		return err
 	}
-	d.report.Shares.RewrittenByJobs = float64(d.mix.spread.jobs.used.Load()) / float64(d.BadChanges)
-	d.report.Shares.RewrittenByStaff = float64(d.mix.spread.staff.used.Load()) / float64(d.BadChanges)
+	d.figures.RewrittenByJobs, d.figures.RewrittenByStaff = int(d.mix.spread.jobs.used.Load()), int(d.mix.spread.staff.used.Load())
 	c.Go(func() { // so that edits keep racing the undo
 		for from := time.Now(); sleep(c.open, lookEvery) == nil; {
 			d.mix.spread.allow(1 + racingShare*min(1, float64(time.Since(from))/float64(d.Duration)))
@@ -96,18 +96,18 @@ func (d *drill) undoUntilFilled(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		d.undos, filled = append(d.undos, u), filled+u.took
+		d.undos, filled = append(d.undos, u), filled+u.took()
 		if d.faultIsDue() && len(d.undos) == maxKillTries {
 			return fmt.Errorf("each of %d rollbacks was over before the kill landed: ask for more bad changes", maxKillTries)
 		}
 
-		elapsed := time.Since(d.start)
+		elapsed := u.To // the lead's, so that all parts decide alike
 		owed := time.Duration(d.UndoShare*float64(max(d.Duration, elapsed))) - filled
 		if owed <= 0 && of == nil && !d.faultIsDue() {
 			return nil
 		}
-		if spare := d.Duration - elapsed - owed - u.took; owed > 0 {
-			if err := sleep(ctx, spare/(owed/u.took+2)); err != nil {
+		if spare := d.Duration - elapsed - owed - u.took(); owed > 0 {
+			if err := sleep(ctx, spare/(owed/u.took()+2)); err != nil {
 				return err
 			}
 		}
@@ -120,23 +120,13 @@ func (d *drill) undoOnce(ctx context.Context, of *undo) (u *undo, err error) {
 	if err != nil {
 		return nil, err
 	}
-	what := d.names.actors[badJob]
-	if of != nil {
-		what = "that undo"
-	}
-	rollBack := func(ctx context.Context) (*undo, error) {
-		d.story.say("%s undoes %s", operatorName, what)
-		u, err := d.rollBack(ctx, of)
-		if err == nil {
-			d.story.say("Complete in %.2f s: %s reverted, %s edited since and left alone, %s others built on a bad value",
-				u.took.Seconds(), thousands(u.AtCompletion.Reverted), thousands(u.AtCompletion.Conflict), thousands(derivedIn(u.Lists[0])))
-		}
-		return u, err
+	if err := d.team.meet(ctx); err != nil {
+		return nil, err
 	}
 	if d.faultIsDue() {
-		u, err = d.withFault(ctx, rollBack)
+		u, err = d.withFault(ctx, of)
 	} else {
-		u, err = rollBack(ctx)
+		u, err = d.rollBack(ctx, of)
 	}
 	if err != nil {
 		return nil, err
@@ -145,11 +135,11 @@ func (d *drill) undoOnce(ctx context.Context, of *undo) (u *undo, err error) {
 	var saves errgroup.Group
 	r := d.mix.random()
 	for _, e := range late {
-		by := author{actor: anyStaff(r)}
+		by := author{actor: d.mix.anyStaff(r)}
 		saves.Go(func() error { return d.mix.staff.saveAll(ctx, by, []edit{e}) })
 	}
 	if len(d.undos) == 0 {
-		d.story.say("%d people save edits built on what they read before the undo", len(late))
+		d.story.say("%d people save edits built on what they read before the undo", len(late)*d.Parts)
 	}
 	return u, saves.Wait()
 }
@@ -177,13 +167,4 @@ func (d *drill) readForLateEdits(ctx context.Context) ([]edit, error) {
 		edits[i] = edit{base: refs[2*i+1], patch: policy.Edit(r.Uint32()), reads: []check.Ref{refs[2*i]}}
 	}
 	return edits, nil
-}
-
-func derivedIn(list check.ConflictList) (n int) {
-	for _, c := range list.Conflicts {
-		if c.Derived {
-			n++
-		}
-	}
-	return n
 }

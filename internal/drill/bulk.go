@@ -3,24 +3,27 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/drill/check"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	bulkSessions = 8
+	// bulkRecords is about 6 MB, which even among 50 nodes gives each a batch worth a message.
+	bulkRecords = 2000
 	// historySlices keeps every session busy until the end, although the load's slices are much denser.
-	historySlices = 16 * bulkSessions
+	historySlices = 256
 )
 
-// inBulk calls work for each number from 0 up to n, a few at a time, and shows its progress.
+// inBulk calls work for each number from 0 up to n, as many at a time as jobs may run, and shows its progress.
 func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx context.Context, i int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(bulkSessions)
+	group.SetLimit(d.JobSessions)
 	var done atomic.Int64
 	for i := 0; i < n && groupCtx.Err() == nil; i++ {
 		group.Go(func() error {
@@ -39,10 +42,10 @@ func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx co
 
 func (d *drill) eachChunk(ctx context.Context, what string, work func(ctx context.Context, keys []check.Key) error) error {
 	total := d.names.keyCount()
-	return d.inBulk(ctx, what, (total+chunkRecords-1)/chunkRecords, func(ctx context.Context, i int) error {
+	return d.inBulk(ctx, what, (total+bulkRecords-1)/bulkRecords, func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return work(ctx, keyRange(i*chunkRecords, min(chunkRecords, total-i*chunkRecords)))
+		return work(ctx, keyRange(i*bulkRecords, min(bulkRecords, total-i*bulkRecords)))
 	})
 }
 
@@ -59,8 +62,12 @@ func (d *drill) load(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("loading: %w", err)
 	}
-	d.loaded, d.report.LoadS = d.log.Acknowledged(), time.Since(began).Seconds()
-	d.story.say("Loaded %s policy records in %.1f s", thousands(d.Records), d.report.LoadS)
+	lasts, err := swap(ctx, d.team, slices.Repeat([]check.Version{d.log.Acknowledged()}, d.Parts))
+	if err != nil {
+		return err
+	}
+	d.loaded, d.report.LoadS = slices.Max(lasts), time.Since(began).Seconds()
+	d.story.say("Loaded %s policy records in %.1f s", thousands(d.report.Records), d.report.LoadS)
 	return nil
 }
 
@@ -68,11 +75,15 @@ func (d *drill) load(ctx context.Context) error {
 // and all of history, from which the log learns the reverts and resolves.
 func (d *drill) readBack(ctx context.Context) error {
 	d.story.say("Work stops. Reading back every conflict, every record and all of history")
-	err := d.inBulk(ctx, "reading conflicts", len(d.undos), func(ctx context.Context, i int) error { return d.readReport(ctx, d.undos[i]) })
-	if err != nil {
+	if err := d.logExports(ctx); err != nil {
 		return err
 	}
-	err = d.eachChunk(ctx, "reading records", func(ctx context.Context, keys []check.Key) error {
+	for _, u := range d.undos {
+		if err := d.readReport(ctx, u); err != nil {
+			return err
+		}
+	}
+	err := d.eachChunk(ctx, "reading records", func(ctx context.Context, keys []check.Key) error {
 		_, err := d.mix.jobs.getMany(ctx, keys)
 		return err
 	})
@@ -85,14 +96,16 @@ func (d *drill) readBack(ctx context.Context) error {
 		if i < historySlices-1 {
 			q.To = q.From + step
 		}
-		l := d.newListing(q, exportPageRows)
-		l.learn = true
+		l := d.newListing(q, recantpb.MaxPageRows)
+		if l.learn = true; d.Parts > 1 {
+			l.request.Prefix = d.names.prefix
+		}
 		for !l.Complete {
 			if _, err := d.nextPage(ctx, d.cluster.exporter, l); err != nil {
 				return err
 			}
 		}
-		d.log.AddListing(&l.Listing)
+		d.log.AddListing(l.of(d.team.me))
 		return nil
 	})
 }

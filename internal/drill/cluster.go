@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
@@ -28,6 +29,8 @@ type cluster struct {
 
 	admin, staff, jobs, auditor, exporter, operator *client.Client
 	dialed                                          []*client.Client
+	// refused counts the reads and writes that a node turned away as overloaded, each time.
+	refused refusals
 }
 
 // open starts or finds the cluster and connects to it. The caller must call stop even if it fails.
@@ -42,6 +45,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	config.RetryFor = patience
+	config.DialOptions = append(slices.Clip(config.DialOptions), c.refused.dialOption())
 	if c.admin, err = c.dial(ctx, config); err != nil {
 		return err
 	}
@@ -171,6 +175,9 @@ func (s *serverCPU) sample(ctx context.Context, c *cluster) error {
 			continue
 		}
 		if last, sampled := s.last[node.Name]; sampled {
+			if node.CpuS < last { // someone else has restarted it
+				last = 0
+			}
 			s.seconds += node.CpuS - last
 		}
 		s.last[node.Name] = node.CpuS

@@ -25,40 +25,43 @@ const maxWarmUp = 5 * time.Second
 // it puts the collector's cycles some four seconds apart: too rare to reach the staff's p99.
 func ballast(rate int) []byte { return make([]byte, min(int64(rate)<<15, 4<<30)) }
 
-// drill is one run.
+// drill is one part of one run.
 type drill struct {
-	*Options
-	story   *Story
-	cluster *cluster
-	names   *names
-	log     *check.Log
-	mix     *mix
-	meters  *meters
-	report  *Report
+	*Options // this part's share; the report has the whole
+	story    *Story
+	team     *team
+	cluster  *cluster
+	names    *names
+	log      *check.Log
+	mix      *mix
+	meters   *meters
+	figures  figures
+	report   *Report
 
 	// began is below every change of the drill, and loaded is the load's last.
 	began, loaded check.Version
 	start         time.Time // of the measured time
 	badKeys       []check.Key
 	undos         []*undo
+	exports       [][]*listing // what each of this part's exporters has read
 	serverCPU     serverCPU
 }
 
-// Run runs one drill. A wrong answer or a missed gate is in the report; an error means that the
-// drill could not finish.
+// Run runs one drill, or one part of it. A wrong answer or a missed gate is in the report, which only
+// part 1 returns; an error means that the drill could not finish.
 func Run(ctx context.Context, o Options, story *Story) (*Report, error) {
 	if err := o.Validate(); err != nil {
 		return nil, err
 	}
-	d := &drill{Options: &o, story: story, cluster: &cluster{}, report: &Report{Options: o, Faults: []FaultReport{}}}
+	d := &drill{Options: &o, story: story, team: &team{}, cluster: &cluster{}, report: &Report{Options: o, Faults: []FaultReport{}}}
+	defer d.team.hangUp()
 	grownBytes, err := d.play(ctx)
 	story.showNow("")
 	if err = errors.Join(err, d.cluster.stop(o.Keep)); err == nil {
-		story.say("Checking every answer against the clients' own log")
-		d.conclude(d.log.Judge(), grownBytes)
+		err = d.judge(ctx, grownBytes)
 	}
 	failed := ctx.Err() == nil && (err != nil || d.report.Violations > 0)
-	if err = errors.Join(err, d.cleanUp(failed)); err != nil {
+	if err = errors.Join(err, d.cleanUp(failed)); err != nil || !d.team.leads() {
 		return nil, err
 	}
 	return d.report, nil
@@ -66,14 +69,15 @@ func Run(ctx context.Context, o Options, story *Story) (*Report, error) {
 
 // play does all that needs the cluster, and returns how much a replica grew after the load.
 func (d *drill) play(ctx context.Context) (grownBytes float64, _ error) {
-	defer runtime.KeepAlive(ballast(d.Rate))
 	if err := d.connect(ctx); err != nil {
 		return 0, err
 	}
+	defer runtime.KeepAlive(ballast(d.Rate))
 	if err := d.load(ctx); err != nil {
 		return 0, err
 	}
-	before, err := d.cluster.storedBytes(ctx)
+	storedBytes := func() (float64, error) { return d.cluster.storedBytes(ctx) }
+	before, err := told(ctx, d.team, storedBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -83,7 +87,7 @@ func (d *drill) play(ctx context.Context) (grownBytes float64, _ error) {
 	if err := d.readBack(ctx); err != nil {
 		return 0, err
 	}
-	after, err := d.cluster.storedBytes(ctx)
+	after, err := told(ctx, d.team, storedBytes)
 	return after - before, err
 }
 
@@ -118,7 +122,29 @@ Afterwards, stop it and delete that folder:
 `, link, dir)
 }
 
+// join forms the team, cuts the options down to this part's share, and returns the run's name.
+func (d *drill) join(ctx context.Context) (string, error) {
+	if d.Parts > 1 {
+		d.story.say("Part %d of %d waits for the others", d.Part, d.Parts)
+	}
+	if err := d.team.form(ctx, d.Options); err != nil {
+		return "", err
+	}
+	// History is never deleted, so on a given cluster even one seed needs new names each time.
+	type start struct{ Seed, Run uint64 }
+	agreed, err := told(ctx, d.team, func() (start, error) { return start{d.Seed, uint64(rand.Uint32())}, nil })
+	r := d.report
+	r.Seed = agreed.Seed
+	d.Options = r.share()
+	r.Records, r.BadChanges, r.Rate = d.Records*d.Parts, d.BadChanges*d.Parts, d.Rate*d.Parts
+	return fmt.Sprintf("drill-%08x", agreed.Run), err
+}
+
 func (d *drill) connect(ctx context.Context) error {
+	run, err := d.join(ctx)
+	if err != nil {
+		return err
+	}
 	if err := d.cluster.open(ctx, d.Options); err != nil {
 		return err
 	}
@@ -135,8 +161,7 @@ func (d *drill) connect(ctx context.Context) error {
 	}
 	d.report.Nodes, d.report.Groups = len(status.Nodes), len(status.Groups)
 
-	// History is never deleted, so on a given cluster even one seed needs new names each time.
-	run, prefix := fmt.Sprintf("drill-%08x", rand.Uint32()), ""
+	prefix := ""
 	if d.Existing != nil {
 		prefix = run + "/"
 		d.story.say("Using the given cluster of %d nodes. The drill's keys begin with %s", len(status.Nodes), prefix)
@@ -144,7 +169,7 @@ func (d *drill) connect(ctx context.Context) error {
 		d.story.say("Started %d node processes with %d shards", len(status.Nodes), status.Shards)
 	}
 	data := policy.Seed(d.Seed)
-	d.names = newNames(prefix, d.Records)
+	d.names = newNames(prefix, d.Options)
 	d.log = check.NewLog(data, d.names.keyCount())
 	now, err := d.cluster.jobs.Read(ctx, []string{d.names.key(0)}, 0)
 	if err != nil {
@@ -162,13 +187,13 @@ func (d *drill) connect(ctx context.Context) error {
 // measure runs the mix through a warm-up and the bad day.
 func (d *drill) measure(ctx context.Context) error {
 	d.start = time.Now().Add(min(maxWarmUp, d.Duration/10))
-	d.meters = newMeters(d.start)
+	d.meters, d.report.Start = newMeters(d.start), d.start
 	d.mix.meters = d.meters
 	pace := "as fast as they can"
 	if !d.Peak {
-		pace = thousands(d.Rate) + " changes a second"
+		pace = thousands(d.report.Rate) + " changes a second"
 	}
-	d.story.say("%s staff and %d jobs start work, %s. Auditors ask questions, and an export runs", thousands(staffCount), jobCount, pace)
+	d.story.say("%s staff and %d jobs start work, %s. Auditors ask questions", thousands(staffCount), jobCount, pace)
 
 	c := newCrew(ctx)
 	d.mix.start(c)
@@ -184,29 +209,33 @@ func (d *drill) measureBadDay(c *crew) error {
 	if err := sleep(c.ctx, time.Until(d.start)); err != nil {
 		return err
 	}
-	saved, exported, clientCPU := d.meters.saved.Load(), d.meters.exported.Load(), processCPU()
-	c.Go(func() { d.followSeconds(c.open) })
-	if err := d.serverCPU.sample(c.ctx, d.cluster); err != nil {
+	before := d.readCounters()
+	c.Go(func() { d.followSeconds(c.open, before) })
+	if err := d.sampleServerCPU(c.ctx); err != nil {
 		return err
 	}
 	if err := d.badDay(c); err != nil {
 		return err
 	}
-	r := d.report
-	r.Seconds, r.Changes, r.Backlog = time.Since(d.start).Seconds(), int(d.meters.saved.Load()-saved), int(d.meters.backlog())
-	r.ExportRowsPerS = float64(d.meters.exported.Load()-exported) / r.Seconds
-	r.ClientCPUMicros = (processCPU() - clientCPU).Seconds() * 1e6 / float64(r.Changes)
+	f := &d.figures
+	f.Seconds, f.Total, f.Backlog = time.Since(d.start).Seconds(), d.readCounters().plus(before, -1), int(d.meters.backlog())
 	c.close()
-	return d.serverCPU.sample(c.ctx, d.cluster)
+	return d.sampleServerCPU(c.ctx)
 }
 
-// followSeconds notes each second's changes, and shows how things stand.
-func (d *drill) followSeconds(ctx context.Context) {
-	saved := d.meters.saved.Load()
+func (d *drill) sampleServerCPU(ctx context.Context) error {
+	if !d.team.leads() {
+		return nil
+	}
+	return d.serverCPU.sample(ctx, d.cluster)
+}
+
+// followSeconds notes each second's counts, and shows how things stand in this part.
+func (d *drill) followSeconds(ctx context.Context, before counters) {
 	for second := 0; sleep(ctx, time.Until(d.start.Add(time.Duration(second+1)*time.Second))) == nil; second++ {
-		changes := d.meters.saved.Load() - saved
-		saved += changes
-		d.report.Series = append(d.report.Series, Second{Second: second, Changes: int(changes)})
-		d.story.showNow("%s changes/s, staff saves p99 %.1f ms", thousands(changes), d.meters.staffSaves.between(second, second+1).quantileMS(0.99))
+		counts := d.readCounters().plus(before, -1)
+		before = before.plus(counts, 1)
+		d.figures.Series = append(d.figures.Series, counts)
+		d.story.showNow("%s changes/s, staff saves p99 %.1f ms", thousands(counts.Saved), d.meters.staffSaves.between(second, second+1).quantileMS(0.99))
 	}
 }

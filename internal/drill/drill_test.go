@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,9 +85,13 @@ func TestBulkMergeAfterRepeatedUndo(t *testing.T) {
 	if m := r.Merge; m == nil || m.Resolved < r.BadChanges/100 || m.NotMergeable == 0 {
 		t.Errorf("the merge was %+v", m)
 	}
+	if r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
+		t.Errorf("%d rollbacks filled %v of the run", len(r.Rollbacks), r.UndoFilled)
+	}
 }
 
-func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
+func givenCluster(t *testing.T) *local.Cluster {
+	t.Helper()
 	t.Setenv(asRecant, "1")
 	cluster, err := local.Up(t.Context(), local.Options{Dir: t.TempDir()})
 	if err != nil {
@@ -96,13 +102,49 @@ func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	return cluster
+}
+
+func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
+	cluster := givenCluster(t)
 	if r := runDrill(t, small+" --dir "+cluster.Dir); len(r.Faults) != 0 {
 		t.Errorf("it killed nodes unasked: %+v", r.Faults)
 	}
-	// The same seed again, among the first run's records and history.
-	if r := runDrill(t, small+" --profile standard --dir "+cluster.Dir); r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
+
+	// The same seed again, among the first run's records and history, and from three processes.
+	args := small + " --profile standard --resolve --exports 2 --dir " + cluster.Dir + " --lead " + freeAddress(t) + " --part "
+	for _, part := range []string{"2/3", "3/3"} {
+		cmd := recant(t, args+part+" --seed 2") // part 1's seed is the one that counts
+		var story strings.Builder
+		cmd.Stderr = &story
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() {
+			if out, err := cmd.Output(); err != nil || len(out) > 0 {
+				t.Errorf("part %s: %v: %s%s", part, err, out, &story)
+			}
+		})
+	}
+	r := runDrill(t, args+"1/3")
+	if r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
 		t.Errorf("%d rollbacks filled %v of the run", len(r.Rollbacks), r.UndoFilled)
 	}
+	if m := r.Merge; m == nil || m.Resolved < r.BadChanges/100 || m.NotMergeable == 0 {
+		t.Errorf("the merge was %+v", m)
+	}
+	if saves := r.InRollbacks.Saves + r.InMerge.Saves + r.Outside.Saves; r.InRollbacks.Saves == 0 || r.Outside.Saves == 0 || saves < r.Changes/40 {
+		t.Errorf("%d changes had the staff's waits %+v, %+v and %+v", r.Changes, r.InRollbacks, r.InMerge, r.Outside)
+	}
+}
+
+func freeAddress(t *testing.T) string {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
 }
 
 // interrupter interrupts a command once its output has the cue.
@@ -152,6 +194,12 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"--duration -1s":                  "above zero",
 		"--faults flood":                  "no fault",
 		"--rate 1000000 --duration 1000h": "checker's limit",
+		"--exports -1":                    "exports must number",
+		"--part 2/3":                      "lead",
+		"--part 2/3x --lead a:1":          "such as 2/8",
+		"--part 4/3 --lead a:1":           "no part 4/3",
+		"--part 1/0 --lead a:1":           "no part 1/0",
+		"--part 1/2 --lead a:1":           "existing cluster",
 		"--peak --search":                 "peak",
 	} {
 		cmd := recant(t, "drill "+args)

@@ -41,7 +41,7 @@ func (d *drill) faultIsDue() bool {
 }
 
 // withFault runs a rollback, kills nodes as soon as one of its reverts shows, and starts them again.
-func (d *drill) withFault(ctx context.Context, rollBack func(context.Context) (*undo, error)) (*undo, error) {
+func (d *drill) withFault(ctx context.Context, of *undo) (*undo, error) {
 	if err := d.serverCPU.sample(ctx, d.cluster); err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (d *drill) withFault(ctx context.Context, rollBack func(context.Context) (*
 	running, stop := context.WithCancel(bothCtx)
 	both.Go(func() (err error) {
 		defer stop()
-		u, err = rollBack(bothCtx)
+		u, err = d.rollBack(bothCtx, of)
 		return err
 	})
 	both.Go(func() (err error) {

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,10 +20,37 @@ type meters struct {
 // newMeters returns meters that ignore the waits that were due before start.
 func newMeters(start time.Time) *meters {
 	m := &meters{}
-	for _, w := range []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits} {
+	for _, w := range m.allWaits() {
 		w.start = start
 	}
 	return m
+}
+
+func (m *meters) allWaits() []*waits {
+	return []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits}
+}
+
+// phase is what the operator is doing.
+type phase int
+
+const (
+	idle phase = iota
+	rollingBack
+	merging
+	phaseCount
+)
+
+// enter counts the work that is due from now until leave is called as p's.
+func (m *meters) enter(p phase) (leave func()) {
+	begin := func(p phase) {
+		for _, w := range m.allWaits() {
+			w.mu.Lock()
+			w.turns = append(w.turns, turn{time.Now(), p})
+			w.mu.Unlock()
+		}
+	}
+	begin(p)
+	return func() { begin(idle) }
 }
 
 func (m *meters) dropIfLate(due time.Time, changes int64) bool {
@@ -52,13 +80,28 @@ const (
 
 type histogram [bucketCount]uint32
 
-// quantileMS rounds up to the end of a bucket, so it never flatters. With no waits it returns 0.
-func (h *histogram) quantileMS(q float64) float64 {
-	total := 0
-	for _, n := range h {
+func (h *histogram) add(other *histogram) {
+	for bucket, n := range other {
+		h[bucket] += n
+	}
+}
+
+func bucketOf(wait time.Duration) int {
+	ratio := max(float64(wait)/float64(firstBucket), 1)
+	return min(int(math.Ceil(math.Log(ratio)/math.Log(bucketGrowth))), bucketCount-1)
+}
+
+// over counts the waits that may have been longer than limit, which for zero is all of them.
+func (h *histogram) over(limit time.Duration) (total int) {
+	for _, n := range h[bucketOf(limit):] {
 		total += int(n)
 	}
-	rank := int(math.Ceil(q * float64(total)))
+	return total
+}
+
+// quantileMS rounds up to the end of a bucket, so it never flatters. With no waits it returns 0.
+func (h *histogram) quantileMS(q float64) float64 {
+	rank := int(math.Ceil(q * float64(h.over(0))))
 	for bucket, n := range h {
 		if rank -= int(n); n > 0 && rank <= 0 {
 			return math.Ceil(firstBucket.Seconds()*1e5*math.Pow(bucketGrowth, float64(bucket))) / 100
@@ -67,11 +110,20 @@ func (h *histogram) quantileMS(q float64) float64 {
 	return 0
 }
 
-// waits holds a histogram for each second, of the work that was due in it.
+// waits holds a histogram for each second and for each phase, of the work that was due in it.
 type waits struct {
-	start   time.Time
-	mu      sync.Mutex
-	seconds []*histogram
+	Seconds []*histogram
+	Phases  [phaseCount]histogram
+
+	start time.Time
+	mu    sync.Mutex
+	turns []turn // in order
+}
+
+// turn is the start of a phase.
+type turn struct {
+	at    time.Time
+	phase phase
 }
 
 // add notes that work due at the given time has just ended, and returns the time.
@@ -80,17 +132,38 @@ func (w *waits) add(due time.Time) time.Time {
 	if due.Before(w.start) {
 		return now
 	}
-	ratio := max(float64(now.Sub(due))/float64(firstBucket), 1)
-	bucket := min(int(math.Ceil(math.Log(ratio)/math.Log(bucketGrowth))), bucketCount-1)
-	second := int(due.Sub(w.start) / time.Second)
-
+	bucket := bucketOf(now.Sub(due))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.seconds) <= second {
-		w.seconds = append(w.seconds, &histogram{})
-	}
-	w.seconds[second][bucket]++
+	w.second(int(due.Sub(w.start) / time.Second))[bucket]++
+	w.Phases[w.phaseAt(due)][bucket]++
 	return now
+}
+
+func (w *waits) second(n int) *histogram {
+	for len(w.Seconds) <= n {
+		w.Seconds = append(w.Seconds, &histogram{})
+	}
+	return w.Seconds[n]
+}
+
+func (w *waits) phaseAt(at time.Time) phase {
+	for _, turn := range slices.Backward(w.turns) {
+		if !at.Before(turn.at) {
+			return turn.phase
+		}
+	}
+	return idle
+}
+
+// merge takes in another part's waits. It is for after the last add.
+func (w *waits) merge(other *waits) {
+	for n, h := range other.Seconds {
+		w.second(n).add(h)
+	}
+	for p := range other.Phases {
+		w.Phases[p].add(&other.Phases[p])
+	}
 }
 
 // between merges the seconds from one up to another.
@@ -98,21 +171,21 @@ func (w *waits) between(from, to int) *histogram {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var sum histogram
-	for second := from; second < min(to, len(w.seconds)); second++ {
-		for bucket, n := range w.seconds[second] {
-			sum[bucket] += n
-		}
+	for second := from; second < min(to, len(w.Seconds)); second++ {
+		sum.add(w.Seconds[second])
 	}
 	return &sum
 }
 
 func (w *waits) all() *histogram { return w.between(0, math.MaxInt) }
 
+// gateSeconds is the stretch over which the gates take the staff's p99.
+const gateSeconds = 10
+
 // worstP99MS returns the highest p99 of any ten seconds in a row. It is for after the last add.
 func (w *waits) worstP99MS() (worst float64) {
-	const window = 10
-	for from := range max(1, len(w.seconds)-window+1) {
-		worst = max(worst, w.between(from, from+window).quantileMS(0.99))
+	for from := range max(1, len(w.Seconds)-gateSeconds+1) {
+		worst = max(worst, w.between(from, from+gateSeconds).quantileMS(0.99))
 	}
 	return worst
 }

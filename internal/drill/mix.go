@@ -25,6 +25,8 @@ const (
 	readRecordsShare, readTableShare = 0.15, 0.15
 	// Work that could not start within maxLateness is dropped, which fails a gate.
 	maxLateness = 2 * time.Second
+	// leastBadOdds is how often the mix meets a bad record while the damage spreads. It is the standard profile's.
+	leastBadOdds = 0.3
 )
 
 // mix is the traffic of staff and jobs, the bad job among them.
@@ -38,6 +40,7 @@ type mix struct {
 	mu      sync.Mutex
 	cursors [jobCount]check.Key
 	badTodo []check.Key // what the bad job has yet to start on
+	badKeys []check.Key // all that it rewrites; set before any is done
 	badRun  string
 	badDone atomic.Int64
 }
@@ -58,6 +61,24 @@ func (m *mix) random() *rand.Rand {
 	return rand.New(rand.NewPCG(seeder.Uint64(), seeder.Uint64()))
 }
 
+// Each person and each job works in one part, so an audit of one finds only that part's records.
+func (m *mix) anyStaff(r *rand.Rand) check.Actor {
+	return firstStaff + check.Actor(m.pickOwn(staffCount, r))
+}
+
+func (m *mix) anyJob(r *rand.Rand) int { return m.pickOwn(jobCount, r) }
+
+// steer sometimes returns a bad record in place of k, while q has room. Where few records are bad,
+// chance alone takes many minutes to use up the quotas, and no job's cursor may ever come near them.
+func (m *mix) steer(k check.Key, q *quota, r *rand.Rand) check.Key {
+	if m.badJobIsDone() && !q.spent() && r.Float64() < leastBadOdds-float64(m.BadChanges)/float64(m.Records) {
+		return m.badKeys[r.IntN(len(m.badKeys))]
+	}
+	return k
+}
+
+func (m *mix) badJobIsDone() bool { return m.badDone.Load() == int64(m.BadChanges) }
+
 func (m *mix) anyKey(r *rand.Rand) check.Key { return check.Key(r.IntN(m.Records)) }
 
 func (m *mix) staffKey(r *rand.Rand) check.Key {
@@ -73,7 +94,7 @@ func (m *mix) sources(k check.Key, r *rand.Rand, pick func(*rand.Rand) check.Key
 	switch u := r.Float64(); {
 	case u < readRecordsShare:
 		for n := 1 + r.IntN(4); len(keys) < n; {
-			if source := pick(r); source != k && !slices.Contains(keys, source) && m.spread.mayBuild(k, source) {
+			if source := m.steer(pick(r), &m.spread.derived, r); source != k && !slices.Contains(keys, source) && m.spread.mayBuild(k, source) {
 				keys = append(keys, source)
 			}
 		}
@@ -95,7 +116,7 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r := m.random()
-	target := m.staffKey(r)
+	target := m.steer(m.staffKey(r), &m.spread.staff, r)
 	for !m.spread.mayWrite(target, &m.spread.staff) {
 		target = m.staffKey(r)
 	}
@@ -121,7 +142,7 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 	}
 	saveDue := due.Add(thinkTime)
 	time.Sleep(time.Until(saveDue))
-	if err := m.staff.saveAll(ctx, author{actor: anyStaff(r)}, []edit{e}); err != nil {
+	if err := m.staff.saveAll(ctx, author{actor: m.anyStaff(r)}, []edit{e}); err != nil {
 		return err
 	}
 	m.meters.staffSaves.add(saveDue)
@@ -136,7 +157,7 @@ func (m *mix) startBadJob(keys []check.Key) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.badTodo = keys
+	m.badKeys, m.badTodo = keys, keys
 }
 
 // nextChunk picks a job and the records that it rewrites next.
@@ -151,9 +172,13 @@ func (m *mix) nextChunk(r *rand.Rand) (author, []check.Key) {
 		}
 		return author{badJob, m.badRun}, keys
 	}
-	job := r.IntN(jobCount)
+	job := m.anyJob(r)
 	keys := make([]check.Key, 0, chunkRecords)
-	for cursor := &m.cursors[job]; len(keys) < chunkRecords; *cursor = (*cursor + 1) % check.Key(m.Records) {
+	cursor := &m.cursors[job]
+	if detour := m.steer(*cursor, &m.spread.jobs, r); detour != *cursor {
+		cursor = &detour // for one turn, so that the jobs stay spread over all records
+	}
+	for ; len(keys) < chunkRecords; *cursor = (*cursor + 1) % check.Key(m.Records) {
 		if m.spread.mayWrite(*cursor, &m.spread.jobs) {
 			keys = append(keys, *cursor)
 		}
@@ -163,7 +188,7 @@ func (m *mix) nextChunk(r *rand.Rand) (author, []check.Key) {
 
 // recentKeys returns a job and count keys from just behind its cursor.
 func (m *mix) recentKeys(r *rand.Rand, count int) (check.Actor, []check.Key) {
-	job := r.IntN(jobCount)
+	job := m.anyJob(r)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return firstJob + check.Actor(job), keyRange(max(0, int(m.cursors[job])-count), count)

@@ -17,7 +17,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func newTestMix(records, bad int) *mix {
-	return newMix(&Options{Seed: 1, Records: records, BadChanges: bad})
+	return newMix(&Options{Seed: 1, Part: 1, Parts: 1, Records: records, BadChanges: bad})
 }
 
 func TestHotKeysGetHalfOfTheStaffsTraffic(t *testing.T) {
@@ -82,13 +82,13 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 func TestWorstTenSecondsAreNotAveragedAway(t *testing.T) {
 	w := waits{start: time.Now().Add(-time.Hour)}
 	w.add(w.start.Add(-time.Second)) // in the warm-up
-	if len(w.seconds) != 0 {
+	if len(w.Seconds) != 0 {
 		t.Fatal("a wait from the warm-up was counted")
 	}
 	for range 60 {
-		w.seconds = append(w.seconds, &histogram{463: 1000}) // 1 ms
+		w.Seconds = append(w.Seconds, &histogram{463: 1000}) // 1 ms
 	}
-	w.seconds[29][926], w.seconds[30][926] = 80, 80 // 100 ms, on both sides of a multiple of ten
+	w.Seconds[29][926], w.Seconds[30][926] = 80, 80 // 100 ms, on both sides of a multiple of ten
 	near(t, "the whole run's p99", w.all().quantileMS(0.99), 1, 0.02)
 	near(t, "the worst p99", w.worstP99MS(), 100, 0.02)
 }

@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,14 +39,20 @@ const (
 	operatorName = "on-call"
 )
 
-const keyDigits = 8
+const (
+	keyDigits = 8
+	partWidth = len("01/")
+)
 
 // names turns the checker's numbers into keys and actors, and back.
 type names struct {
 	// allKeys is every key, all of one width, in one string that the collector need not look into.
 	allKeys  string
 	keyWidth int
-	prefix   string
+	// Every key of the drill begins with runPrefix, and every key of this part with prefix. Among
+	// several parts, the two differ by the part's number.
+	runPrefix, prefix string
+	part, parts       int
 
 	actors       []string
 	actorNumbers map[string]check.Actor
@@ -56,9 +61,17 @@ type names struct {
 	rollbacks []string
 }
 
-func newNames(prefix string, records int) *names {
-	n := &names{prefix: prefix, keyWidth: len(prefix) + len("policy/") + keyDigits, actorNumbers: map[string]check.Actor{}}
+func newNames(runPrefix string, o *Options) *names {
+	prefix, records := runPrefix, o.Records
+	if o.Parts > 1 {
+		prefix += fmt.Sprintf("%02d/", o.Part)
+	}
+	n := &names{
+		runPrefix: runPrefix, prefix: prefix, part: o.Part - 1, parts: o.Parts,
+		keyWidth: len(prefix) + len("policy/") + keyDigits, actorNumbers: map[string]check.Actor{},
+	}
 	var keys strings.Builder
+	keys.Grow((records + rateTables) * n.keyWidth)
 	for k := range records + rateTables {
 		kind := "policy"
 		if k >= records {
@@ -94,23 +107,30 @@ func (n *names) keys(ks []check.Key) []string {
 	return texts
 }
 
-// keyNumber fails for a key that the drill never used.
-func (n *names) keyNumber(key string) (check.Key, error) {
-	if len(key) == n.keyWidth {
+// locate returns a key's part, and its number in that part. It fails for a key that the drill never used.
+func (n *names) locate(key string) (part int, _ check.Key, _ error) {
+	if len(key) == n.keyWidth && strings.HasPrefix(key, n.runPrefix) {
 		k, err := strconv.Atoi(key[n.keyWidth-keyDigits:])
-		if err == nil && k >= 0 && k < n.keyCount() && n.key(check.Key(k)) == key {
-			return check.Key(k), nil
+		if n.parts > 1 {
+			part, _ = strconv.Atoi(strings.TrimSuffix(key[len(n.runPrefix):][:partWidth], "/"))
+			part-- // below zero if there was no number
+		}
+		if err == nil && part >= 0 && part < n.parts && k >= 0 && k < n.keyCount() && n.key(check.Key(k))[len(n.prefix):] == key[len(n.prefix):] {
+			return part, check.Key(k), nil
 		}
 	}
-	return 0, fmt.Errorf("wrong answer: the cluster named the key %q, which the drill never used", key)
+	return 0, 0, fmt.Errorf("wrong answer: the cluster named the key %q, which the drill never used", key)
 }
 
-// ref returns the zero Ref for nil.
-func (n *names) ref(r *recantpb.Ref) (check.Ref, error) {
+// ref numbers a version that a change in the given part was built on. It returns the zero Ref for nil.
+func (n *names) ref(part int, r *recantpb.Ref) (check.Ref, error) {
 	if r == nil {
 		return check.Ref{}, nil
 	}
-	k, err := n.keyNumber(r.Key)
+	owner, k, err := n.locate(r.Key)
+	if err == nil && owner != part {
+		err = fmt.Errorf("wrong answer: the cluster says that part %d built on %s", part+1, r.Key)
+	}
 	return check.Ref{Key: k, Version: check.Version(r.Version)}, err
 }
 
@@ -142,8 +162,6 @@ func (n *names) actorNumber(actor, via string) check.Actor {
 	}
 	return a
 }
-
-func anyStaff(r *rand.Rand) check.Actor { return firstStaff + check.Actor(r.IntN(staffCount)) }
 
 // keyRange returns count keys, starting at from.
 func keyRange(from, count int) []check.Key {

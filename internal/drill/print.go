@@ -19,13 +19,17 @@ func (r *Report) Print(out io.Writer) {
 	line("\nFigures (profile %s, seed %d)", r.Profile, r.Seed)
 	line("  changes\t%s a second for %.1f s", thousands(r.ChangesPerS), r.Seconds)
 	line("  CPU a change\t%.0f µs on the servers, %.0f µs in the drill", r.ServerCPUMicros, r.ClientCPUMicros)
-	line("  staff saves\tmedian %.1f ms", r.StaffP50MS)
+	if r.Dropped+r.RefusedRequests+r.RefusedItems > 0 {
+		line("  overload\t%s changes offered a second, %s dropped; refused and sent again: %s requests, and %s reads and writes in others",
+			thousands(r.OfferedPerS), thousands(r.Dropped), thousands(r.RefusedRequests), thousands(r.RefusedItems))
+	}
+	line("  staff saves\tmedian %.1f ms; p99 %.1f ms in rollbacks, %.1f ms outside", r.StaffP50MS, r.InRollbacks.P99MS, r.Outside.P99MS)
 	line("  undo\t%.2f s: %s reverted, %s edited, %s derived", r.UndoS, thousands(r.Reverted), thousands(r.Conflict), thousands(r.Derived))
 	if len(r.Rollbacks) > 1 {
 		line("  rollbacks\t%d, filling %.0f%% of the run", len(r.Rollbacks), 100*r.UndoFilled)
 	}
 	if r.Merge != nil {
-		line("  bulk merge\t%.2f s: %s", r.Merge.Seconds, r.Merge.summary())
+		line("  bulk merge\t%.2f s: %s; staff saves' p99 %.1f ms", r.Merge.Seconds, r.Merge.summary(), r.InMerge.P99MS)
 	}
 	line("  bad records\t%.1f%% rewritten by jobs, %.1f%% by staff; %.1f%% as many derived, %.1f%% by chains",
 		100*r.Shares.RewrittenByJobs, 100*r.Shares.RewrittenByStaff, 100*r.Shares.Derived, 100*r.Shares.Chained)

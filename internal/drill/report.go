@@ -1,11 +1,10 @@
 package drill
 
 import (
-	"fmt"
 	"math"
 	"slices"
+	"time"
 
-	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/drill/check"
 )
 
@@ -14,13 +13,19 @@ type Report struct {
 	Options
 	BadShards int     `json:"bad_shards"`
 	LoadS     float64 `json:"load_s"`
-	Seconds   float64 `json:"seconds"`
+	// Start is when the measured time began, by the clock of part 1.
+	Start   time.Time `json:"start"`
+	Seconds float64   `json:"seconds"`
 
 	// Changes are the clients' acknowledged changes. Reverts are not among them.
 	Changes     int     `json:"changes"`
 	ChangesPerS float64 `json:"changes_per_s"`
 	Dropped     int     `json:"dropped"`
 	Backlog     int     `json:"backlog"`
+	OfferedPerS float64 `json:"offered_per_s"`
+	// These count "overloaded" answers, each time: to a whole request, and to one read or write in one.
+	RefusedRequests int `json:"refused_requests"`
+	RefusedItems    int `json:"refused_items"`
 
 	// The staff's p99 is that of the worst ten seconds.
 	StaffP50MS     float64 `json:"staff_p50_ms"`
@@ -29,6 +34,10 @@ type Report struct {
 	ChunkP99MS     float64 `json:"job_chunk_p99_ms"`
 	AuditP99MS     float64 `json:"audit_p99_ms"`
 	ExportRowsPerS float64 `json:"export_rows_per_s"`
+	// Outside is the time with neither a rollback nor a merge.
+	InRollbacks StaffWaits `json:"staff_in_rollbacks"`
+	InMerge     StaffWaits `json:"staff_in_merge,omitzero"`
+	Outside     StaffWaits `json:"staff_outside"`
 
 	// UndoS and the counts are of the first undo, with every later edit counted in.
 	UndoS     float64          `json:"undo_s"`
@@ -59,6 +68,18 @@ type Report struct {
 	Search []Trial `json:"search,omitempty"`
 }
 
+// StaffWaits are of all the work that was due in some stretch of time.
+type StaffWaits struct {
+	Saves     int     `json:"staff_saves"`
+	P50MS     float64 `json:"staff_p50_ms"`
+	P99MS     float64 `json:"staff_p99_ms"`
+	ReadP99MS float64 `json:"staff_read_p99_ms"`
+}
+
+func staffWaits(saves, reads *histogram) StaffWaits {
+	return StaffWaits{saves.over(0), saves.quantileMS(0.5), saves.quantileMS(0.99), reads.quantileMS(0.99)}
+}
+
 // Shares are parts of the number of bad changes. The first two are the edits sent by the start of
 // the first undo; the others come from that undo's first conflict list.
 type Shares struct {
@@ -73,6 +94,7 @@ type Shares struct {
 // RollbackReport is one rollback. The even ones undo the one before.
 type RollbackReport struct {
 	ID          string  `json:"id"`
+	AtS         float64 `json:"at_s"`
 	Seconds     float64 `json:"seconds"`
 	Targets     int     `json:"targets"`
 	TargetsPerS float64 `json:"targets_per_s"`
@@ -88,68 +110,64 @@ type Checked struct {
 
 // Second is one second of the measured time: the changes saved in it, and the waits of the work due in it.
 type Second struct {
-	Second         int     `json:"second"`
-	Changes        int     `json:"changes"`
-	StaffP50MS     float64 `json:"staff_p50_ms"`
-	StaffP99MS     float64 `json:"staff_p99_ms"`
-	StaffReadP99MS float64 `json:"staff_read_p99_ms"`
+	Second  int `json:"second"`
+	Changes int `json:"changes"`
+	Dropped int `json:"dropped"`
+	StaffWaits
+	// NextTen is of the ten seconds that begin with this one, as the gates take them.
+	NextTen StaffWaits `json:"next_10_s"`
+	// SlowAudits are the first pages that took longer than the gate allows.
+	Audits     int `json:"audits"`
+	SlowAudits int `json:"slow_audits"`
 }
 
-// conclude fills in the report.
-func (d *drill) conclude(verdict check.Verdict, grownBytes float64) {
-	r, m := d.report, d.meters
-	r.ChangesPerS, r.Dropped = float64(r.Changes)/r.Seconds, int(m.dropped.Load())
-	r.StaffP50MS, r.StaffP99MS, r.StaffReadP99MS = m.staffSaves.all().quantileMS(0.5), m.staffSaves.worstP99MS(), m.staffReads.worstP99MS()
-	r.ChunkP99MS, r.AuditP99MS = m.chunks.all().quantileMS(0.99), m.audits.all().quantileMS(0.99)
-	for i := range r.Series {
-		s, saves := &r.Series[i], m.staffSaves.between(i, i+1)
-		s.StaffP50MS, s.StaffP99MS, s.StaffReadP99MS = saves.quantileMS(0.5), saves.quantileMS(0.99), m.staffReads.between(i, i+1).quantileMS(0.99)
-	}
-	r.BytesPerChange = grownBytes / float64(verdict.Changes-d.names.keyCount())
-	r.BytesPerClientChange = grownBytes / float64(m.saved.Load())
-	r.ServerCPUMicros = d.serverCPU.seconds * 1e6 / float64(r.Changes)
+// conclude fills in the report, once the figures and the meters hold every part's.
+func (d *drill) conclude(grownBytes float64) {
+	r, f, m, verdict := d.report, &d.figures, d.meters, check.Sum(d.figures.Findings...)
+	r.Seconds, r.Changes, r.Dropped, r.Backlog = f.Seconds, f.Total.Saved, f.WithWarmUp.Dropped, f.Backlog
+	r.ChangesPerS, r.OfferedPerS = float64(r.Changes)/r.Seconds, float64(f.Total.Offered)/r.Seconds
+	r.ExportRowsPerS, r.RefusedRequests, r.RefusedItems = float64(f.Total.Exported)/r.Seconds, f.Total.RefusedRequests, f.Total.RefusedItems
+	r.BytesPerChange = grownBytes / float64(verdict.Changes-d.Parts*d.names.keyCount())
+	r.BytesPerClientChange = grownBytes / float64(f.WithWarmUp.Saved)
+	r.ServerCPUMicros, r.ClientCPUMicros = d.serverCPU.seconds*1e6/float64(r.Changes), f.Total.CPU.Seconds()*1e6/float64(r.Changes)
+	r.concludeWaits(m, f.Series)
 	d.concludeUndos()
 
 	r.Checked = Checked{Changes: verdict.Changes, Reads: verdict.Reads, AuditRows: verdict.Rows, Conflicts: verdict.Conflicts}
-	r.Violations, r.ByKind = verdict.Violations(), verdict.Counts
-	for _, e := range verdict.Examples {
-		r.Examples = append(r.Examples, d.describe(e))
-	}
+	r.Violations, r.ByKind, r.Examples = verdict.Violations(), verdict.Counts, slices.Concat(f.Examples, d.describe(verdict.Examples))
 	r.Gates = r.gates()
 	r.GatesHeld = len(r.missedGates()) == 0
 }
 
-func (d *drill) concludeUndos() {
-	r, first := d.report, d.undos[0]
-	r.UndoS, r.Reverted, r.Conflict, r.Derived = first.took.Seconds(), first.AtRest.Reverted, first.AtRest.Conflict, first.AtRest.Derived
-	each := 1 / float64(d.BadChanges)
-	for _, c := range first.Lists[0].Conflicts {
-		if !c.Derived {
-			r.Shares.Conflict += each
-			continue
-		}
-		r.Shares.Derived += each
-		if d.mix.spread.marks[c.Because.Key].Load()&markBad == 0 {
-			r.Shares.Chained += each
-		}
+func (r *Report) concludeWaits(m *meters, series []counters) {
+	saves, reads := &m.staffSaves, &m.staffReads
+	r.StaffP50MS, r.StaffP99MS, r.StaffReadP99MS = saves.all().quantileMS(0.5), saves.worstP99MS(), reads.worstP99MS()
+	r.ChunkP99MS, r.AuditP99MS = m.chunks.all().quantileMS(0.99), m.audits.all().quantileMS(0.99)
+	in := func(p phase) StaffWaits { return staffWaits(&saves.Phases[p], &reads.Phases[p]) }
+	r.InRollbacks, r.InMerge, r.Outside = in(rollingBack), in(merging), in(idle)
+	for i, counts := range series {
+		next := func(n int) StaffWaits { return staffWaits(saves.between(i, i+n), reads.between(i, i+n)) }
+		audits := m.audits.between(i, i+1)
+		r.Series = append(r.Series, Second{
+			Second: i, Changes: counts.Saved, Dropped: counts.Dropped, StaffWaits: next(1), NextTen: next(gateSeconds),
+			Audits: audits.over(0), SlowAudits: audits.over(auditLimitMS * time.Millisecond),
+		})
 	}
+}
+
+func (d *drill) concludeUndos() {
+	r, f, first := d.report, &d.figures, d.undos[0]
+	r.UndoS, r.Reverted, r.Conflict, r.Derived = first.took().Seconds(), first.AtRest.Reverted, first.AtRest.Conflict, first.AtRest.Derived
+	share := func(records int) float64 { return float64(records) / float64(r.BadChanges) }
+	r.Shares = Shares{share(f.RewrittenByJobs), share(f.RewrittenByStaff), share(f.Conflict), share(f.Derived), share(f.Chained)}
 	for _, u := range d.undos {
-		seconds, targets := u.took.Seconds(), u.AtCompletion.Targets
-		r.Rollbacks = append(r.Rollbacks, RollbackReport{ID: u.id, Seconds: seconds, Targets: targets, TargetsPerS: float64(targets) / seconds})
+		seconds, targets := u.took().Seconds(), u.AtCompletion.Targets
+		r.Rollbacks = append(r.Rollbacks, RollbackReport{u.id, u.From.Seconds(), seconds, targets, float64(targets) / seconds})
 		r.UndoFilled += seconds / r.Seconds
 	}
 }
 
-func (d *drill) describe(e check.Example) string {
-	subject := ""
-	if e.About != (check.Ref{}) {
-		subject = " " + d.names.key(e.About.Key)
-	}
-	if e.About.Version != 0 {
-		subject += " at " + client.Version(e.About.Version).String()
-	}
-	return fmt.Sprintf("%s%s: %s", e.Violation, subject, e.Detail)
-}
+const auditLimitMS = 100
 
 // Gate is one limit that a run must keep.
 type Gate struct {
@@ -171,6 +189,7 @@ func atLeast(name string, value, limit float64, unit string) Gate {
 }
 
 // gates leaves out the waits and the backlog for a peak run, which has no rate to keep.
+// A run with no export misses that gate: it is not the whole job.
 func (r *Report) gates() []Gate {
 	slowestUndo := math.Inf(1)
 	for _, rollback := range r.Rollbacks {
@@ -188,7 +207,7 @@ func (r *Report) gates() []Gate {
 	return slices.Concat(always, []Gate{
 		atMost("staff saves, worst p99", r.StaffP99MS, 25, "ms"),
 		atMost("staff reads, worst p99", r.StaffReadP99MS, 25, "ms"),
-		atMost("audit first page, p99", r.AuditP99MS, 100, "ms"),
+		atMost("audit first page, p99", r.AuditP99MS, auditLimitMS, "ms"),
 		atMost("work dropped", float64(r.Dropped), 0, "changes"),
 		// Half a second of work, or at low rates what can be in flight by chance.
 		atMost("backlog at the end", float64(r.Backlog), float64(max(r.Rate/2, 4*chunkRecords)), "changes"),

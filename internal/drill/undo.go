@@ -16,13 +16,18 @@ type undo struct {
 	check.Rollback
 	id     string
 	number check.RollbackID
-	// took runs from the request to the last page of the conflict list.
-	took time.Duration
+	// span runs from the request to the last page of the conflict list, by the lead's clock.
+	span
 }
+
+// span is a stretch of the measured time.
+type span struct{ From, To time.Duration }
+
+func (s span) took() time.Duration { return s.To - s.From }
 
 // undoPatience allows a rollback a millisecond for each target, on top of the usual.
 func (d *drill) undoPatience() time.Duration {
-	return patience + time.Duration(d.BadChanges)*time.Millisecond
+	return patience + time.Duration(d.report.BadChanges)*time.Millisecond
 }
 
 // rollBack undoes the bad job or, if of is not nil, that rollback. It returns with the whole conflict list.
@@ -30,38 +35,59 @@ func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
 	defer cancel()
 	u := &undo{Rollback: check.Rollback{Actor: badJob, StartedBy: operator, Acknowledged: d.log.Acknowledged()}}
-	selector := &recantpb.Selector{Actors: []string{d.names.actors[badJob]}, Run: d.mix.badRun}
+	what, selector := d.names.actors[badJob], &recantpb.Selector{Actors: []string{d.names.actors[badJob]}, Run: d.mix.badRun}
 	if of != nil {
-		u.Undoes, selector = of.number, &recantpb.Selector{Rollback: of.id}
+		what, u.Undoes, selector = "that undo", of.number, &recantpb.Selector{Rollback: of.id}
 	}
-	began := time.Now()
-	u.Sent = d.log.Now()
-	status, err := d.cluster.operator.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: selector, Reason: "drill"})
+	d.story.say("Rollback %d starts: %s undoes %s", len(d.undos)+1, operatorName, what)
+	defer d.meters.enter(rollingBack)()
+	u.From, u.Sent = time.Since(d.start), d.log.Now()
+	done, err := told(ctx, d.team, func() (completion, error) { return d.runRollback(ctx, selector) })
 	if err != nil {
-		return nil, fmt.Errorf("starting a rollback: %w", err)
+		return nil, err
 	}
-	u.id = status.Id
-	// The client's WaitRollback asks less and less often, which would add to the time measured.
-	for status.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING || status.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
-		if err := sleep(ctx, statusEvery); err != nil {
-			return nil, fmt.Errorf("rollback %s had done %d of %d shards: %w", u.id, status.ShardsDone, status.Shards, err)
-		}
-		if status, err = d.cluster.operator.Rollback(ctx, u.id); err != nil {
-			return nil, fmt.Errorf("following rollback %s: %w", u.id, err)
-		}
-	}
-	if status.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE {
-		return nil, fmt.Errorf("rollback %s stopped in the state %v", u.id, status.State)
-	}
-	u.Done, u.Cut, u.AtCompletion = d.log.Now(), check.Version(status.Cut), countsOf(status)
+	u.Done, u.id, u.Cut, u.AtCompletion = d.log.Now(), done.ID, done.Cut, done.Counts
 	if err := d.listConflicts(ctx, u); err != nil {
 		return nil, err
 	}
-	u.took = time.Since(began)
+	u.To = time.Since(d.start)
+	if u.span, err = told(ctx, d.team, func() (span, error) { return u.span, nil }); err != nil {
+		return nil, err
+	}
 	if u.number = d.log.AddRollback(&u.Rollback); u.number != d.names.rollbackNumber(u.id) {
 		return nil, fmt.Errorf("wrong answer: before rollback %s, an audit showed a rollback that the drill did not start", u.id)
 	}
+	d.story.say("Complete in %.2f s: %s reverted, %s edited since and left alone, %s others built on a bad value",
+		u.took().Seconds(), thousands(done.Counts.Reverted), thousands(done.Counts.Conflict), thousands(done.Counts.Derived))
 	return u, nil
+}
+
+// completion is what a rollback's first complete status said.
+type completion struct {
+	ID     string
+	Cut    check.Version
+	Counts check.Counts
+}
+
+func (d *drill) runRollback(ctx context.Context, selector *recantpb.Selector) (none completion, _ error) {
+	status, err := d.cluster.operator.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: selector, Reason: "drill"})
+	if err != nil {
+		return none, fmt.Errorf("starting a rollback: %w", err)
+	}
+	id := status.Id
+	// The client's WaitRollback asks less and less often, which would add to the time measured.
+	for status.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING || status.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+		if err := sleep(ctx, statusEvery); err != nil {
+			return none, fmt.Errorf("rollback %s had done %d of %d shards: %w", id, status.ShardsDone, status.Shards, err)
+		}
+		if status, err = d.cluster.operator.Rollback(ctx, id); err != nil {
+			return none, fmt.Errorf("following rollback %s: %w", id, err)
+		}
+	}
+	if status.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE {
+		return none, fmt.Errorf("rollback %s stopped in the state %v", id, status.State)
+	}
+	return completion{id, check.Version(status.Cut), countsOf(status)}, nil
 }
 
 func countsOf(status *recantpb.Rollback) check.Counts {
@@ -73,33 +99,47 @@ func countsOf(status *recantpb.Rollback) check.Counts {
 	}
 }
 
+// listConflicts has the lead read the whole list, as one operator would.
 func (d *drill) listConflicts(ctx context.Context, u *undo) error {
-	list := check.ConflictList{Acknowledged: d.log.Acknowledged()}
-	request := &recantpb.ListConflictsRequest{Id: u.id, Limit: recantpb.MaxPageRows}
+	acknowledged := d.log.Acknowledged()
+	list, err := dealt(ctx, d.team, func(lists []check.ConflictList) error { return d.readConflicts(ctx, u.id, lists) })
+	list.Acknowledged = acknowledged
+	u.Lists = append(u.Lists, list)
+	return err
+}
+
+func (d *drill) readConflicts(ctx context.Context, id string, byPart []check.ConflictList) error {
+	request, lastPart := &recantpb.ListConflictsRequest{Id: id, Limit: recantpb.MaxPageRows}, 0
 	for more := true; more; more = request.Cursor != "" {
 		page, err := d.cluster.operator.ConflictsPage(ctx, request)
 		if err != nil {
-			return fmt.Errorf("listing the conflicts of rollback %s: %w", u.id, err)
+			return fmt.Errorf("listing the conflicts of rollback %s: %w", id, err)
 		}
 		if request.Cursor == "" {
-			list.AsOf = check.Version(page.AsOf)
+			for part := range byPart {
+				byPart[part].AsOf = check.Version(page.AsOf)
+			}
 		}
 		request.Cursor = page.Cursor
 		for _, c := range page.Conflicts {
-			entry := check.Conflict{
+			part, k, err := d.names.locate(c.Key)
+			if err != nil {
+				return err
+			}
+			if part < lastPart {
+				return fmt.Errorf("wrong answer: %s is out of order in the conflicts of rollback %s", c.Key, id)
+			}
+			because, err := d.names.ref(part, c.Because)
+			if err != nil {
+				return err
+			}
+			lastPart, byPart[part].Conflicts = part, append(byPart[part].Conflicts, check.Conflict{
+				Key: k, Because: because,
 				Derived:  c.Kind == recantpb.ConflictKind_CONFLICT_KIND_DERIVED,
 				Resolved: c.State != recantpb.ConflictState_CONFLICT_STATE_OPEN,
-			}
-			if entry.Key, err = d.names.keyNumber(c.Key); err != nil {
-				return err
-			}
-			if entry.Because, err = d.names.ref(c.Because); err != nil {
-				return err
-			}
-			list.Conflicts = append(list.Conflicts, entry)
+			})
 		}
 	}
-	u.Lists = append(u.Lists, list)
 	return nil
 }
 
@@ -110,19 +150,24 @@ var outcomes = map[recantpb.Outcome]check.Outcome{
 }
 
 // readReport fetches a rollback's outcomes, conflicts and counts, once all writing has stopped.
-func (d *drill) readReport(ctx context.Context, u *undo) error {
+func (d *drill) readReport(ctx context.Context, u *undo) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
 	defer cancel()
-	request := &recantpb.ListRollbackKeysRequest{Id: u.id, Limit: recantpb.MaxPageRows}
-	for entry, err := range d.cluster.operator.RollbackKeys(ctx, request) {
-		if err != nil {
-			return fmt.Errorf("listing the keys of rollback %s: %w", u.id, err)
+	u.Outcomes, err = dealt(ctx, d.team, func(byPart [][]check.KeyOutcome) error {
+		for entry, err := range d.cluster.operator.RollbackKeys(ctx, &recantpb.ListRollbackKeysRequest{Id: u.id, Limit: recantpb.MaxPageRows}) {
+			if err != nil {
+				return fmt.Errorf("listing the keys of rollback %s: %w", u.id, err)
+			}
+			part, k, err := d.names.locate(entry.Key)
+			if err != nil {
+				return err
+			}
+			byPart[part] = append(byPart[part], check.KeyOutcome{Key: k, Outcome: outcomes[entry.Outcome]})
 		}
-		k, err := d.names.keyNumber(entry.Key)
-		if err != nil {
-			return err
-		}
-		u.Outcomes = append(u.Outcomes, check.KeyOutcome{Key: k, Outcome: outcomes[entry.Outcome]})
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if err := d.listConflicts(ctx, u); err != nil {
 		return err

@@ -104,8 +104,8 @@ func (s *story) list(r *Rollback, conflicts ...Conflict) {
 func (s *story) version(k Key, n int) Ref {
 	var versions []Ref
 	for _, row := range s.export.Rows {
-		if row.key == k {
-			versions = append(versions, Ref{k, row.version})
+		if row.Key == k {
+			versions = append(versions, Ref{k, row.Version})
 		}
 	}
 	return versions[n]
@@ -156,7 +156,7 @@ func (s *story) judge() Verdict {
 	for _, c := range s.reverts {
 		l.AddRevert(c)
 	}
-	return l.Judge()
+	return Sum(l.Judge())
 }
 
 func TestRightAnswersPass(t *testing.T) {
@@ -197,7 +197,7 @@ func TestObjections(t *testing.T) {
 			s.export.Rows, s.export.Complete = slices.Delete(s.export.Rows[:5], 2, 3), false
 		}},
 		{"an audit stops below an earlier acknowledgement", LostWrite, func(s *story) {
-			s.export.Acknowledged, s.export.AsOf, s.export.Rows = s.export.AsOf, s.export.Rows[4].version, s.export.Rows[:5]
+			s.export.Acknowledged, s.export.AsOf, s.export.Rows = s.export.AsOf, s.export.Rows[4].Version, s.export.Rows[:5]
 		}},
 		{"two writes win on one version", LostWrite, func(s *story) {
 			s.heads[clean] = s.version(clean, 0)
@@ -207,7 +207,7 @@ func TestObjections(t *testing.T) {
 		{"a cut misses an acknowledged write", LostWrite, func(s *story) { s.rollbacks[0].Acknowledged = s.now() }},
 		{"a refused write is in history", PhantomWrite, func(s *story) { s.writes = s.writes[:len(s.writes)-1] }},
 		{"a read has other bytes", WrongValue, func(s *story) { s.reads[8].Value++ }},
-		{"an audit has other bytes", WrongValue, func(s *story) { s.export.Rows[8].value++ }},
+		{"an audit has other bytes", WrongValue, func(s *story) { s.export.Rows[8].Value++ }},
 		{"a revert has the wrong bytes", WrongValue, func(s *story) {
 			s.export.Rows[len(s.export.Rows)-2] = NewRow(s.reverts[1], nil, s.value(s.version(late, 1)))
 		}},
@@ -284,14 +284,14 @@ func BenchmarkJudge(b *testing.B) {
 			heads[k] = Read{Key: k, Version: c.Version, Value: values[k][round]}
 
 			row := NewRow(c, []Ref{{k, c.Prev}}[:min(round, 1)], nil)
-			row.value, listing.AsOf = heads[k].Value, c.Version
+			row.Value, listing.AsOf = heads[k].Value, c.Version
 			if listing.Rows = append(listing.Rows, row); len(listing.Rows) == keys/10 {
 				l.AddListing(listing)
 				listing = &Listing{Query: Query{From: c.Version + 1}}
 			}
 		}
 		b.StartTimer()
-		if v := l.Judge(); v.Violations() != 0 || v.Rows != keys*rounds {
+		if v := Sum(l.Judge()); v.Violations() != 0 || v.Rows != keys*rounds {
 			b.Fatalf("%+v", v)
 		}
 	}

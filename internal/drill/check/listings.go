@@ -23,9 +23,9 @@ func (q *Query) matches(c *Change) bool {
 
 // Row is one row of an audit.
 type Row struct {
-	version       Version
-	key           Key
-	value, record Hash
+	Version       Version
+	Key           Key
+	Value, Record Hash
 }
 
 // NewRow returns the row that shows c with the given reads, prev among them, and value.
@@ -34,7 +34,7 @@ func NewRow(c Change, reads []Ref, value []byte) Row {
 	if c.Op != Revert {
 		c.reads = readsHash(reads)
 	}
-	return Row{version: c.Version, key: c.Key, value: HashOf(value), record: c.recordHash()}
+	return Row{Version: c.Version, Key: c.Key, Value: HashOf(value), Record: c.recordHash()}
 }
 
 // Listing is the pages of one audit, from the first on.
@@ -57,7 +57,7 @@ func (h *history) checkListings(listings []*Listing) {
 		end := l.coveredUpTo()
 		shown := 0
 		for n, row := range l.Rows {
-			if (n == 0 || h.checkOrder(l.Rows[n-1], row)) && h.checkRow(l, row) && row.version < end {
+			if (n == 0 || h.checkOrder(l.Rows[n-1], row)) && h.checkRow(l, row) && row.Version < end {
 				shown++
 			}
 		}
@@ -75,34 +75,34 @@ func (l *Listing) coveredUpTo() Version {
 	case l.Complete:
 		return max(l.AsOf, l.Acknowledged) + 1
 	case len(l.Rows) > 0:
-		return l.Rows[len(l.Rows)-1].version
+		return l.Rows[len(l.Rows)-1].Version
 	}
 	return 0
 }
 
 func (h *history) checkOrder(before, row Row) bool {
-	order := cmp.Or(cmp.Compare(before.version, row.version), cmp.Compare(before.key, row.key))
+	order := cmp.Or(cmp.Compare(before.Version, row.Version), cmp.Compare(before.Key, row.Key))
 	if order == 0 {
-		h.add(WrongPage, Ref{row.key, row.version}, "an audit showed it twice")
+		h.add(WrongPage, Ref{row.Key, row.Version}, "an audit showed it twice")
 	} else if order > 0 {
-		h.add(EffectBeforeCause, Ref{row.key, row.version}, "an audit showed it after the later version %016x", before.version)
+		h.add(EffectBeforeCause, Ref{row.Key, row.Version}, "an audit showed it after the later version %016x", before.Version)
 	}
 	return order != 0
 }
 
 // checkRow reports whether the row is a change that belongs in the listing.
 func (h *history) checkRow(l *Listing, row Row) bool {
-	shown := Ref{row.key, row.version}
-	place := h.find(row.key, row.version)
+	shown := Ref{row.Key, row.Version}
+	place := h.find(row.Key, row.Version)
 	if place == none {
 		h.add(PhantomWrite, shown, "an audit showed it, but nobody wrote it")
 		return false
 	}
 	c := h.at(place)
-	if row.value != c.value {
+	if row.Value != c.value {
 		h.add(WrongValue, shown, "an audit showed other bytes than were written")
 	}
-	if row.record != c.recordHash() {
+	if row.Record != c.recordHash() {
 		h.add(WrongRecord, shown, "an audit showed another actor, op, prev or reads than were written")
 	}
 	if !l.matches(c) || c.Version > l.AsOf {
@@ -158,7 +158,7 @@ func (h *history) firstMissing(l *Listing, end Version) Ref {
 	}
 	shown := make(map[Ref]bool, len(l.Rows))
 	for _, row := range l.Rows {
-		shown[Ref{row.key, row.version}] = true
+		shown[Ref{row.Key, row.Version}] = true
 	}
 	for place := range h.changes.items {
 		if c := h.at(place); c.Version < end && l.matches(c) && !shown[c.ref()] {

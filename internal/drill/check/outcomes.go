@@ -31,7 +31,14 @@ type Counts struct {
 	Derived, Open, Resolved                                    int
 }
 
-// Rollback is what was asked of a rollback and what it reported.
+func (c *Counts) add(o Counts) {
+	c.Targets, c.AfterCut, c.Keys = c.Targets+o.Targets, c.AfterCut+o.AfterCut, c.Keys+o.Keys
+	c.Reverted, c.Conflict, c.AlreadyUndone = c.Reverted+o.Reverted, c.Conflict+o.Conflict, c.AlreadyUndone+o.AlreadyUndone
+	c.Derived, c.Open, c.Resolved = c.Derived+o.Derived, c.Open+o.Open, c.Resolved+o.Resolved
+}
+
+// Rollback is what was asked of a rollback and what it reported. Its lists have only this log's
+// keys, but its counts are of all keys.
 type Rollback struct {
 	// It selects the changes of Actor or, if Undoes is set, the reverts of that rollback.
 	Actor     Actor
@@ -61,27 +68,25 @@ type trial struct {
 	outcomes []Outcome // by key
 }
 
-func (h *history) checkRollback(id RollbackID, r *Rollback) {
+// checkRollback returns the rollback's counts, which only Sum can check.
+func (h *history) checkRollback(id RollbackID, r *Rollback) (tally Tally) {
 	t := trial{history: h, id: id, rollback: r, outcomes: make([]Outcome, h.keys)}
 	if r.Cut < r.Acknowledged {
 		h.add(LostWrite, Ref{}, "rollback %d has the cut %016x, below the acknowledged version %016x", id, r.Cut, r.Acknowledged)
 	}
-	want := t.checkOutcomes()
-	got := r.AtCompletion
-	got.Derived, got.Open, got.Resolved = 0, 0, 0 // these were still moving
-	if got != want {
-		h.add(WrongCount, Ref{}, "rollback %d completed with %+v; history gives %+v", id, got, want)
-	}
+	got, want := &tally.Reported, &tally.Found
+	got.AtCompletion, got.AtRest = r.AtCompletion, r.AtRest
+	got.AtCompletion.Derived, got.AtCompletion.Open, got.AtCompletion.Resolved = 0, 0, 0 // these were still moving
+	want.AtCompletion = t.checkOutcomes()
+	want.AtRest = want.AtCompletion
 	if r.Merge != nil {
-		t.checkMerge(r.Merge)
+		got.Merge, want.Merge = r.Merge.Counts, t.checkMerge(r.Merge)
 	}
 	tainted := t.trace()
 	for i := range r.Lists {
-		want.Derived, want.Open, want.Resolved = t.checkList(&r.Lists[i], tainted)
+		want.AtRest.Derived, want.AtRest.Open, want.AtRest.Resolved = t.checkList(&r.Lists[i], tainted)
 	}
-	if r.AtRest != want {
-		h.add(WrongCount, Ref{}, "rollback %d ended with %+v; history gives %+v", id, r.AtRest, want)
-	}
+	return tally
 }
 
 func (t *trial) selects(c *Change) bool {

@@ -16,6 +16,10 @@ type Merge struct {
 // MergeCounts is a bulk merge's tally.
 type MergeCounts struct{ Resolved, Changed, NotMergeable int }
 
+func (c *MergeCounts) add(o MergeCounts) {
+	c.Resolved, c.Changed, c.NotMergeable = c.Resolved+o.Resolved, c.Changed+o.Changed, c.NotMergeable+o.NotMergeable
+}
+
 // AddResolve logs a resolve that an audit showed. Each is to be logged once, after its rollback has its Merge.
 func (l *Log) AddResolve(c Change) {
 	l.mu.Lock()
@@ -59,9 +63,8 @@ func (h *history) merged(c *Change, versions []policy.Record, current policy.Rec
 }
 
 // checkMerge requires each edited key to be merged once, on top of the version that was reviewed, or
-// to be reported as skipped for a true reason.
-func (t *trial) checkMerge(m *Merge) {
-	var want MergeCounts
+// to be reported as skipped for a true reason. It returns the counts that go with that.
+func (t *trial) checkMerge(m *Merge) (want MergeCounts) {
 	for k := range Key(t.keys) {
 		resolves := 0
 		for _, c := range t.changes.of(k) {
@@ -92,7 +95,5 @@ func (t *trial) checkMerge(m *Merge) {
 			t.add(WrongResolve, Ref{Key: k}, "resolves=%d skipped=%t changed=%t, where history gives mergeable=%t", resolves, skipped, changed, mergeable)
 		}
 	}
-	if m.Counts != want {
-		t.add(WrongCount, Ref{}, "the merge ended with %+v; history gives %+v", m.Counts, want)
-	}
+	return want
 }

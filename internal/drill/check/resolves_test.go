@@ -46,7 +46,7 @@ func TestWrongMergesAreCaught(t *testing.T) {
 		"reported as skipped": {func(s *story) { s.rollbacks[0].Merge.Skipped = map[Key]bool{edited: true} }, WrongResolve},
 		"miscounted":          {func(s *story) { s.rollbacks[0].Merge.Counts.Changed++ }, WrongCount},
 		"still open":          {func(s *story) { s.rollbacks[0].Lists[0].Conflicts[0].Resolved = false }, WrongConflict},
-		"the bad value kept":  {func(s *story) { s.export.Rows[3].value = s.export.Rows[2].value }, WrongValue},
+		"the bad value kept":  {func(s *story) { s.export.Rows[3].Value = s.export.Rows[2].Value }, WrongValue},
 	} {
 		s := mergeDay()
 		c.spoil(s)

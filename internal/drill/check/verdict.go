@@ -50,6 +50,47 @@ type Verdict struct {
 	Changes, Reads, Rows, Conflicts int
 }
 
+// Finding is the verdict on one log's keys, with the counts left open.
+type Finding struct {
+	Verdict Verdict
+	Tallies []Tally // by rollback
+}
+
+// Tally is a rollback's counts: those that the cluster reported for all keys, and those that history
+// gives for one log's.
+type Tally struct {
+	Reported, Found struct {
+		AtCompletion, AtRest Counts
+		Merge                MergeCounts
+	}
+}
+
+// Sum returns the verdict on logs that saw the same rollbacks and, between them, each key once.
+func Sum(findings ...Finding) Verdict {
+	var v Verdict
+	o := objections{counts: map[Violation]int{}}
+	for _, f := range findings {
+		part := f.Verdict
+		v.Changes, v.Reads, v.Rows, v.Conflicts = v.Changes+part.Changes, v.Reads+part.Reads, v.Rows+part.Rows, v.Conflicts+part.Conflicts
+		o.examples = append(o.examples, part.Examples...)
+		for violation, n := range part.Counts {
+			o.counts[violation] += n
+		}
+	}
+	for i, sum := range findings[0].Tallies {
+		for _, f := range findings[1:] {
+			sum.Found.AtCompletion.add(f.Tallies[i].Found.AtCompletion)
+			sum.Found.AtRest.add(f.Tallies[i].Found.AtRest)
+			sum.Found.Merge.add(f.Tallies[i].Found.Merge)
+		}
+		if sum.Reported != sum.Found {
+			o.add(WrongCount, Ref{}, "rollback %d reported %+v; history gives %+v", i+1, sum.Reported, sum.Found)
+		}
+	}
+	v.Counts, v.Examples = o.counts, o.examples
+	return v
+}
+
 // Violations returns the number of wrong answers.
 func (v *Verdict) Violations() (total int) {
 	for _, n := range v.Counts {
@@ -58,17 +99,18 @@ func (v *Verdict) Violations() (total int) {
 	return total
 }
 
-// Judge checks everything in the log, and uses the log up.
+// Judge checks everything in the log but the counts, which are for Sum, and uses the log up.
 //
 // It can find a lost write only where some answer should have shown it, so the log should end with
 // a read of every key and listings that cover all of history.
-func (l *Log) Judge() Verdict {
+func (l *Log) Judge() Finding {
 	h := newHistory(l)
 	h.checkChains()
 	h.checkUses()
 	h.checkReads(l.reads)
 	h.checkListings(l.listings)
-	inParallel(len(l.rollbacks), func(i int) { h.checkRollback(RollbackID(i+1), l.rollbacks[i]) })
+	tallies := make([]Tally, len(l.rollbacks))
+	inParallel(len(l.rollbacks), func(i int) { tallies[i] = h.checkRollback(RollbackID(i+1), l.rollbacks[i]) })
 
 	v := Verdict{Counts: l.objections.counts, Examples: l.objections.examples, Changes: len(h.changes.items)}
 	for _, block := range l.reads {
@@ -82,7 +124,7 @@ func (l *Log) Judge() Verdict {
 			v.Conflicts += len(list.Conflicts)
 		}
 	}
-	return v
+	return Finding{v, tallies}
 }
 
 type objections struct {

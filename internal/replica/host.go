@@ -67,8 +67,8 @@ type Host struct {
 	elections     atomic.Uint64
 
 	// The rest belongs to the loop.
-	ticks   int
-	touched []*Replica
+	ticks            int
+	touched, lagging []*Replica
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int
 	// tombstones has what each replica that was dropped last knew.

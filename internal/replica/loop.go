@@ -42,13 +42,15 @@ func (h *Host) loop(ctx context.Context) error {
 			event()
 		}
 		for _, r := range h.touched {
-			if err := r.advance(); err != nil {
-				h.fail(r, err)
-				r.stopRaft()
-			}
+			r.exchange()
+		}
+		h.Peers.Flush()
+		for _, r := range h.touched {
+			h.advanceOrLag(r)
 			r.touched = false
 		}
 		h.touched = h.touched[:0]
+		h.advanceLagging()
 		h.Peers.Flush()
 	}
 }

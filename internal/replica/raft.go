@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"io"
 	"log"
 
@@ -9,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -78,7 +76,7 @@ func (r *Replica) start() {
 
 // stopRaft has the replica take no part until start. What Raft had not yet handed over is forgotten, as in a crash.
 func (r *Replica) stopRaft() {
-	r.raft = nil
+	r.raft, r.unapplied = nil, unapplied{}
 	r.term.Store(0)
 	r.setLeader(0)
 	r.endLeadership()
@@ -172,54 +170,22 @@ func (r *Replica) step(m *raftpb.Message) {
 	r.touch()
 }
 
-// advance proposes what has gathered, and carries out all that Raft asks for.
-func (r *Replica) advance() error {
-	if r.raft == nil {
-		return nil
-	}
-	for applied := 0; r.raft != nil && r.raft.HasReady(); {
-		if applied >= maxApplyBytes {
-			r.host.inbox.put(r.touch)
-			return nil
-		}
-		node := r.raft
-		ready := node.Ready()
+// exchange carries out what Raft asks for, except that committed entries are only set aside.
+func (r *Replica) exchange() {
+	for r.raft != nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
 		r.publish()
-		var committed *raftpb.Message
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				r.appendToLog(m)
 			case raft.LocalApplyThread:
-				committed = m
+				r.unapplied.add(m)
 			default:
 				r.sendFromLoop(m)
 			}
 		}
-		if committed != nil {
-			applied += bytesOf(committed.Entries)
-			if err := r.apply(committed.Entries); err != nil {
-				return err
-			}
-			r.stepOwn(node, committed.Responses)
-		}
 	}
-	return r.applyAhead()
-}
-
-// applyAhead has a leader apply what its followers have committed before its own sync. Raft would
-// wait for that, and so let one slow disk hold up a majority. It is safe as a copy is: the entries
-// are committed, and start fits the log to a store that has overtaken it.
-func (r *Replica) applyAhead() error {
-	next, commit := r.store.Applied().Index+1, r.commit.Load()
-	if r.lead.Load() == nil || next > commit {
-		return nil
-	}
-	entries, err := r.log.Entries(next, commit+1, maxApplyBytes)
-	if err != nil {
-		return err
-	}
-	return r.apply(entries)
 }
 
 // publish runs before Raft's messages go out. So once a vote for a later term can be counted
@@ -273,37 +239,4 @@ func (r *Replica) appendToLog(m *raftpb.Message) {
 		r.voter.floor = entryID{}
 	}
 	r.persist(record, m.Responses)
-}
-
-// apply passes over the entries that applyAhead has applied.
-func (r *Replica) apply(entries []*raftpb.Entry) error {
-	defer r.changed.fire()
-	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
-	bytes := bytesOf(entries)
-	r.host.beats.appliedBytes += bytes
-	r.work.Add(uint64(bytes))
-	for _, e := range entries {
-		var err error
-		if changesMembers(e) {
-			err = r.applyChange(e)
-		} else {
-			r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
-			err = r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
-		}
-		if errors.Is(err, store.ErrDamaged) {
-			r.startFetch(r.nextSource())
-			return nil
-		} else if err != nil {
-			return err
-		}
-		r.settleFormer(e.GetTerm())
-	}
-	applied := r.store.Applied()
-	if l := r.lead.Load(); l != nil {
-		l.finish(applied.Stamp)
-		r.transferIfDrained()
-	} else if r.Leader() == r.host.Self && applied.Term == r.term.Load() {
-		r.beginLeadership(applied.Term)
-	}
-	return nil
 }

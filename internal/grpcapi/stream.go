@@ -51,6 +51,7 @@ type request struct {
 	incoming incoming
 	caller   service.Caller
 	cost     int64
+	scratch  records.Scratch
 }
 
 var errDraining = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node is shutting down; requests without a reply were not applied")
@@ -140,6 +141,7 @@ func (s *stream) work(req *request, next <-chan *request) {
 func (s *stream) serve(req *request) {
 	defer s.budget.Release(req.cost)
 	defer req.incoming.ticket.Release()
+	defer req.scratch.Release() // SendMsg has copied the values
 	resp := &recantpb.StreamResponse{Id: req.Id}
 	if err := s.call(req, resp); err != nil {
 		resp.Reply = &recantpb.StreamResponse_Error{Error: recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN)}
@@ -176,7 +178,7 @@ func (s *stream) call(req *request, resp *recantpb.StreamResponse) error {
 	}
 	switch call := req.Call.(type) {
 	case *recantpb.StreamRequest_Get:
-		get, err := s.service.Get(ctx, caller, call.Get)
+		get, err := s.service.Get(records.WithScratch(ctx, &req.scratch), caller, call.Get)
 		resp.Reply = &recantpb.StreamResponse_Get{Get: get}
 		return err
 	case *recantpb.StreamRequest_Write:

@@ -136,10 +136,11 @@ var errReplyTooLarge = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 // readFromGroup reads keys from the start of the list until their values pass the request's size.
 func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
 	asOf := hlc.Timestamp(req.AsOf)
+	var scratch *Scratch // not for a read of the past, whose slower attempt may outlast the call
 	var err error
 	if asOf == 0 {
 		_, err = r.Confirm(ctx)
-		asOf = hlc.Max
+		asOf, scratch = hlc.Max, scratchOf(ctx)
 	} else {
 		err = s.router.Reach(ctx, r, asOf)
 	}
@@ -148,7 +149,7 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	}
 	resp := &recantpb.GetResponse{}
 	read := func() (err error) {
-		resp.Records, err = s.readKeys(r, req, asOf)
+		resp.Records, err = s.readKeys(r, req, asOf, scratch)
 		return err
 	}
 	if req.Bulk {
@@ -157,11 +158,11 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	return resp, read()
 }
 
-func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timestamp) ([]*recantpb.Record, error) {
+func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timestamp, scratch *Scratch) ([]*recantpb.Record, error) {
 	records := make([]recantpb.Record, len(req.Keys))
 	read := make([]*recantpb.Record, 0, len(records))
 	for i, size := 0, 0; i < len(records) && size <= int(req.MaxBytes); i++ {
-		stored, err := r.Store().Record(req.Keys[i], asOf)
+		stored, err := r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
 		if err != nil {
 			return nil, err
 		}

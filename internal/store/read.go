@@ -44,6 +44,14 @@ func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, e
 
 // Record returns a key's state as of a time. The caller owns the value.
 func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
+	return g.RecordIn(func(int) []byte { return nil }, key, asOf)
+}
+
+// Room returns an empty slice, to which a value of that size will be appended.
+type Room func(size int) []byte
+
+// RecordIn is Record for a caller who has memory for the value.
+func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	version, _, err := r.seek(key, asOf)
@@ -52,14 +60,16 @@ func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
 	}
 	// Trust is read after the version, so it has seen whichever entry applied that version.
 	hash, trusted := g.cacheKey(key)
-	if record, ok := g.store.values.get(nil, hash, version, trusted); ok {
+	if record, ok := g.store.values.get(room, hash, version, trusted); ok {
 		return record, nil
 	}
 	record, err := r.recordOf(version)
 	if record.Value != nil && asOf == hlc.Max { // a scan would only flush the cache
 		g.store.values.put(hash, record, 0, trusted)
 	}
-	record.Value = bytes.Clone(record.Value)
+	if record.Value != nil {
+		record.Value = append(room(len(record.Value)), record.Value...)
+	}
 	return record, g.notice(err)
 }
 

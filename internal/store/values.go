@@ -30,9 +30,10 @@ type writerID uint64
 type valueCache [valueRings]valueRing
 
 type valueRing struct {
-	mu    sync.Mutex
-	index []slotSet
-	data  []byte
+	mu     sync.Mutex
+	index  []slotSet
+	data   []byte
+	memory *arena.Log
 	// head counts the bytes ever written. The entry at position p is intact while head-p <= len(data).
 	head uint64
 	_    [lineBytes]byte
@@ -56,8 +57,8 @@ func newValueCache(bytes int64) *valueCache {
 	for i := range c {
 		ring := &c[i]
 		size := max(int(bytes)/valueRings, 8*ringBytesPerSlot) &^ (lineBytes - 1)
-		ring.data, ring.index = arena.Make[byte](c, size), arena.Make[slotSet](c, size/ringBytesPerSlot/8)
-		ring.head = uint64(size) // so that no position is zero
+		ring.memory, ring.index = arena.NewLog(size), arena.Make[slotSet](c, size/ringBytesPerSlot/8)
+		ring.data, ring.head = ring.memory.Bytes, uint64(size) // so that no position is zero
 	}
 	return c
 }
@@ -95,8 +96,8 @@ func (r *valueRing) find(hash keyHash) (slot *uint64, e *valueEntry, body []byte
 	return slot, nil, nil
 }
 
-// get returns a version of a key, with the value appended to buf. It trusts applied history and one Writer.
-func (c *valueCache) get(buf []byte, hash keyHash, version hlc.Timestamp, trusted writerID) (Record, bool) {
+// get returns a version of a key, with the value appended to what room returns. It trusts applied history and one Writer.
+func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -104,7 +105,7 @@ func (c *valueCache) get(buf []byte, hash keyHash, version hlc.Timestamp, truste
 	if e == nil || e.version != version || e.writer != 0 && e.writer != trusted {
 		return Record{}, false
 	}
-	return Record{version, string(body[:e.actorBytes]), append(buf, body[e.actorBytes:][:e.valueBytes]...)}, true
+	return Record{version, string(body[:e.actorBytes]), append(room(int(e.valueBytes)), body[e.actorBytes:][:e.valueBytes]...)}, true
 }
 
 // put keeps a record that has a value, unless the trusted Writer has a newer one there.
@@ -130,6 +131,7 @@ func (c *valueCache) put(hash keyHash, record Record, by, trusted writerID) {
 		e, body = r.at(r.head)
 		e.hash, e.room = hash, uint32(total-entryBytes)
 		r.head += uint64(total)
+		r.memory.Reach(int(r.head) - len(r.data))
 	}
 	e.version, e.writer, e.actorBytes, e.valueBytes = record.Version, by, uint32(len(record.Actor)), uint32(len(record.Value))
 	copy(body[copy(body, record.Actor):], record.Value)

@@ -218,7 +218,7 @@ func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
 		return Record{}, w.group.notice(err)
 	}
 	hash, _ := w.group.cacheKey(key)
-	if record, ok := w.group.store.values.get(w.reader.value[:0], hash, version, w.id); ok {
+	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, hash, version, w.id); ok {
 		w.reader.value = record.Value
 		return record, nil
 	}

@@ -17,7 +17,7 @@ const cacheWays = 8
 type Cache struct {
 	slotBytes int
 	sets      []cacheSet
-	memory    []byte
+	memory    *arena.Log
 	allocated atomic.Int64
 }
 
@@ -39,7 +39,7 @@ type cacheSet struct {
 func NewCache(totalBytes int64, slotBytes int) *Cache {
 	sets := max(totalBytes/int64(slotBytes*cacheWays), 1)
 	c := &Cache{slotBytes: slotBytes, sets: make([]cacheSet, sets)}
-	c.memory = arena.Make[byte](c, len(c.sets)*cacheWays*slotBytes)
+	c.memory = arena.NewLog(len(c.sets) * cacheWays * slotBytes)
 	return c
 }
 
@@ -83,7 +83,8 @@ func (c *Cache) put(id blockID, raw []byte) {
 	set.hand = (way + 1) % cacheWays
 	if set.blocks[way] == nil {
 		end := int(c.allocated.Add(int64(c.slotBytes)))
-		set.blocks[way] = c.memory[end-c.slotBytes : end : end]
+		set.blocks[way] = c.memory.Bytes[end-c.slotBytes : end : end]
+		c.memory.Reach(end)
 	}
 	set.ids[way], set.marks[way], set.blocks[way] = id, bookmark{}, append(set.blocks[way][:0], raw...)
 }

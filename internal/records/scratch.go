@@ -1,0 +1,56 @@
+package records
+
+import (
+	"context"
+	"sync"
+)
+
+const scratchChunkBytes = 64 << 10
+
+type scratchChunk [scratchChunkBytes]byte
+
+var scratchChunks = sync.Pool{New: func() any { return new(scratchChunk) }}
+
+// Scratch is reusable memory for the values of one reply. They would otherwise be most of a node's
+// garbage. Its zero value is ready for use.
+type Scratch struct {
+	mu     sync.Mutex
+	chunks []*scratchChunk
+	free   []byte
+}
+
+type scratchKey struct{}
+
+// WithScratch returns a context whose reads may put their values in s, where they last until Release.
+func WithScratch(ctx context.Context, s *Scratch) context.Context {
+	return context.WithValue(ctx, scratchKey{}, s)
+}
+
+func scratchOf(ctx context.Context) *Scratch {
+	s, _ := ctx.Value(scratchKey{}).(*Scratch)
+	return s
+}
+
+// room returns an empty slice that can take size bytes, or nil if the heap is the place for them.
+func (s *Scratch) room(size int) []byte {
+	if s == nil || size > scratchChunkBytes/2 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.free) < size {
+		chunk := scratchChunks.Get().(*scratchChunk)
+		s.chunks, s.free = append(s.chunks, chunk), chunk[:]
+	}
+	room := s.free[:0:size]
+	s.free = s.free[size:]
+	return room
+}
+
+// Release gives the memory to other reads.
+func (s *Scratch) Release() {
+	for _, chunk := range s.chunks {
+		scratchChunks.Put(chunk)
+	}
+	s.chunks, s.free = nil, nil
+}

@@ -1,0 +1,37 @@
+package arena
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+const hugePageBytes = 2 << 20
+
+// Log is cache memory that is filled from its start. A huge page's first touch takes from 0.1 ms to,
+// in some virtual machines, 10 ms, and the caches are written under locks. So the pages just ahead of
+// the writer are touched in the background.
+type Log struct {
+	Bytes   []byte
+	touched atomic.Int64
+}
+
+// NewLog returns size zero bytes, which last as long as the Log is reachable.
+func NewLog(size int) *Log {
+	l := new(Log)
+	l.Bytes = Make[byte](l, size)
+	return l
+}
+
+// Reach says that the bytes below end are in use. An idle cache takes no more memory for it.
+func (l *Log) Reach(end int) {
+	from := l.touched.Load()
+	if end < hugePageBytes/4 || int64(min(end+min(end, 2*hugePageBytes), len(l.Bytes))) <= from {
+		return
+	}
+	if to := min(from+hugePageBytes, int64(len(l.Bytes))); l.touched.CompareAndSwap(from, to) {
+		go func() {
+			populate(l.Bytes[from:to])
+			runtime.KeepAlive(l)
+		}()
+	}
+}

@@ -5,7 +5,6 @@
 package budget
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -104,6 +103,7 @@ type Job struct {
 	granted chan struct{}
 	began   time.Time // zero between slices
 	steps   uint
+	yielder yielder
 }
 
 // Start returns a job. It takes no time from the budget until its first Step.
@@ -114,8 +114,14 @@ func (b *Budget) Start(class Class, caller string) *Job {
 // Step is called for each item of work. It waits for another slice when this one is used up.
 func (j *Job) Step(ctx context.Context) error {
 	const stepsBetweenLooks = 8
-	if j.steps++; !j.began.IsZero() && (j.steps%stepsBetweenLooks != 0 || time.Since(j.began) < sliceLength) {
-		return nil
+	if j.steps++; !j.began.IsZero() {
+		if j.steps%stepsBetweenLooks != 0 {
+			return nil
+		}
+		if now := time.Now(); now.Sub(j.began) < sliceLength {
+			j.began = j.began.Add(j.yielder.offer(now))
+			return nil
+		}
 	}
 	j.Pause()
 	if err := ctx.Err(); err != nil {
@@ -184,8 +190,14 @@ func (b *Budget) withdraw(j *Job) {
 // dispatch starts slices, least-served account first, while there are slots and no debt.
 func (b *Budget) dispatch() {
 	for len(b.waiting) > 0 && b.running < b.slots {
-		next := slices.MinFunc(b.waiting, func(x, y *Job) int { return cmp.Compare(x.account.used, y.account.used) })
-		if debt := time.Until(b.paidTo); debt > 0 && (next.key.class != Query || debt > queryCredit) {
+		var next *Job
+		debt := time.Until(b.paidTo)
+		for _, j := range b.waiting {
+			if (debt <= 0 || j.key.class == Query && debt <= queryCredit) && (next == nil || j.account.used < next.account.used) {
+				next = j
+			}
+		}
+		if next == nil {
 			b.wakeAfter(min(debt, queryCredit/4))
 			return
 		}

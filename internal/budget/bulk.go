@@ -24,7 +24,8 @@ const (
 //
 // Callers take turns, so a job that sends more waits longer for it, and others do not.
 type bulkGate struct {
-	slots int
+	slots   int
+	yielder yielder
 
 	mu sync.Mutex
 	// Invariant: nothing waits unless every slot is busy.
@@ -73,6 +74,7 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 	}
 	defer g.leave()
 	runtime.Gosched() // a turn that is handed over would otherwise run ahead of all that is waiting
+	g.yielder.offer(time.Now())
 	return work()
 }
 

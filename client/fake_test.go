@@ -38,6 +38,8 @@ type fakeCluster struct {
 	// judge may fail a write, before or after it is applied.
 	judge func(node int, w *recantpb.Write) (apply bool, e *recantpb.Error)
 	delay func(req *recantpb.StreamRequest) time.Duration
+	// hangUp, if set, ends the stream that next brings a request, which is not started.
+	hangUp error
 }
 
 type fakeRequest struct {
@@ -209,12 +211,27 @@ func (n *fakeNode) CreateRollback(ctx context.Context, req *recantpb.CreateRollb
 	return &recantpb.Rollback{Cut: result.Version}, nil
 }
 
+// Resolve is a conditional write of the key.
+func (n *fakeNode) Resolve(ctx context.Context, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	key := metadata.ValueFromIncomingContext(ctx, "idempotency-key")[0]
+	result := n.write(&recantpb.Write{Key: req.Key, IfVersion: req.IfVersion, IdempotencyKey: []byte(key)})
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	return &recantpb.Ref{Key: req.Key, Version: result.Version}, nil
+}
+
 func (n *fakeNode) Stream(wire recantpb.Recant_StreamServer) error {
 	var replying sync.WaitGroup
 	defer replying.Wait()
 	turn := make(chan struct{}, 1)
 	for {
 		req, err := wire.Recv()
+		if err == nil {
+			n.cluster.with(func() { err, n.cluster.hangUp = n.cluster.hangUp, nil })
+		}
 		if err != nil {
 			return err
 		}

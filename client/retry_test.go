@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -80,6 +83,57 @@ func TestAMismatchSettlesAnUnknownOutcome(t *testing.T) {
 		_, err := c.Put(t.Context(), client.Write{Key: "k", Value: []byte("3"), IfVersion: old})
 		wantCode(t, err, client.CodeVersionMismatch)
 	})
+}
+
+func TestAMismatchSettlesAnUnknownResolve(t *testing.T) {
+	for _, test := range []struct {
+		name  string
+		stale bool
+		steps []step
+		want  client.Code
+	}{
+		{"a mismatch", true, []step{requestLost, succeeds}, client.CodeVersionMismatch},
+		{"its own first attempt", false, []step{replyLost, succeeds}, 0},
+		{"another refusal", false, []step{replyLost, {code: client.CodeForbidden}}, client.CodeOutcomeUnknown},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFake(t)
+				c := dial(t, f.config())
+				version := mustPut(t, c, "k", "1")
+				if test.stale {
+					mustPut(t, c, "k", "2")
+				}
+				f.script(test.steps...)
+				_, err := c.Resolve(t.Context(), &recantpb.ResolveRequest{Key: "k", IfVersion: uint64(version)})
+				wantCode(t, err, test.want)
+			})
+		})
+	}
+}
+
+// Only the node's own word says that an unanswered write was not started. The retry is refused, so
+// the final code shows what the client made of the first attempt.
+func TestAStreamThatANodeDrainsLeavesNoUnknownOutcome(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		ending error
+		want   client.Code
+	}{
+		{"drained", recantpb.Errorf(client.CodeUnavailable, "this node is stopping"), client.CodeForbidden},
+		{"broken", status.Error(codes.Unavailable, "the connection was reset"), client.CodeOutcomeUnknown},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFake(t)
+				c := dial(t, f.config())
+				f.with(func() { f.hangUp = test.ending })
+				f.script(step{code: client.CodeForbidden})
+				_, err := c.Put(t.Context(), overwrite("k", "1"))
+				wantCode(t, err, test.want)
+			})
+		})
+	}
 }
 
 func TestWaitsAsLongAsAnOverloadedNodeAsks(t *testing.T) {

@@ -12,17 +12,17 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A delay in one direction moved the agreed time by half of it, although every clock was right. The first fix trusted the node's own clock within the error of a slow link, which let a wrong one through. `sim.TestALopsidedDelayMovesNoVersion`, `sim.TestASlowLinkDoesNotMakeAWrongClockLookRight`.
 - Pebble retried a compaction of a damaged level-0 table in a tight loop, and after a restart the reading of its statistics too. `sim.TestACompactionThatMeetsDamage`, `sim.TestARestartThatMeetsDamage`.
 - A rollback's status spun for ever on the node that ran the trace, if its caller hung up while the trace was behind. `sim.TestAStatusRequestEndsWithItsCaller`.
-- A rollback judged the same chunk again and again, with no pause, while an earlier call's chunk was in flight on a leader that had been cut off. It now waits for that chunk. `sim.TestSeeds` hangs on this in about 1 seed of 1,000; no scenario sets it up.
+- A rollback judged the same chunk again and again, with no pause, while an earlier call's chunk was in flight on a leader that had been cut off. It now waits for that chunk. `sim.TestARepeatedCallWaitsForTheChunkInFlight`.
 - Importing one group's copy silently deleted a neighbouring group's heads, if the block at their border was damaged: Pebble's excise takes a failed seek for the end of the table. The node then answered scans and audits with rows missing (1 simulated seed in about 4,000). The border is now read first. `kv.TestReplacingASpaceBesideDamageLosesNoRowSilently`.
 - Dropping a replica had the same flaw as importing a copy: beside a damaged block, the excise silently deleted a neighbouring group's rows. `kv.TestClearingASpaceBesideDamageLosesNoRowSilently`.
 - With asynchronous writes, Raft lets a candidate lead on its peers' votes before its own term is on disk, so after a crash it could win that term twice with different logs. Votes now count only after the sync. Found by reading; the test shows the early win, not a divergence. `replica.TestACandidateLeadsOnlyOnceItsTermIsDurable`.
 - Overwriting a 950 KB value with an unrelated one held the group's write lock for about 100 ms, searching for shared text. `jsondoc.TestDiffGivesUpOnLargeRewrites`.
 - A creation was refused as `exists` and later applied: the node had repeated it after a stalled connection, and the first attempt arrived once the key had been deleted. A repeat now fences off earlier attempts. `sim.TestARejectedWriteIsNotAppliedByItsLateFirstAttempt`.
 - A follower that rebuilt itself deposed the sound leader, whose writes in flight ended as `outcome_unknown` (1 run in 100). A deposed leader now waits for the log to show what became of them. `sim.TestARestartThatMeetsDamage`.
-- The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check.
+- The Go client reported `outcome_unknown` in a clean stop: it ignored the node's word that unanswered requests on the stream had not been started. Found by the fault suite's `invisible-clean-stop` check. `client.TestAStreamThatANodeDrainsLeavesNoUnknownOutcome`.
 - That fence skipped conditional writes, so one refused for a suspension could be applied once the suspension was lifted. `sim.TestASuspendedWriteIsNotAppliedByItsLateFirstAttempt`.
-- In a clean stop, the Go client called a resolve `outcome_unknown` although its retry had met a version mismatch, which settles it. Found by the same check.
-- A node that found damaged rows while it was stopping exited with an error. It now sets the store aside and stops cleanly. Found by seed 3099 at da90965; it has no directed test.
+- In a clean stop, the Go client called a resolve `outcome_unknown` although its retry had met a version mismatch, which settles it. Found by the same check. `client.TestAMismatchSettlesAnUnknownResolve`.
+- A node that found damaged rows while it was stopping exited with an error. It now sets the store aside and stops cleanly. Found by seed 3099 at da90965. `sim.TestDamageFoundDuringAStopDoesNotFailIt`.
 - Not a bug of the system: seed 4028 at da90965 failed `linearizable-keys` because net/http had silently repeated a keyed write after its node was killed. The first attempt applied, the second was `unavailable`, and the recorder saw only one. The recorder now forbids such repeats.
 - A drain's first attempt, stalled on its way to the control group, arrived after its repeat and an undrain, and drained the node again. A removal, an undrain, a setting and the Go client's own repeats had the same flaw. The control group now remembers each request that it grants. `sim.TestALateDrainDoesNotUndoAnUndrain`, `sim.TestARepeatedChangeToTheLayoutDoesNotUndoALaterOne`.
 - With an AWS endpoint and no `AWS_REGION`, backups went to us-east-1's dual-stack host: minio-go replaces the host by its region's. Found by reading its source. `shelf.TestTheEndpointThatIsNamedIsTheOneCalled`.

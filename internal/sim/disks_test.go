@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -144,6 +146,47 @@ func TestACompactionThatMeetsDamage(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// Two requests whose bodies are slow to come keep the node stopping. One of them then reads the damaged rows.
+func TestDamageFoundDuringAStopDoesNotFailIt(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		m := others[0]
+		s.write(leader, 200)
+		m.stop() // so that the rows are in tables, and not in its cache
+		m.start()
+		s.roles()
+
+		const body = `{"keys":["policy/1"]}`
+		begin := func() net.Conn {
+			conn, err := s.callers.Dial(context.Background(), string(m.host)+":1")
+			if err != nil {
+				t.Fatal(err)
+			}
+			fmt.Fprintf(conn, "POST /v1/read HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", m.host, s.token, len(body))
+			return conn
+		}
+		reader, idler := begin(), begin()
+		time.Sleep(10 * time.Millisecond)
+		m.process.Load().stop()
+		time.Sleep(10 * time.Millisecond)
+		for _, name := range m.disk.Files(rowsDir) {
+			for i := 0; i < 100 && strings.HasSuffix(name, ".sst"); i++ {
+				m.disk.Flip(name)
+			}
+		}
+		fmt.Fprint(reader, body)
+		time.Sleep(time.Second)
+		reader.Close()
+		idler.Close()
+
+		m.requireExit(nil)
+		if !strings.Contains(s.diary.String(), "will be rebuilt") {
+			t.Error("the store was not set aside")
+		}
+		m.start()
 	})
 }
 

@@ -44,7 +44,7 @@ func newTab(t testing.TB) *tab {
 	// The defaults turn background networking off, and the sandbox only for root.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[found]), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	b := &tab{t: t, downloads: t.TempDir(), patience: time.Minute}
+	b := &tab{t: t, downloads: t.TempDir(), patience: 30 * time.Second}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	b.ctx, _ = chromedp.NewContext(allocator)
 	messages, drained := chromedp.Console(b.ctx), make(chan struct{})

@@ -3,6 +3,8 @@ package intake
 import (
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -130,7 +132,7 @@ func TestAnEndlessRowIsRefusedWithItsLine(t *testing.T) {
 		`{"key":"a","value":1}` + "\n": "1 a 1\n", `[{"key":"a","value":1}` + "\n,\"": "1 a 1\n", "key,t\n\"": "",
 	} {
 		got := describe(io.MultiReader(strings.NewReader(start), endless{}), Options{})
-		if !strings.HasPrefix(got, rowsBefore+"stop: too_large: line ") || rowsBefore == "" && !strings.Contains(got, "line 2") {
+		if !strings.HasPrefix(got, rowsBefore+"stop: too_large: line ") || start[0] != '[' && !strings.Contains(got, "line 2") {
 			t.Errorf("%q: %s", start, got)
 		}
 	}
@@ -150,12 +152,37 @@ func FuzzEveryRowIsAWriteOrACodedError(f *testing.F) {
 			case err != nil && recantpb.CodeOf(err) == 0:
 				t.Fatalf("no code in %v", err)
 			case err != nil:
+			case row.Err != nil && recantpb.CodeOf(row.Err) == 0, row.Err == nil && row.Write.Op == 0:
+				t.Fatalf("line %d gave %+v", row.Line, row)
 			case row.Line < line:
 				t.Fatalf("line %d follows line %d", row.Line, line)
 			case row.Err == nil && len(value) > 0 && !value.IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)):
 				t.Fatalf("line %d gave %s", row.Line, value)
 			}
 			line = row.Line
+		}
+	})
+}
+
+func FuzzNoLineOfJSONIsSkipped(f *testing.F) {
+	f.Add("\r\n\n{\"key\":\"b\",\"value\":2}")
+	f.Add("\n" + `{"op":"delete","key":"a","overwrite":true}` + "\n" + `{"op":7}` + "\n[\n\xff")
+	f.Fuzz(func(t *testing.T, rest string) {
+		file := `{"key":"a","value":1}` + rest // this start makes it JSON Lines
+		var got, want []int
+		for row, err := range Records(strings.NewReader("\uFEFF"+file), Options{}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, row.Line)
+		}
+		for i, text := range regexp.MustCompile("\r\n?|\n").Split(file, -1) {
+			if strings.TrimSpace(text) != "" {
+				want = append(want, i+1)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("there are rows for the lines %v, and text on %v", got, want)
 		}
 	})
 }

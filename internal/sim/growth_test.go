@@ -229,7 +229,7 @@ func TestCallersDoWithoutTheControlGroup(t *testing.T) {
 		}
 		s.await(func() error {
 			rollback, err = call(via, recantpb.RecantClient.GetRollback, &recantpb.GetRollbackRequest{Id: rollback.Id})
-			if rollback.GetCounts().GetReverted() != 1 {
+			if rollback.GetState() != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE || rollback.GetCounts().GetReverted() != 1 {
 				return fmt.Errorf("the rollback is %v, %w", rollback, err)
 			}
 			return nil

@@ -197,6 +197,12 @@ func TestApplyAndReadsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 
 func TestABadCopyLeavesTheGroupAsItWas(t *testing.T) {
 	t.Parallel()
+	t.Run("then all of it", func(t *testing.T) { badCopiesThenAGoodOne(t, false) })
+	t.Run("then the rest", func(t *testing.T) { badCopiesThenAGoodOne(t, true) })
+}
+
+// A good copy that resumes relies on the segments that the bad ones left, and so shows that those are sound.
+func badCopiesThenAGoodOne(t *testing.T, resume bool) {
 	d, disk := newDice(6), newDisk(t)
 	from, log := d.lead(t, newDisk(t), 40)
 	to := openStore(t, disk, tiny).Group(from.id)
@@ -233,7 +239,13 @@ func TestABadCopyLeavesTheGroupAsItWas(t *testing.T) {
 	refused(from, exportFor(t, to, from), 0)                                           // older than its own
 	d.checkAll(t, to, log[20].after)
 
+	if resume {
+		rest := exportFor(t, from, to).Bytes()
+		same(t, "less is left to send", len(rest) < len(stream), true)
+		stream = rest
+	}
 	check(t, to.Import(bytes.NewReader(stream), 40))
 	d.checkAll(t, to, log.last().after)
+	check(t, to.Scrub(func() error { return nil }))
 	same(t, "Chain", must(to.Chain(hlc.Max))(t), must(from.Chain(hlc.Max))(t))
 }

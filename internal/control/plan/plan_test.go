@@ -153,54 +153,67 @@ func (w *world) requireEven(crowding cluster.Crowding) {
 	}
 }
 
+// inWorlds runs a test with the default number of groups, and with four for each node.
+func inWorlds(t *testing.T, nodes, zones, replicas int, test func(t *testing.T, w *world)) {
+	for _, groups := range []int{0, 4 * nodes} {
+		w := newWorld(t, nodes, zones, replicas, groups)
+		t.Run(fmt.Sprintf("%d nodes and %d groups", nodes, len(w.Groups)), func(t *testing.T) { w.t = t; test(t, w) })
+	}
+}
+
 func TestANewClusterStaysAsItIs(t *testing.T) {
 	for _, c := range [][3]int{{1, 1, 1}, {3, 3, 3}, {4, 4, 3}, {5, 5, 5}, {6, 3, 3}, {48, 3, 3}, {100, 5, 5}, {999, 3, 3}} {
-		if w := newWorld(t, c[0], c[1], c[2], 0); w.step(nil) {
-			t.Errorf("%v: %+v", c, w.Since(1))
-		}
+		inWorlds(t, c[0], c[1], c[2], func(t *testing.T, w *world) {
+			if w.step(nil) {
+				t.Errorf("%v: %+v", c, w.Since(1))
+			}
+		})
 	}
 }
 
 func TestDoublingMovesHalfTheReplicasAndKeepsPeersFew(t *testing.T) {
 	for _, nodes := range []int{3, 6, 48} {
-		w := newWorld(t, nodes, 3, 3, 0)
-		for i := range nodes {
-			w.add(i%3, nodes+i)
-		}
-		if copies, half := w.settle(), 3*len(w.Groups)/2; copies > half+2 {
-			t.Errorf("%d copies were made, and %d would do", copies, half)
-		}
-		w.requireEven(0)
-		for _, n := range w.Nodes {
-			if peers := len(w.PeersOf(n.ID)); peers > 16 {
-				t.Errorf("node %d has %d peers", n.ID, peers)
+		inWorlds(t, nodes, 3, 3, func(t *testing.T, w *world) {
+			for i := range nodes {
+				w.add(i%3, nodes+i)
 			}
-		}
+			if copies, half := w.settle(), 3*len(w.Groups)/2; copies > half+2 {
+				t.Errorf("%d copies were made, and %d would do", copies, half)
+			}
+			w.requireEven(0)
+			for _, n := range w.Nodes {
+				if peers := len(w.PeersOf(n.ID)); peers > 16 {
+					t.Errorf("node %d has %d peers", n.ID, peers)
+				}
+			}
+		})
 	}
 }
 
 func TestANodeThatIsBrieflyDownKeepsItsReplicas(t *testing.T) {
-	w := newWorld(t, 9, 3, 3, 0)
-	if w.down[2] = true; w.step(nil) {
-		t.Errorf("%+v", w.Since(1))
-	}
-	w.kill(2)
-	if w.settle(); len(w.GroupsOn(2)) > 0 || !w.Node(2).Dead {
-		t.Errorf("the dead node holds %v", w.GroupsOn(2))
-	}
+	inWorlds(t, 9, 3, 3, func(t *testing.T, w *world) {
+		if w.down[2] = true; w.step(nil) {
+			t.Errorf("%+v", w.Since(1))
+		}
+		w.kill(2)
+		if w.settle(); len(w.GroupsOn(2)) > 0 || !w.Node(2).Dead {
+			t.Errorf("the dead node holds %v", w.GroupsOn(2))
+		}
+	})
 }
 
 func TestALostZoneIsMadeUpForAndTakenBack(t *testing.T) {
-	w := newWorld(t, 12, 3, 3, 0)
-	for id := cluster.NodeID(1); id <= 12; id += 3 {
-		w.kill(id)
-	}
-	w.settle()
-	w.requireEven(1)
-	clear(w.down)
-	clear(w.overdue)
-	w.settle()
-	w.requireEven(0)
+	inWorlds(t, 12, 3, 3, func(_ *testing.T, w *world) {
+		for id := cluster.NodeID(1); id <= 12; id += 3 {
+			w.kill(id)
+		}
+		w.settle()
+		w.requireEven(1)
+		clear(w.down)
+		clear(w.overdue)
+		w.settle()
+		w.requireEven(0)
+	})
 }
 
 func TestReplicasShareAMachineOnlyIfTheyMust(t *testing.T) {

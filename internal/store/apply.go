@@ -19,6 +19,8 @@ type applier struct {
 	lastNames [fieldCount]string
 
 	steps     []step
+	hashes    []keyHash // of the steps that are changes
+	rowKey    []byte
 	derived   []derivedRow
 	unwritten int
 }
@@ -39,10 +41,12 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
 	}
 	g.takePins(entry, steps, stamp)
+	g.hashes = g.hashes[:0]
 	for i := range steps {
 		if steps[i].kind != stepChange {
 			continue
 		}
+		g.hashes = append(g.hashes, g.headSeeds.hash(viewString(steps[i].key)))
 		if err := g.appendChange(&steps[i]); err != nil {
 			return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
 		}
@@ -122,6 +126,8 @@ func (g *Group) appendChange(s *step) error {
 
 // publish shows an entry to readers, all at once.
 func (g *Group) publish(steps []step, at Position) {
+	hashes := g.hashes
+	g.store.heads.preload(hashes)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range steps {
@@ -129,11 +135,14 @@ func (g *Group) publish(steps []step, at Position) {
 		key := viewString(s.key)
 		switch s.kind {
 		case stepChange:
-			row := headPrefix + key + versionText(s.version) // one allocation for both halves
-			g.dirty.Set(row[:len(row)-versionBytes], row[len(row)-versionBytes:])
-			g.store.heads.put(g.headSeeds.hash(key), s.version)
+			g.setHead(s, hashes[0])
+			hashes = hashes[1:]
 		case stepSetRow:
-			g.dirty.Set(s.table.rowKey(key), string(s.value))
+			rowKey := s.table.rowKey(key)
+			g.dirty.Set(rowKey, viewString(s.value))
+			if s.table == Retries {
+				g.lastRetry = max(g.lastRetry, rowKey)
+			}
 			if s.table == Suspensions {
 				g.suspensions[string(s.key)] = string(s.value)
 			}
@@ -151,4 +160,16 @@ func (g *Group) publish(steps []step, at Position) {
 		g.trusted = 0
 	}
 	g.applied = at
+}
+
+// setHead puts only a new key in order, for Keys. Look-ups go to the cache, so later heads need
+// only reach the checkpoint.
+func (g *Group) setHead(s *step, hash keyHash) {
+	g.rowKey = append(append(g.rowKey[:0], headPrefix...), s.key...)
+	if s.first {
+		g.dirty.Set(viewString(g.rowKey), versionText(s.version))
+	} else {
+		g.dirty.Defer(viewString(g.rowKey), versionText(s.version))
+	}
+	g.store.heads.put(hash, s.version)
 }

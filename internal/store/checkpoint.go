@@ -75,8 +75,16 @@ func (s *Store) Checkpoint() error {
 	if err := s.failed(); err != nil {
 		return err
 	}
+	s.heads.nextPhase()
+	if err := s.storeChangedGroups(); err != nil {
+		return s.fail(err)
+	}
+	s.heads.nextPhase()
+	return nil
+}
+
+func (s *Store) storeChangedGroups() (err error) {
 	var frozen []*frozenGroup
-	var err error
 	for _, g := range s.Groups() {
 		if g.Applied() != g.Durable() {
 			f, freezeErr := g.freeze()
@@ -84,17 +92,17 @@ func (s *Store) Checkpoint() error {
 		}
 	}
 	if err = errors.Join(err, inParallel(frozen, (*frozenGroup).sync)); err != nil || len(frozen) == 0 {
-		return s.fail(err)
+		return err
 	}
 	if err := s.commit(frozen); err != nil {
-		return s.fail(err)
+		return err
 	}
 	for _, f := range frozen {
 		f.group.mu.Lock()
 		f.group.frozen, f.group.durable = nil, f.state.position
 		f.group.mu.Unlock()
 	}
-	return s.fail(s.writeReceipt())
+	return s.writeReceipt()
 }
 
 // freeze sets the group's dirty rows aside, between two entries. The result must be synced even if
@@ -113,7 +121,6 @@ func (g *Group) freeze() (*frozenGroup, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.frozen, g.dirty = g.dirty, kv.NewLayer()
-	g.epoch++
 	return f, nil
 }
 

@@ -26,6 +26,7 @@ type step struct {
 	// A change has a version and a record for each column. The copy column's may be empty.
 	version hlc.Timestamp
 	records [columnCount][]byte
+	first   bool // of its key; not encoded
 
 	table Table
 	key   []byte // of the change or the row, or the bound of the drop; not encoded for a change
@@ -92,7 +93,7 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 			s := readStep(&body)
 			if s.kind == stepChange {
 				var ok bool
-				if s.key, ok = metaKey(s.records[metaColumn]); !ok {
+				if s.key, s.first, ok = metaKey(s.records[metaColumn]); !ok {
 					return nil, 0, errMalformedFragment
 				}
 				if s.version <= after || s.version > stamp {

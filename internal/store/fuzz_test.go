@@ -88,7 +88,8 @@ func FuzzRecords(f *testing.F) {
 		if decodeMeta(&c, version, record) == nil {
 			check(t, decodeMeta(&again, version, appendMeta(nil, &c)))
 			same(t, "the change, encoded again", again, c)
-			key, _ := metaKey(record)
+			key, first, _ := metaKey(record)
+			same(t, "metaKey's first", first, c.Prev == 0)
 			same(t, "metaKey", string(key), c.Key)
 		}
 		if l, err := decodeLink(version, record); err == nil {

@@ -56,8 +56,8 @@ type Group struct {
 	members          []byte
 	dirty            *kv.Layer // rows since the last freeze
 	frozen           *kv.Layer // rows that a running checkpoint is writing, or nil
-	// epoch rises whenever dirty is replaced.
-	epoch uint64
+	// No key of the Retries table is above lastRetry. Every transaction looks there, mostly in vain.
+	lastRetry string
 	// suspensions is that whole table, which every write consults.
 	suspensions map[string]string
 	headSeeds   headSeeds
@@ -116,9 +116,12 @@ func (g *Group) adopt(state *groupState) error {
 	g.applied, g.durable, g.members = state.position, state.position, state.members
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
-	g.epoch++
 	g.trusted = 0
 
+	var err error
+	if g.lastRetry, err = g.store.db.LastKey(g.space(), Retries.prefix(), (Retries + 1).prefix()); err != nil {
+		return err
+	}
 	rows, err := g.store.db.NewCursor(g.space())
 	if err != nil {
 		return err

@@ -2,8 +2,11 @@ package store
 
 import (
 	"hash/maphash"
+	"maps"
 	"math/bits"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -14,28 +17,19 @@ import (
 func (g *Group) head(key string) (hlc.Timestamp, error) {
 	cache := g.store.heads
 	g.mu.RLock()
-	hash, epoch := g.headSeeds.hash(key), g.epoch
-	version, known := cache.get(hash)
+	hash := g.headSeeds.hash(key)
+	version, known, phase := cache.get(hash)
 	g.mu.RUnlock()
 	if known {
 		return version, nil
 	}
-	rowKey := headPrefix + key
-	row, err := g.get(rowKey)
+	row, err := g.storedRow(headPrefix + key)
 	if err != nil {
-		return 0, err
+		return 0, g.notice(err)
 	}
-	// Apply writes through to the cache, so a row may go in only if no newer one has been applied
-	// since it was read. Within one epoch, any such row is in the dirty layer.
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	if newer, ok := g.dirty.Get(rowKey); ok {
-		row = newer
-	}
-	if g.epoch == epoch {
-		cache.put(hash, versionOf(row))
-	}
-	return versionOf(row), nil
+	return cache.fill(hash, versionOf(row), phase), nil
 }
 
 // keyHash stands for a key in the cache. It has 128 bits under secret seeds, so that no caller can
@@ -51,57 +45,140 @@ func (s headSeeds) hash(key string) keyHash {
 	return keyHash{maphash.String(s[0], key), maphash.String(s[1], key)}
 }
 
-// headCache maps keys to their newest versions.
+// headCache maps keys to their newest versions. It is the only index of the heads that no checkpoint
+// has stored yet, so it forgets none of those: they spill from a full set into a map.
 type headCache struct {
-	sets  []headSet
-	locks [64]struct {
-		sync.Mutex
-		_ [lineBytes - 8]byte
-	}
+	sets   []headSet
+	shards [64]headShard
 }
+
+// headShard guards every 64th set.
+type headShard struct {
+	mu sync.Mutex
+	// phase rises when a checkpoint begins and when it ends, so it is odd during one.
+	phase uint64
+	// A key is in its set or here, never both.
+	spilled map[keyHash]spilledHead
+	_       [lineBytes - 24]byte
+}
+
+// era counts the checkpoints begun before a head was applied. It wraps, which only makes a few very
+// old heads spill that could have been forgotten.
+type era uint8
+
+func (s *headShard) era() era { return era((s.phase + 1) / 2) }
+
+func (s *headShard) unstored(e era) bool { return s.era()-e <= era(s.phase%2) }
 
 // headSet fills two cache lines. Its entries are in order of last write.
 type headSet struct {
-	entries [5]headEntry
-	_       uint64
+	entries [headWays]headEntry
+	eras    [headWays]era
 }
+
+const headWays = 5
 
 type headEntry struct {
 	hash    keyHash
 	version hlc.Timestamp
 }
 
+type spilledHead struct {
+	version hlc.Timestamp
+	era     era
+}
+
 func newHeadCache(bytes int64) *headCache {
 	c := new(headCache)
 	c.sets = arena.Make[headSet](c, max(int(bytes)/int(unsafe.Sizeof(headSet{})), 1))
+	for i := range c.shards {
+		c.shards[i].spilled = map[keyHash]spilledHead{}
+	}
 	return c
 }
 
-func (c *headCache) setOf(hash keyHash) (*headSet, *sync.Mutex) {
+func (c *headCache) setOf(hash keyHash) (*headSet, *headShard) {
 	i, _ := bits.Mul64(hash[0], uint64(len(c.sets)))
-	return &c.sets[i], &c.locks[i%uint64(len(c.locks))].Mutex
+	return &c.sets[i], &c.shards[i%uint64(len(c.shards))]
 }
 
-func (c *headCache) get(hash keyHash) (_ hlc.Timestamp, known bool) {
-	set, mu := c.setOf(hash)
-	mu.Lock()
-	defer mu.Unlock()
+// preload starts to fetch the keys' sets from memory. Under their locks, each would wait for the last.
+func (c *headCache) preload(hashes []keyHash) {
+	for _, hash := range hashes {
+		set, _ := c.setOf(hash)
+		atomic.LoadUint64(&set.entries[0].hash[0])
+		atomic.LoadUint64(&set.entries[headWays-1].hash[0])
+	}
+	runtime.KeepAlive(c)
+}
+
+func (s *headShard) find(set *headSet, hash keyHash) (_ hlc.Timestamp, known bool) {
 	for i := range set.entries {
 		if set.entries[i].hash == hash {
 			return set.entries[i].version, true
 		}
 	}
-	return 0, false
+	head, known := s.spilled[hash]
+	return head.version, known
 }
 
+// get returns a head. If it is not known, the rows have it, and phase is for fill.
+func (c *headCache) get(hash keyHash) (_ hlc.Timestamp, known bool, phase uint64) {
+	set, shard := c.setOf(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	version, known := shard.find(set, hash)
+	return version, known, shard.phase
+}
+
+// fill takes a head that was read from the rows after get missed it, and returns the newest known.
+func (c *headCache) fill(hash keyHash, stored hlc.Timestamp, phase uint64) hlc.Timestamp {
+	set, shard := c.setOf(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if newer, known := shard.find(set, hash); known {
+		return newer
+	}
+	// After a checkpoint, a newer head may have come and been forgotten.
+	if shard.phase == phase {
+		shard.insert(set, headEntry{hash, stored}, shard.era()-2)
+	}
+	return stored
+}
+
+// put takes a head that is being applied. Its group must be locked, so that a checkpoint which
+// begins later finds the group changed.
 func (c *headCache) put(hash keyHash, version hlc.Timestamp) {
-	set, mu := c.setOf(hash)
-	mu.Lock()
-	defer mu.Unlock()
+	set, shard := c.setOf(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	shard.insert(set, headEntry{hash, version}, shard.era())
+}
+
+func (s *headShard) insert(set *headSet, entry headEntry, e era) {
 	i := 0
-	for i < len(set.entries)-1 && set.entries[i].hash != hash {
+	for i < headWays-1 && set.entries[i].hash != entry.hash {
 		i++
 	}
+	if old := set.entries[i]; old.hash != entry.hash {
+		delete(s.spilled, entry.hash)
+		if old.version != 0 && s.unstored(set.eras[i]) {
+			s.spilled[old.hash] = spilledHead{old.version, set.eras[i]}
+		}
+	}
 	copy(set.entries[1:i+1], set.entries[:i])
-	set.entries[0] = headEntry{hash, version}
+	copy(set.eras[1:i+1], set.eras[:i])
+	set.entries[0], set.eras[0] = entry, e
+}
+
+// nextPhase is called before a checkpoint looks at any group, and again once it has succeeded.
+func (c *headCache) nextPhase() {
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.mu.Lock()
+		if shard.phase++; shard.phase%2 == 0 {
+			maps.DeleteFunc(shard.spilled, func(_ keyHash, head spilledHead) bool { return !shard.unstored(head.era) })
+		}
+		shard.mu.Unlock()
+	}
 }

@@ -98,13 +98,13 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte) error {
 	return nil
 }
 
-// metaKey returns the key in a meta record, which it aliases.
-func metaKey(record []byte) (key []byte, ok bool) {
+// metaKey returns the key in a meta record, which it aliases, and whether it has no earlier version.
+func metaKey(record []byte) (key []byte, first, ok bool) {
 	r := codec.NewReader(record)
 	r.Byte()
 	for range fieldCount + 1 { // the indexed fields and the reason
 		r.Bytes()
 	}
-	key = r.Bytes()
-	return key, !r.Failed()
+	key, first = r.Bytes(), r.Uvarint() == 0
+	return key, first, !r.Failed()
 }

@@ -62,13 +62,16 @@ func versionOf(text string) hlc.Timestamp {
 
 // recent looks a row up in memory, with g.mu held.
 func (g *Group) recent(rowKey string) (value string, known bool) {
+	if rowKey > g.lastRetry && strings.HasPrefix(rowKey, Retries.prefix()) {
+		return "", true
+	}
 	if value, known = g.dirty.Get(rowKey); known {
 		return value, true
 	}
 	return g.frozen.Get(rowKey)
 }
 
-// get returns any kind of row, or "".
+// get returns any kind of row but a head, or "".
 func (g *Group) get(rowKey string) (string, error) {
 	g.mu.RLock()
 	value, known := g.recent(rowKey)
@@ -97,7 +100,7 @@ func (g *Group) Row(t Table, key string) ([]byte, error) {
 	return []byte(value), err
 }
 
-// view returns a cursor over all the group's rows as of one entry.
+// view returns a cursor over all the group's rows as of one entry. Its heads' values may be old.
 func (g *Group) view() (*kv.Cursor, error) {
 	// The lock keeps the next freeze out, so the DB holds nothing newer than the layers.
 	g.mu.Lock()

@@ -16,6 +16,7 @@ const writebackBytes = 512 << 10
 // Batch is a table that is being written, in order of space and then key. It must be closed.
 type Batch struct {
 	db     *DB
+	pacer  *pacer
 	path   string
 	writer *sstable.Writer // nil once finished
 	key    []byte
@@ -33,9 +34,10 @@ func (db *DB) NewBatch() (*Batch, error) {
 		db.users.Done()
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(db.paced(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	pacer := db.newPacer()
+	file = vfs.NewSyncingFile(pacedFile{file, pacer}, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	opts := db.opts.MakeWriterOptions(0, db.pebble.TableFormat())
-	return &Batch{db: db, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
+	return &Batch{db: db, pacer: pacer, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
 }
 
 // Set adds one key.
@@ -52,12 +54,12 @@ func (b *Batch) AddLayer(space Space, layer *Layer) error {
 			return err
 		}
 	}
-	var err error
-	layer.rows.Scan(func(key, value string) bool {
-		err = b.Set(space, key, value)
-		return err == nil
-	})
-	return err
+	for key, value := range layer.all(b.pacer.pace) {
+		if err := b.Set(space, key, value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Finish syncs the table, which is the slow part of a commit. It precedes Commit or Replace.

@@ -64,6 +64,10 @@ type DB struct {
 // up to about 2 MB, and if the cache cannot keep it, every look-up reads and checks all of it.
 const filtersFromBytes = 16 << 20
 
+// compactSublevels is how many commits gather in level 0. Each spans all the heads, so a compaction
+// rewrites most of the DB, however few it merges.
+const compactSublevels = 6
+
 // Open opens or creates the DB in dir.
 func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	compactions := newScheduler()
@@ -74,7 +78,9 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		CacheSize:          o.CacheBytes,
 		MemTableSize:       256 << 10, // it stays empty
 		MaxOpenFiles:       1000,
-		Logger:             logger{o.Log},
+		// Pebble counts each sublevel twice against this.
+		L0CompactionThreshold: 2 * compactSublevels,
+		Logger:                logger{o.Log},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				o.Log.Error("pebble: background error", "error", err)
@@ -171,6 +177,22 @@ func (db *DB) Get(space Space, key string) (string, error) {
 	}
 	found := string(value)
 	return found, closer.Close()
+}
+
+// LastKey returns the highest key from one up to another, or "".
+func (db *DB) LastKey(space Space, from, before string) (key string, _ error) {
+	if err := db.enter(); err != nil {
+		return "", err
+	}
+	defer db.users.Done()
+	iter, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: space.appendKey(nil, from), UpperBound: space.appendKey(nil, before)})
+	if err != nil {
+		return "", err
+	}
+	if iter.Last() {
+		key = string(iter.Key()[spaceBytes:])
+	}
+	return key, classify(iter.Close())
 }
 
 // Clear deletes a whole space, atomically and durably.

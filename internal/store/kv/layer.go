@@ -1,21 +1,39 @@
 package kv
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 )
 
-// rowOverheadBytes is about what a row costs in a layer beyond its key and value.
-const rowOverheadBytes = 56
+const (
+	// rowOverheadBytes is about what a row costs in a layer beyond its key and value.
+	rowOverheadBytes = 56
+	chunkBytes       = 32 << 10
+	refsPerChunk     = 2 << 10
+	// comparesPerPace take about 100 µs.
+	comparesPerPace = 4096
+)
 
 // Layer holds writes to one space that are newer than the layers and the DB below it. Values are
 // never empty. A nil Layer is an empty one that cannot be written.
 type Layer struct {
 	rows    *btree.Map[string, string]
 	dropped []span // in order and disjoint; they hide what lies below, not rows
-	bytes   int
+	// deferred is in order of writing. chunks holds its text and that of the rows, so that the
+	// collector finds few objects to mark. Only the last one grows.
+	deferred [][]textRef
+	chunks   [][]byte
+	bytes    int
+}
+
+// textRef is a key and then a value in a layer's chunks. Later ones have higher places.
+type textRef struct {
+	chunk, offset, keyBytes, valueBytes uint32
 }
 
 type span struct{ from, before string }
@@ -23,10 +41,76 @@ type span struct{ from, before string }
 // NewLayer returns an empty layer.
 func NewLayer() *Layer { return &Layer{rows: btree.NewMap[string, string](32)} }
 
-// Set writes a row.
-func (l *Layer) Set(key, value string) {
-	if _, replaced := l.rows.Set(key, value); !replaced {
-		l.bytes += len(key) + len(value) + rowOverheadBytes
+// Set writes a copy of a row.
+func (l *Layer) Set(key, value string) { l.rows.Set(l.text(l.keep(key, value))) }
+
+// Defer is a much cheaper Set, for a row that need not be seen before the layer is in the DB. The key
+// may not be Set or dropped afterwards.
+func (l *Layer) Defer(key, value string) {
+	if n := len(l.deferred); n == 0 || len(l.deferred[n-1]) == refsPerChunk {
+		l.deferred = append(l.deferred, make([]textRef, 0, refsPerChunk))
+	}
+	last := &l.deferred[len(l.deferred)-1]
+	*last = append(*last, l.keep(key, value))
+}
+
+func (l *Layer) keep(key, value string) textRef {
+	size := len(key) + len(value)
+	if n := len(l.chunks); n == 0 || cap(l.chunks[n-1])-len(l.chunks[n-1]) < size {
+		l.chunks = append(l.chunks, make([]byte, 0, max(size, chunkBytes)))
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	ref := textRef{uint32(len(l.chunks) - 1), uint32(len(*last)), uint32(len(key)), uint32(len(value))}
+	*last = append(append(*last, key...), value...)
+	l.bytes += size + rowOverheadBytes
+	return ref
+}
+
+func (l *Layer) text(ref textRef) (key, value string) {
+	text := l.chunks[ref.chunk][ref.offset:][:ref.keyBytes+ref.valueBytes]
+	both := unsafe.String(unsafe.SliceData(text), len(text))
+	return both[:ref.keyBytes], both[ref.keyBytes:]
+}
+
+func (l *Layer) key(ref textRef) string {
+	key, _ := l.text(ref)
+	return key
+}
+
+// sortDeferred returns each deferred key's last row, in order.
+func (l *Layer) sortDeferred(pace func()) []textRef {
+	refs, compares := slices.Concat(l.deferred...), 0
+	slices.SortFunc(refs, func(a, b textRef) int {
+		if compares++; compares%comparesPerPace == 0 {
+			pace()
+		}
+		if order := strings.Compare(l.key(a), l.key(b)); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(b.chunk, a.chunk), cmp.Compare(b.offset, a.offset))
+	})
+	return slices.CompactFunc(refs, func(a, b textRef) bool { return l.key(a) == l.key(b) })
+}
+
+// all yields the rows in order, the deferred ones too. It calls pace while it sorts.
+func (l *Layer) all(pace func()) iter.Seq2[string, string] {
+	return func(yield func(key, value string) bool) {
+		rows := l.rows.Iter()
+		valid := rows.First()
+		for _, ref := range l.sortDeferred(pace) {
+			key, value := l.text(ref)
+			for ; valid && rows.Key() <= key; valid = rows.Next() {
+				if rows.Key() != key && !yield(rows.Key(), rows.Value()) {
+					return
+				}
+			}
+			if !yield(key, value) {
+				return
+			}
+		}
+		for valid && yield(rows.Key(), rows.Value()) {
+			valid = rows.Next()
+		}
 	}
 }
 
@@ -76,7 +160,7 @@ func (l *Layer) Bytes() int {
 	return l.bytes
 }
 
-// Clone returns a copy that shares memory until either is written. It counts as a write to l.
+// Clone returns a copy for a cursor, which shares memory until l is written. It counts as a write to l.
 func (l *Layer) Clone() *Layer {
-	return &Layer{rows: l.rows.Copy(), dropped: slices.Clone(l.dropped), bytes: l.bytes}
+	return &Layer{rows: l.rows.Copy(), dropped: slices.Clone(l.dropped)}
 }

@@ -9,10 +9,9 @@ import (
 // Writing a table takes a core for up to seconds, and a cluster's nodes tend to do it at the same
 // moment. So it runs in short bursts with rests between, unless the DB is falling behind.
 const (
-	burstLength  = 500 * time.Microsecond
-	restPerBurst = 4
-	// behindSublevels in level 0 is twice what starts a compaction.
-	behindSublevels = 8
+	burstLength     = 500 * time.Microsecond
+	restPerBurst    = 4
+	behindSublevels = 2 * compactSublevels
 )
 
 // pacedFS paces the tables that Pebble's compactions write.
@@ -26,23 +25,32 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || category != "pebble-compaction" {
 		return file, err
 	}
-	return fs.db.paced(file), nil
+	return pacedFile{file, fs.db.newPacer()}, nil
 }
 
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
-type pacedFile struct {
-	vfs.File
+type pacer struct {
 	db    *DB
 	began time.Time
 }
 
-func (db *DB) paced(file vfs.File) vfs.File { return &pacedFile{file, db, time.Now()} }
+func (db *DB) newPacer() *pacer { return &pacer{db, time.Now()} }
 
-func (f *pacedFile) Write(p []byte) (int, error) {
-	if worked := time.Since(f.began); worked > burstLength && !f.db.behind.Load() {
+// pace rests if a burst is over.
+func (p *pacer) pace() {
+	if worked := time.Since(p.began); worked > burstLength && !p.db.behind.Load() {
 		time.Sleep(restPerBurst * min(worked, 2*burstLength))
-		f.began = time.Now()
+		p.began = time.Now()
 	}
+}
+
+type pacedFile struct {
+	vfs.File
+	*pacer
+}
+
+func (f pacedFile) Write(p []byte) (int, error) {
+	f.pace()
 	return f.File.Write(p)
 }

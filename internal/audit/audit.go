@@ -6,7 +6,7 @@ package audit
 import (
 	"cmp"
 	"context"
-	"slices"
+	"fmt"
 	"strings"
 	"time"
 
@@ -29,14 +29,19 @@ const batchTime = 2 * time.Second
 type Audits struct {
 	router *route.Router
 	budget *budget.Budget
-	batch  *route.Method[*wire.AuditPart, *wire.AuditRows]
+	// A method asks a second replica when it is slower than usual, so each class has its own.
+	find [budget.Export + 1]*route.Method[*wire.AuditPart, *wire.AuditMatches]
+	read [budget.Export + 1]*route.Method[*wire.AuditWants, *wire.AuditRows]
 	count  *route.Method[*wire.SummaryPart, *recantpb.Summary]
 }
 
 // New registers the audit methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Audits {
 	a := &Audits{router: rt, budget: b}
-	a.batch = route.Register(rt, "audit.Batch", route.AnyReplica, a.searchGroup)
+	for _, class := range []budget.Class{budget.Query, budget.Export} {
+		a.find[class] = route.Register(rt, fmt.Sprint("audit.Find", class), route.AnyReplica, a.searchGroup)
+		a.read[class] = route.Register(rt, fmt.Sprint("audit.Read", class), route.AnyReplica, a.readRows)
+	}
 	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup)
 	return a
 }
@@ -50,10 +55,6 @@ func queryOf(req *recantpb.AuditRequest) *recantpb.AuditRequest {
 	return &recantpb.AuditRequest{
 		Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, From: req.From, To: req.To,
 	}
-}
-
-func inHistoryOrder(a, b *recantpb.Change) int {
-	return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.Key, b.Key))
 }
 
 // Page returns the next page of an audit.
@@ -83,35 +84,57 @@ func positionAfter(changes []*recantpb.Change, asOf hlc.Timestamp) cursor.Cursor
 	return cursor.Cursor{AsOf: asOf, Version: hlc.Timestamp(end.Version), Key: end.Key}
 }
 
+// match is a change's place in history.
+type match struct {
+	version uint64
+	key     string
+	group   cluster.GroupID
+}
+
+func inHistoryOrder(a, b match) int {
+	return cmp.Or(cmp.Compare(a.version, b.version), strings.Compare(a.key, b.key))
+}
+
 // search returns a page of the matches after a position and up to its cut, and whether more follow.
+// A merge has to fetch more than it keeps, and something from every group, so it does without values.
 func (a *Audits) search(
 	ctx context.Context, caller string, req *recantpb.AuditRequest, groups []cluster.GroupID, position cursor.Cursor,
 ) (changes []*recantpb.Change, more bool, err error) {
 	// Another group may have a change at the cursor's own version, so that version is searched again.
-	last := &recantpb.Change{Version: uint64(position.Version), Key: position.Key}
-	start := max(req.From, last.Version, 1) - 1
+	last := match{version: uint64(position.Version), key: position.Key}
+	start, class := max(req.From, last.version, 1)-1, budget.ClassOfPage(req.Limit)
 
 	queries, covered := queriesByGroup(a.router.Layout(), req, groups), map[cluster.GroupID]uint64{}
-	return route.Merge[*recantpb.Change]{
+	matches, more, err := route.Merge[match]{
 		Compare: inHistoryOrder,
-		Size:    (*recantpb.Change).SizeVT,
-		Fetch: func(ctx context.Context, sources []*route.Source[*recantpb.Change]) error {
+		Size:    func(m match) int { return len(m.key) },
+		Fetch: func(ctx context.Context, sources []*route.Source[match]) error {
 			reqs := map[cluster.GroupID]*wire.AuditPart{}
 			for _, s := range sources {
 				reqs[s.Group] = &wire.AuditPart{
-					Caller: caller, Class: uint32(budget.ClassOfPage(req.Limit)), Query: queries[s.Group],
-					After: max(start, covered[s.Group]), UpTo: uint64(position.AsOf), Limit: uint32(s.WantRows), MaxBytes: uint32(s.WantBytes),
+					Caller: caller, Class: uint32(class), Query: queries[s.Group],
+					After: max(start, covered[s.Group]), UpTo: uint64(position.AsOf), Limit: uint32(s.WantRows),
 				}
 			}
-			parts, err := a.batch.CallAll(ctx, reqs)
+			parts, err := a.find[class].CallAll(ctx, reqs)
 			for _, s := range sources {
 				part := parts[s.Group]
-				s.Rows = slices.DeleteFunc(part.GetChanges(), func(c *recantpb.Change) bool { return inHistoryOrder(c, last) <= 0 })
+				s.Rows = make([]match, 0, len(part.GetVersions()))
+				for i, version := range part.GetVersions() {
+					if m := (match{version, part.Keys[i], s.Group}); inHistoryOrder(m, last) > 0 {
+						s.Rows = append(s.Rows, m)
+					}
+				}
 				covered[s.Group], s.Done = part.GetCovered(), part.GetCovered() == uint64(position.AsOf)
 			}
 			return err
 		},
 	}.Page(ctx, groups, int(req.Limit))
+	if err != nil {
+		return nil, false, err
+	}
+	changes, err = a.fill(ctx, caller, req, matches)
+	return changes, more || len(changes) < len(matches), err
 }
 
 // start returns the cursor's position or, for a first page, fixes the cut.
@@ -137,7 +160,7 @@ func queriesByGroup(layout *cluster.Layout, req *recantpb.AuditRequest, groups [
 	queries := make(map[cluster.GroupID]*recantpb.AuditRequest, len(groups))
 	for _, g := range groups {
 		query := queryOf(req)
-		query.Keys, query.Before, query.Fields = nil, req.Before, req.Fields
+		query.Keys = nil
 		queries[g] = query
 	}
 	for _, key := range req.Keys {
@@ -147,7 +170,7 @@ func queriesByGroup(layout *cluster.Layout, req *recantpb.AuditRequest, groups [
 	return queries
 }
 
-func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditRows, error) {
+func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditMatches, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
 	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
@@ -155,22 +178,18 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 	job := a.budget.Start(budget.Class(req.Class), req.Caller)
 	defer job.Pause()
 	matcher := filterOf(req.Query).Compile()
-	rows, size, seen, began := &wire.AuditRows{Covered: req.UpTo}, 0, 0, time.Now()
+	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
 	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
 		if err != nil {
 			return nil, err
 		}
 		if matcher.Matches(c) {
-			row, err := rowOf(r.Store(), c, req.Query)
-			if err != nil {
-				return nil, err
-			}
-			rows.Changes, size = append(rows.Changes, row), size+row.SizeVT()
+			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, c.Key)
 		}
-		if seen++; len(rows.Changes) == int(req.Limit) || size > int(req.MaxBytes) || seen%1024 == 0 && time.Since(began) > batchTime {
-			rows.Covered = uint64(c.Version)
+		if seen++; len(found.Keys) == int(req.Limit) || seen%1024 == 0 && time.Since(began) > batchTime {
+			found.Covered = uint64(c.Version)
 			break
 		}
 	}
-	return rows, nil
+	return found, nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -17,12 +18,12 @@ const (
 )
 
 // rowOf returns a change with its value, and with what the query asks of the value before.
-func rowOf(g *store.Group, c *change.Change, query *recantpb.AuditRequest) (*recantpb.Change, error) {
+func rowOf(past *store.Past, c *change.Change, query *wire.AuditWants) (*recantpb.Change, error) {
 	if !query.Before && !query.Fields {
-		value, err := g.Value(c.Version)
+		value, err := past.Value(c.Version)
 		return c.Proto(value), err
 	}
-	before, after, err := valuesAround(g, c)
+	before, after, err := valuesAround(past, c)
 	if err != nil {
 		return nil, err
 	}
@@ -36,9 +37,9 @@ func rowOf(g *store.Group, c *change.Change, query *recantpb.AuditRequest) (*rec
 	return row, nil
 }
 
-func valuesAround(g *store.Group, c *change.Change) (before, after []byte, err error) {
-	before, errBefore := g.Value(c.Prev)
-	after, err = g.Value(c.Version)
+func valuesAround(past *store.Past, c *change.Change) (before, after []byte, err error) {
+	before, errBefore := past.Value(c.Prev)
+	after, err = past.Value(c.Version)
 	return before, after, cmp.Or(errBefore, err)
 }
 

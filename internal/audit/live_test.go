@@ -195,3 +195,26 @@ func TestTheFeedStartsWhereItIsToldAndWaits(t *testing.T) {
 		}
 	}
 }
+
+// Pages are sized by guesses from the rows before, so here the sizes change abruptly both ways.
+func TestAPageEndsWithTheRowThatPassesItsBytes(t *testing.T) {
+	c := nodetest.Start(t, 3).Dial()
+	var want []string
+	for i, size := range slices.Concat(slices.Repeat([]int{1}, 40), slices.Repeat([]int{900_000}, 22), slices.Repeat([]int{1, 3000}, 30)) {
+		want = append(want, fmt.Sprintf(`"%0*d"`, size, i))
+		write(t, c, put(fmt.Sprint("k", i), want[i]))
+	}
+	var got []string
+	var lengths []int
+	for query := (&pb.AuditRequest{Limit: 1000}); len(got) == 0 || query.Cursor != ""; {
+		page, err := c.AuditPage(t.Context(), query)
+		check(t, err)
+		for _, change := range page.Changes {
+			got = append(got, string(change.Value))
+		}
+		lengths, query.Cursor = append(lengths, len(page.Changes)), page.Cursor
+	}
+	if !slices.Equal(got, want) || !slices.Equal(lengths, []int{50, 10, 62}) {
+		t.Errorf("pages of %v rows; the values are right: %t", lengths, slices.Equal(got, want))
+	}
+}

@@ -93,9 +93,10 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	matcher, counts, covered, began := filterOf(req.Query).Compile(), newCounter(req.By), span.UpTo, time.Now()
+	past := r.Store().Past()
 	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
 		if err == nil && matcher.Matches(c) {
-			err = counts.add(r.Store(), c)
+			err = counts.add(past, c)
 		}
 		if err != nil {
 			return nil, err
@@ -126,7 +127,7 @@ func newCounter(by []string) *counter {
 }
 
 // add counts a group's next change.
-func (n *counter) add(g *store.Group, c *change.Change) error {
+func (n *counter) add(past *store.Past, c *change.Change) error {
 	n.changes++
 	if t := n.tallies[ByActor]; t != nil {
 		t.add(c.Actor, c.Version)
@@ -142,7 +143,7 @@ func (n *counter) add(g *store.Group, c *change.Change) error {
 		t.add(n.hour, c.Version)
 	}
 	if t := n.tallies[ByField]; t != nil {
-		before, after, err := valuesAround(g, c)
+		before, after, err := valuesAround(past, c)
 		if err != nil {
 			return err
 		}

@@ -225,9 +225,12 @@ func (d dice) checkScans(t testing.TB, g *Group, m model) {
 func (d dice) checkAll(t testing.TB, g *Group, m model) {
 	t.Helper()
 	var changes []change.Change
+	past := g.Past()
 	for _, c := range m.changes {
-		if got := must(g.Value(c.Version))(t); !bytes.Equal(got, c.value) || (got == nil) != (c.value == nil) {
-			t.Fatalf("Value(%v) = %q, want %q", c.Version, got, c.value)
+		for _, got := range [][]byte{must(g.Value(c.Version))(t), must(past.Value(c.Version))(t)} {
+			if !bytes.Equal(got, c.value) || (got == nil) != (c.value == nil) {
+				t.Fatalf("Value(%v) = %q, want %q", c.Version, got, c.value)
+			}
 		}
 		changes = append(changes, c.Change)
 	}

@@ -360,7 +360,7 @@ func (x *ScanRows) GetNext() string {
 	return ""
 }
 
-// AuditPart asks a group for its changes in (after, up_to] that match a query.
+// AuditPart asks a group which of its changes in (after, up_to] match a query.
 type AuditPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -369,7 +369,6 @@ type AuditPart struct {
 	After         uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
 	UpTo          uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,7 +445,148 @@ func (x *AuditPart) GetLimit() uint32 {
 	return 0
 }
 
-func (x *AuditPart) GetMaxBytes() uint32 {
+// AuditMatches has a key for each version, in ascending order.
+type AuditMatches struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []uint64               `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The group has no other match up to this version.
+	Covered       uint64 `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditMatches) Reset() {
+	*x = AuditMatches{}
+	mi := &file_internal_wire_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditMatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditMatches) ProtoMessage() {}
+
+func (x *AuditMatches) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditMatches.ProtoReflect.Descriptor instead.
+func (*AuditMatches) Descriptor() ([]byte, []int) {
+	return file_internal_wire_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AuditMatches) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *AuditMatches) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *AuditMatches) GetCovered() uint64 {
+	if x != nil {
+		return x.Covered
+	}
+	return 0
+}
+
+// AuditWants asks a group for the rows of some of its changes, in ascending order.
+type AuditWants struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Caller   string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Class    uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
+	Versions []uint64               `protobuf:"fixed64,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Before   bool                   `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	Fields   bool                   `protobuf:"varint,5,opt,name=fields,proto3" json:"fields,omitempty"`
+	// The reply ends with the row that passes this.
+	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditWants) Reset() {
+	*x = AuditWants{}
+	mi := &file_internal_wire_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditWants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditWants) ProtoMessage() {}
+
+func (x *AuditWants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditWants.ProtoReflect.Descriptor instead.
+func (*AuditWants) Descriptor() ([]byte, []int) {
+	return file_internal_wire_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditWants) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *AuditWants) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *AuditWants) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *AuditWants) GetBefore() bool {
+	if x != nil {
+		return x.Before
+	}
+	return false
+}
+
+func (x *AuditWants) GetFields() bool {
+	if x != nil {
+		return x.Fields
+	}
+	return false
+}
+
+func (x *AuditWants) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
 	}
@@ -454,17 +594,15 @@ func (x *AuditPart) GetMaxBytes() uint32 {
 }
 
 type AuditRows struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Changes []*recantpb.Change     `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	// The group has no other match up to this version.
-	Covered       uint64 `protobuf:"fixed64,2,opt,name=covered,proto3" json:"covered,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*recantpb.Change     `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRows) Reset() {
 	*x = AuditRows{}
-	mi := &file_internal_wire_records_proto_msgTypes[5]
+	mi := &file_internal_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +614,7 @@ func (x *AuditRows) String() string {
 func (*AuditRows) ProtoMessage() {}
 
 func (x *AuditRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_records_proto_msgTypes[5]
+	mi := &file_internal_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +627,7 @@ func (x *AuditRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRows.ProtoReflect.Descriptor instead.
 func (*AuditRows) Descriptor() ([]byte, []int) {
-	return file_internal_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditRows) GetChanges() []*recantpb.Change {
@@ -497,13 +635,6 @@ func (x *AuditRows) GetChanges() []*recantpb.Change {
 		return x.Changes
 	}
 	return nil
-}
-
-func (x *AuditRows) GetCovered() uint64 {
-	if x != nil {
-		return x.Covered
-	}
-	return 0
 }
 
 // SummaryPart asks a group to count its changes in (after, up_to] that match a query.
@@ -520,7 +651,7 @@ type SummaryPart struct {
 
 func (x *SummaryPart) Reset() {
 	*x = SummaryPart{}
-	mi := &file_internal_wire_records_proto_msgTypes[6]
+	mi := &file_internal_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +663,7 @@ func (x *SummaryPart) String() string {
 func (*SummaryPart) ProtoMessage() {}
 
 func (x *SummaryPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_records_proto_msgTypes[6]
+	mi := &file_internal_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +676,7 @@ func (x *SummaryPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryPart.ProtoReflect.Descriptor instead.
 func (*SummaryPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SummaryPart) GetCaller() string {
@@ -615,18 +746,28 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\"K\n" +
 	"\bScanRows\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xc6\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xa9\x01\n" +
 	"\tAuditPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x17.recant.v1.AuditRequestR\x05query\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x05 \x01(\x06R\x04upTo\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\"R\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"X\n" +
+	"\fAuditMatches\x12\x1a\n" +
+	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
+	"\acovered\x18\x03 \x01(\x06R\acovered\"\xa3\x01\n" +
+	"\n" +
+	"AuditWants\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
+	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x06R\bversions\x12\x16\n" +
+	"\x06before\x18\x04 \x01(\bR\x06before\x12\x16\n" +
+	"\x06fields\x18\x05 \x01(\bR\x06fields\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"8\n" +
 	"\tAuditRows\x12+\n" +
-	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\x06R\acovered\"\x8f\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\"\x8f\x01\n" +
 	"\vSummaryPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x17.recant.v1.AuditRequestR\x05query\x12\x0e\n" +
@@ -646,26 +787,28 @@ func file_internal_wire_records_proto_rawDescGZIP() []byte {
 	return file_internal_wire_records_proto_rawDescData
 }
 
-var file_internal_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_records_proto_goTypes = []any{
 	(*Writes)(nil),                // 0: recant.wire.Writes
 	(*Reads)(nil),                 // 1: recant.wire.Reads
 	(*ScanPart)(nil),              // 2: recant.wire.ScanPart
 	(*ScanRows)(nil),              // 3: recant.wire.ScanRows
 	(*AuditPart)(nil),             // 4: recant.wire.AuditPart
-	(*AuditRows)(nil),             // 5: recant.wire.AuditRows
-	(*SummaryPart)(nil),           // 6: recant.wire.SummaryPart
-	(*recantpb.Write)(nil),        // 7: recant.v1.Write
-	(*recantpb.Record)(nil),       // 8: recant.v1.Record
-	(*recantpb.AuditRequest)(nil), // 9: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),       // 10: recant.v1.Change
+	(*AuditMatches)(nil),          // 5: recant.wire.AuditMatches
+	(*AuditWants)(nil),            // 6: recant.wire.AuditWants
+	(*AuditRows)(nil),             // 7: recant.wire.AuditRows
+	(*SummaryPart)(nil),           // 8: recant.wire.SummaryPart
+	(*recantpb.Write)(nil),        // 9: recant.v1.Write
+	(*recantpb.Record)(nil),       // 10: recant.v1.Record
+	(*recantpb.AuditRequest)(nil), // 11: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),       // 12: recant.v1.Change
 }
 var file_internal_wire_records_proto_depIdxs = []int32{
-	7,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
-	8,  // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	9,  // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	10, // 3: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	9,  // 4: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	9,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
+	10, // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	11, // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	12, // 3: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	11, // 4: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -684,7 +827,7 @@ func file_internal_wire_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_records_proto_rawDesc), len(file_internal_wire_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

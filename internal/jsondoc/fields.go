@@ -42,6 +42,10 @@ func walkFields(path []string, before, after []byte, yield func(FieldChange) boo
 	inBefore, inAfter := 1, 1
 	for before[inBefore] != '}' && after[inAfter] != '}' {
 		was, nextBefore := memberAt(before, inBefore)
+		if text := before[inBefore:nextBefore]; text[len(text)-1] == ',' && bytes.HasPrefix(after[inAfter:], text) {
+			inBefore, inAfter = nextBefore, inAfter+len(text) // comparing is far quicker than scanning
+			continue
+		}
 		is, nextAfter := memberAt(after, inAfter)
 		if !bytes.Equal(was.name, is.name) {
 			break
@@ -49,7 +53,9 @@ func walkFields(path []string, before, after []byte, yield func(FieldChange) boo
 		if !bytes.Equal(was.value, is.value) && !walkFields(append(path, string(was.name)), was.value, is.value, yield) {
 			return false
 		}
-		inBefore, inAfter = nextBefore, nextAfter
+		if inBefore, inAfter = nextBefore, nextAfter; bytes.Equal(before[inBefore:], after[inAfter:]) {
+			return true
+		}
 	}
 	unmatched := maps.Collect(membersFrom(after, inAfter))
 	for name, value := range membersFrom(before, inBefore) {

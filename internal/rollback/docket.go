@@ -91,7 +91,7 @@ func (s *Rollbacks) openDocket(ctx context.Context, r *replica.Replica, scope *p
 	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
-	e := examiner{ctx, s.budget.Start(class, scope.GetCaller()), r.Store(), targetSet(scope.GetTargets())}
+	e := newExaminer(ctx, s.budget.Start(class, scope.GetCaller()), r.Store(), scope.GetTargets())
 	defer e.job.Pause()
 	return &docket{e, h, scope.GetPass(), asOf, review.NewFilter(scope.GetFilter())}, h.heads.Advance(asOf, e.changes)
 }

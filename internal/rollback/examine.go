@@ -21,7 +21,12 @@ type examiner struct {
 	ctx     context.Context
 	job     *budget.Job
 	group   *store.Group
+	past    *store.Past
 	targets *target.Set
+}
+
+func newExaminer(ctx context.Context, job *budget.Job, g *store.Group, targets *pb.Targets) examiner {
+	return examiner{ctx, job, g, g.Past(), targetSet(targets)}
 }
 
 func (e examiner) Change(version hlc.Timestamp) (*change.Change, error) {
@@ -35,7 +40,7 @@ func (e examiner) Value(version hlc.Timestamp) ([]byte, error) {
 	if err := e.job.Step(e.ctx); err != nil {
 		return nil, err
 	}
-	return e.group.Value(version)
+	return e.past.Value(version)
 }
 
 func (e examiner) changes(r store.Range) iter.Seq2[*change.Change, error] {
@@ -81,7 +86,7 @@ func (s *Rollbacks) handleExamine(ctx context.Context, r *replica.Replica, req *
 	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
-	e := examiner{ctx, job, r.Store(), targetSet(req.GetTargets())}
+	e := newExaminer(ctx, job, r.Store(), req.GetTargets())
 	found, err := e.examine(caseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package rollback
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,6 +27,8 @@ type marks struct {
 	// byRollback has no empty map. Keys are hashed to 64 bits: with a million marks, one key in
 	// 10^13 would be marked wrongly.
 	byRollback map[string]map[uint64]mark
+	// open has the marks in byRollback that are filedOpen.
+	open openKeys
 }
 
 type mark struct {
@@ -58,12 +59,18 @@ func (m *marks) set(id string, asOf hlc.Timestamp, kind markKind, keys ...string
 		m.byRollback[id] = held
 	}
 	for _, key := range keys {
-		switch hash := xxhash.Sum64String(key); {
-		case held[hash].asOf > asOf:
+		hash := xxhash.Sum64String(key)
+		was := held[hash]
+		switch {
+		case was.asOf > asOf:
+			continue
 		case kind == filedClosed:
 			delete(held, hash)
 		default:
 			held[hash] = mark{asOf, kind}
+		}
+		if (was.kind == filedOpen) != (kind == filedOpen) {
+			m.open.toggle(hash, id)
 		}
 	}
 	if len(held) == 0 {
@@ -74,13 +81,11 @@ func (m *marks) set(id string, asOf hlc.Timestamp, kind markKind, keys ...string
 func (m *marks) annotate(records []*recantpb.Record) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for id, held := range m.byRollback {
-		for _, r := range records {
-			if held[xxhash.Sum64String(r.GetKey())].kind == filedOpen {
-				r.OpenConflicts = append(r.OpenConflicts, id)
-				slices.Sort(r.OpenConflicts)
-			}
-		}
+	if len(m.open.listOf) == 0 {
+		return
+	}
+	for _, r := range records {
+		r.OpenConflicts = m.open.rollbacksOf(xxhash.Sum64String(r.GetKey()))
 	}
 }
 

@@ -2,6 +2,8 @@ package rollback
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -28,8 +30,31 @@ func TestMarksIgnoreOlderNews(t *testing.T) {
 			t.Errorf("after step %d the records are %v", i, records)
 		}
 	}
-	if len(m.byRollback) != 0 {
+	if len(m.byRollback) != 0 || len(m.open.listOf) != 0 {
 		t.Errorf("with nothing open, reads still look in %v", m.byRollback)
+	}
+}
+
+func TestAKeyIsMarkedWithEachRollbackInWhichItIsOpen(t *testing.T) {
+	m, rng, ids := newMarks(), rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c"}
+	const keys = 500
+	var isOpen [keys][3]bool
+	for step := range 20_000 {
+		k, id, kind := rng.IntN(keys), rng.IntN(len(ids)), markKind(rng.IntN(3))
+		m.set(ids[id], hlc.Timestamp(step), kind, fmt.Sprint(k))
+		isOpen[k][id] = kind == filedOpen
+
+		k = rng.IntN(keys)
+		var want []string
+		for i, id := range ids {
+			if isOpen[k][i] {
+				want = append(want, id)
+			}
+		}
+		records := []*recantpb.Record{{Key: fmt.Sprint(k)}}
+		if m.annotate(records); !slices.Equal(records[0].OpenConflicts, want) {
+			t.Fatalf("after step %d, got %v, want %v", step, records[0], want)
+		}
 	}
 }
 

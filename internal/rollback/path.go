@@ -90,7 +90,7 @@ func (s *Rollbacks) handleRetrace(ctx context.Context, r *replica.Replica, req *
 	if err := s.rt.Reach(ctx, r, version); err != nil {
 		return nil, err
 	}
-	e := examiner{ctx, s.budget.Start(budget.Query, req.GetCaller()), r.Store(), targetSet(req.GetTargets())}
+	e := newExaminer(ctx, s.budget.Start(budget.Query, req.GetCaller()), r.Store(), req.GetTargets())
 	defer e.job.Pause()
 	c, err := e.Change(version)
 	if errors.Is(err, store.ErrNoVersion) || err == nil && c.Key != req.GetRef().GetKey() {

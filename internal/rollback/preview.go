@@ -104,7 +104,7 @@ func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *p
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	e := examiner{ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), targetSet(req.GetTargets())}
+	e := newExaminer(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), req.GetTargets())
 	defer e.job.Pause()
 	var after hlc.Timestamp
 	var err error

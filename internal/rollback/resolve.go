@@ -157,7 +157,7 @@ func (s *Rollbacks) planResolve(ctx context.Context, g *store.Group, req *pb.Res
 	}
 	job := s.budget.Start(budget.Query, examine.GetCaller())
 	defer job.Pause()
-	e := examiner{ctx, job, g, targetSet(examine.GetTargets())}
+	e := newExaminer(ctx, job, g, examine.GetTargets())
 	planned, noMerge, err := e.plan(caseOf(examine.GetEntry(), head), asked.GetAction(), asked.GetValue())
 	if err != nil {
 		return nil, beforeWriting(err)

@@ -145,9 +145,14 @@ func (c *courier) catchUp(ctx context.Context) error {
 func (c *courier) deliver(ctx context.Context, span store.Range, t touched) error {
 	job := c.home.budget.Start(budget.Export, c.pass.GetId())
 	defer job.Pause()
-	reqs, rows := map[cluster.GroupID]*pb.FileRequest{}, 0
+	// Where a round ends depends on the span alone, as trace.PackCopies requires.
+	reqs, rows, large := map[cluster.GroupID]*pb.FileRequest{}, 0, false
 	send := func() error {
 		job.Pause()
+		large = large || rows >= roundRows
+		for _, req := range reqs {
+			req.Large = large
+		}
 		_, err := c.home.file.CallAll(ctx, reqs)
 		reqs, rows = map[cluster.GroupID]*pb.FileRequest{}, 0
 		return err
@@ -165,7 +170,7 @@ func (c *courier) deliver(ctx context.Context, span store.Range, t touched) erro
 		if copies := h.CopyAfter(span.After); len(copies) > 0 {
 			g := c.home.rt.Layout().GroupOf(h.Key)
 			if reqs[g] == nil {
-				reqs[g] = &pb.FileRequest{Pass: c.pass, Through: uint64(span.UpTo)}
+				reqs[g] = &pb.FileRequest{Pass: c.pass, After: uint64(span.After), Through: uint64(span.UpTo)}
 			}
 			enclose(reqs[g], h, copies)
 			rows += len(copies)

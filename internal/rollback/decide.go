@@ -27,7 +27,6 @@ const (
 )
 
 var (
-	errFenced     = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the rollback has been paused or cancelled")
 	errSuperseded = errors.New("another call has decided this chunk")
 	errOutrun     = errors.New("too many racing changes to judge under the lock")
 )
@@ -187,12 +186,8 @@ func (w *worker) prejudge(ctx context.Context) error {
 
 // recheck returns the stored tally if the chunk is still wanted and still the next one.
 func (w *worker) recheck(sw *store.Writer) (*pb.Tally, error) {
-	fence, err := readVersion(sw, fenceRow(w.req.GetPass().GetId()))
-	if err != nil {
+	if err := passFence(sw, w.req.GetPass().GetId(), hlc.Timestamp(w.req.GetOrder())); err != nil {
 		return nil, err
-	}
-	if fence > hlc.Timestamp(w.req.GetOrder()) {
-		return nil, errFenced
 	}
 	stored, err := readTally(sw, w.req.GetPass())
 	if err == nil && (stored.GetDone() || stored.GetCursor() != w.tally.GetCursor()) {
@@ -209,8 +204,7 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		}
 		return sw.Change(version)
 	}
-	sw.Raise(hlc.Timestamp(w.req.GetOrder())) // reverts sort after the change that ordered them
-	pass, decisions := w.req.GetPass(), &pb.Decisions{Reverted: make([]string, 0, len(w.cases))}
+	pass, decisions := w.req.GetPass(), &pb.Decisions{}
 	for _, c := range w.cases {
 		head, err := sw.VersionAt(c.Key, hlc.Max)
 		if err != nil {
@@ -223,8 +217,9 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		switch {
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_REVERTED:
 			tally.Reverted++
-			decisions.Reverted = append(decisions.Reverted, c.Key)
-			if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
+			if pass.GetDry() {
+				decisions.Reverted = append(decisions.Reverted, c.Key)
+			} else if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
 				return err
 			}
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
@@ -247,9 +242,6 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 }
 
 func (w *worker) revert(sw *store.Writer, key string, restores hlc.Timestamp) error {
-	if w.req.GetPass().GetDry() {
-		return nil
-	}
 	return sw.Append(&change.Change{
 		Key: key, Op: change.Revert, Restores: restores, Rollback: w.req.GetPass().GetId(),
 		Actor: w.req.GetAuthor().GetActor(), Via: w.req.GetAuthor().GetVia(), Reason: w.req.GetReason(),

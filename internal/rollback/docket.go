@@ -47,8 +47,14 @@ func (s *Rollbacks) handleFile(ctx context.Context, r *replica.Replica, req *pb.
 	for i := range rows {
 		rows[i] = store.Row{Key: string(req.GetRowKeys()[i]), Value: req.GetRowValues()[i]}
 	}
+	docket := rowSpace{r, docketRows(p)}
+	if req.GetLarge() {
+		if rows, err = trace.PackCopies(docket, store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: through}, rows); err != nil {
+			return nil, err
+		}
+	}
 	if p.GetDry() {
-		return &pb.Stamp{}, rowSpace{r, docketRows(p)}.Save(ctx, rows)
+		return &pb.Stamp{}, docket.Save(ctx, rows)
 	}
 	select {
 	case <-h.marks.loaded:
@@ -60,7 +66,7 @@ func (s *Rollbacks) handleFile(ctx context.Context, r *replica.Replica, req *pb.
 	if err := obey(ctx, r, docketIndex+p.GetId(), through, func(*store.Writer) {}); err != nil {
 		return nil, err
 	}
-	if err := (rowSpace{r, docketRows(p)}).Save(ctx, rows); err != nil {
+	if err := docket.Save(ctx, rows); err != nil {
 		return nil, err
 	}
 	h.marks.set(p.GetId(), through, filedOpen, req.GetOpen()...)
@@ -110,9 +116,8 @@ func (d *docket) keys(from string) iter.Seq2[*trace.History, error] {
 	}
 }
 
-func (d *docket) caseOf(h *trace.History, c *recantpb.Conflict) (review.Case, error) {
-	head, err := d.home.heads.At(h.Key, d.asOf, d.group.VersionAt)
-	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.asOf), Flagged: h.Flagged(d.asOf)}, err
+func (d *docket) caseAt(h *trace.History, c *recantpb.Conflict, head hlc.Timestamp) review.Case {
+	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.asOf), Flagged: h.Flagged(d.asOf)}
 }
 
 // admit returns the key's conflict if it passes the filter, and otherwise nil. The profile is
@@ -133,10 +138,11 @@ func (d *docket) admit(h *trace.History, withProfile bool) (*recantpb.Conflict, 
 }
 
 func (d *docket) profile(h *trace.History, conflict *recantpb.Conflict) (*review.Profile, error) {
-	c, err := d.caseOf(h, conflict)
+	head, err := d.home.heads.At(h.Key, d.asOf, d.group.VersionAt)
 	if err != nil {
 		return nil, err
 	}
+	c := d.caseAt(h, conflict, head)
 	if p := d.home.profiles.Get(d.pass.GetId(), c); p != nil {
 		return p, nil
 	}

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The names of the rows in store.Rollbacks. They are stored.
@@ -43,10 +45,10 @@ const docketIndex = "docket/"
 // settledRow holds a resolution's pb.Settled, in each group.
 func settledRow(job string) string { return job + "/t" }
 
-// skipRows, followed by a key, holds its recantpb.SkipReason in one byte.
+// skipRows, followed by the last key that a chunk skipped, holds that chunk's pb.Skips.
 func skipRows(job string) string { return job + "/s" }
 
-// fenceRow holds the version of a rollback's or a resolution's record that last paused or cancelled it.
+// fenceRow holds the newest version of a rollback's or a resolution's record that the group has acted on.
 func fenceRow(id string) string { return id + "/f" }
 
 // suspensionRow holds the version of the suspension's record that the group last obeyed.
@@ -84,11 +86,28 @@ func obey(ctx context.Context, r *replica.Replica, row string, order hlc.Timesta
 		if obeyed, err := readVersion(w, row); err != nil || obeyed >= order {
 			return err
 		}
-		w.Raise(order)
-		w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(order)))
+		noteOrder(w, row, order)
 		also(w)
 		return nil
 	})
+}
+
+var errFenced = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the rollback has been paused or cancelled")
+
+// passFence refuses work that a newer order has overtaken, and otherwise puts what follows in the
+// fragment above the order. Writing the row each time keeps it in memory, so that the next chunk
+// does not search the disk for it under the write lock.
+func passFence(w *store.Writer, id string, order hlc.Timestamp) error {
+	if fence, err := readVersion(w, fenceRow(id)); err != nil || fence > order {
+		return cmp.Or[error](err, errFenced)
+	}
+	noteOrder(w, fenceRow(id), order)
+	return nil
+}
+
+func noteOrder(w *store.Writer, row string, order hlc.Timestamp) {
+	w.Raise(order)
+	w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(order)))
 }
 
 // rowSpace is the rows under one prefix, as a trace.Rows.

@@ -81,11 +81,12 @@ func (w *settler) gather(h *trace.History) error {
 	if conflict == nil {
 		return err
 	}
-	c, err := w.caseOf(h, conflict)
-	if err != nil {
+	head, err := w.group.VersionAt(h.Key, hlc.Max)
+	if err != nil || head > w.asOf {
+		w.resolves = append(w.resolves, &resolve{key: h.Key}) // it replaces no version, and so will be skipped
 		return err
 	}
-	planned, noMerge, err := w.plan(c, w.req.GetAction(), nil)
+	planned, noMerge, err := w.plan(w.caseAt(h, conflict, head), w.req.GetAction(), nil)
 	if err != nil {
 		return err
 	}
@@ -123,14 +124,12 @@ func (w *settler) commit(next string) error {
 
 // recheck returns the stored progress if the chunk is still wanted and still the next one.
 func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
-	fence, fenceErr := readVersion(sw, fenceRow(w.req.GetJob()))
+	fenceErr := passFence(sw, w.req.GetJob(), hlc.Timestamp(w.req.GetOrder()))
 	stored, storedErr := readSettled(sw, w.req.GetJob())
 	suspended, err := records.CheckSuspension(sw, w.req.GetAuthor().GetActor(), w.req.GetAuthor().GetVia())
 	switch err := cmp.Or(fenceErr, storedErr, err); {
 	case err != nil:
 		return nil, err
-	case fence > hlc.Timestamp(w.req.GetOrder()):
-		return nil, errFenced
 	case stored.GetDone() || stored.GetNext() != w.settled.GetNext():
 		return nil, errSuperseded
 	case suspended != nil && !w.req.GetDry():
@@ -141,8 +140,7 @@ func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
 
 // write resolves or skips each key of the chunk, and returns those that it wrote to.
 func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []string, err error) {
-	sw.Raise(hlc.Timestamp(w.req.GetOrder()))
-	by, skips := w.req.GetAuthor(), skipRows(w.req.GetJob())
+	by, skips := w.req.GetAuthor(), &pb.Skips{}
 	labels := change.Change{Rollback: w.pass.GetId(), Run: w.req.GetJob(), Actor: by.GetActor(), Via: by.GetVia(), Reason: w.req.GetReason()}
 	for _, r := range w.resolves {
 		switch head, err := sw.VersionAt(r.key, hlc.Max); {
@@ -150,10 +148,10 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 			return nil, err
 		case head != r.replaces:
 			settled.Changed++
-			sw.SetRow(store.Rollbacks, skips+r.key, []byte{byte(recantpb.SkipReason_SKIP_REASON_CHANGED)})
+			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_CHANGED})
 		case w.unmergeable[r.key]:
 			settled.NotMergeable++
-			sw.SetRow(store.Rollbacks, skips+r.key, []byte{byte(recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE)})
+			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE})
 		case w.req.GetDry():
 			settled.Resolved++
 		default:
@@ -164,7 +162,10 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 			resolved = append(resolved, r.key)
 		}
 	}
-	return resolved, nil
+	if n := len(skips.GetKeys()); n > 0 {
+		err = setMessage(sw, skipRows(w.req.GetJob())+skips.GetKeys()[n-1].GetKey(), skips)
+	}
+	return resolved, err
 }
 
 func readSettled(rows rowReader, job string) (*pb.Settled, error) {
@@ -213,14 +214,19 @@ func (s *Rollbacks) handleSkips(ctx context.Context, r *replica.Replica, req *pb
 	defer job.Pause()
 	resp := &pb.SkipsResponse{}
 	for row, err := range (rowSpace{r, skipRows(req.GetJob())}).Scan("", req.GetFrom()) {
-		if err := cmp.Or(err, job.Step(ctx)); err != nil {
+		skips := &pb.Skips{}
+		if err := cmp.Or(err, job.Step(ctx), skips.UnmarshalVT(row.Value)); err != nil {
 			return nil, err
 		}
-		if len(resp.Skipped) == int(req.GetLimit()) {
-			resp.Next = row.Key
-			break
+		for _, skip := range skips.GetKeys() {
+			if len(resp.Skipped) == int(req.GetLimit()) {
+				resp.Next = skip.GetKey()
+				return resp, nil
+			}
+			if skip.GetKey() >= req.GetFrom() {
+				resp.Skipped = append(resp.Skipped, skip)
+			}
 		}
-		resp.Skipped = append(resp.Skipped, &recantpb.Skip{Key: row.Key, Reason: recantpb.SkipReason(row.Value[0])})
 	}
 	return resp, nil
 }

@@ -178,8 +178,11 @@ type FileRequest struct {
 	RowKeys   [][]byte               `protobuf:"bytes,3,rep,name=row_keys,json=rowKeys,proto3" json:"row_keys,omitempty"`
 	RowValues [][]byte               `protobuf:"bytes,4,rep,name=row_values,json=rowValues,proto3" json:"row_values,omitempty"`
 	// The keys whose rows these are, by whether they have an open conflict as of `through`.
-	Open          []string `protobuf:"bytes,5,rep,name=open,proto3" json:"open,omitempty"`
-	Closed        []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
+	Open   []string `protobuf:"bytes,5,rep,name=open,proto3" json:"open,omitempty"`
+	Closed []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
+	// The delivery covers (after, through]. It takes several requests if it is large.
+	After         uint64 `protobuf:"fixed64,7,opt,name=after,proto3" json:"after,omitempty"`
+	Large         bool   `protobuf:"varint,8,opt,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +257,20 @@ func (x *FileRequest) GetClosed() []string {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *FileRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FileRequest) GetLarge() bool {
+	if x != nil {
+		return x.Large
+	}
+	return false
 }
 
 // Scope is the conflicts that pass a filter at one moment, up to which the dockets have been filed.
@@ -696,6 +713,51 @@ func (x *SettledRequest) GetFence() uint64 {
 	return 0
 }
 
+// Skips are the keys that one chunk skipped, in order.
+type Skips struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*recantpb.Skip       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skips) Reset() {
+	*x = Skips{}
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skips) ProtoMessage() {}
+
+func (x *Skips) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skips.ProtoReflect.Descriptor instead.
+func (*Skips) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Skips) GetKeys() []*recantpb.Skip {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type SkipsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -707,7 +769,7 @@ type SkipsRequest struct {
 
 func (x *SkipsRequest) Reset() {
 	*x = SkipsRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +781,7 @@ func (x *SkipsRequest) String() string {
 func (*SkipsRequest) ProtoMessage() {}
 
 func (x *SkipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +794,7 @@ func (x *SkipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipsRequest.ProtoReflect.Descriptor instead.
 func (*SkipsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SkipsRequest) GetJob() string {
@@ -766,7 +828,7 @@ type SkipsResponse struct {
 
 func (x *SkipsResponse) Reset() {
 	*x = SkipsResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +840,7 @@ func (x *SkipsResponse) String() string {
 func (*SkipsResponse) ProtoMessage() {}
 
 func (x *SkipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +853,7 @@ func (x *SkipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipsResponse.ProtoReflect.Descriptor instead.
 func (*SkipsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SkipsResponse) GetSkipped() []*recantpb.Skip {
@@ -819,7 +881,7 @@ type TaintRequest struct {
 
 func (x *TaintRequest) Reset() {
 	*x = TaintRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +893,7 @@ func (x *TaintRequest) String() string {
 func (*TaintRequest) ProtoMessage() {}
 
 func (x *TaintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +906,7 @@ func (x *TaintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintRequest.ProtoReflect.Descriptor instead.
 func (*TaintRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaintRequest) GetPass() *Pass {
@@ -878,7 +940,7 @@ type TaintResponse struct {
 
 func (x *TaintResponse) Reset() {
 	*x = TaintResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +952,7 @@ func (x *TaintResponse) String() string {
 func (*TaintResponse) ProtoMessage() {}
 
 func (x *TaintResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +965,7 @@ func (x *TaintResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintResponse.ProtoReflect.Descriptor instead.
 func (*TaintResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaintResponse) GetSince() []uint64 {
@@ -925,7 +987,7 @@ type RetraceRequest struct {
 
 func (x *RetraceRequest) Reset() {
 	*x = RetraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +999,7 @@ func (x *RetraceRequest) String() string {
 func (*RetraceRequest) ProtoMessage() {}
 
 func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1012,7 @@ func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceRequest.ProtoReflect.Descriptor instead.
 func (*RetraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetraceRequest) GetTargets() *Targets {
@@ -993,7 +1055,7 @@ type RetraceResponse struct {
 
 func (x *RetraceResponse) Reset() {
 	*x = RetraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1067,7 @@ func (x *RetraceResponse) String() string {
 func (*RetraceResponse) ProtoMessage() {}
 
 func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1080,7 @@ func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceResponse.ProtoReflect.Descriptor instead.
 func (*RetraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetraceResponse) GetStep() *recantpb.PathStep {
@@ -1049,7 +1111,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1123,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1136,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SampleRequest) GetPass() *Pass {
@@ -1124,7 +1186,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1198,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1211,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SampleResponse) GetSamples() []*recantpb.Sample {
@@ -1196,7 +1258,7 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\aexamine\x18\x02 \x01(\v2\x1f.recant.rollback.ExamineRequestR\aexamine\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xb8\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xe4\x01\n" +
 	"\vFileRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x19\n" +
@@ -1204,7 +1266,9 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\n" +
 	"row_values\x18\x04 \x03(\fR\trowValues\x12\x12\n" +
 	"\x04open\x18\x05 \x03(\tR\x04open\x12\x16\n" +
-	"\x06closed\x18\x06 \x03(\tR\x06closed\"\xc6\x01\n" +
+	"\x06closed\x18\x06 \x03(\tR\x06closed\x12\x14\n" +
+	"\x05after\x18\a \x01(\x06R\x05after\x12\x14\n" +
+	"\x05large\x18\b \x01(\bR\x05large\"\xc6\x01\n" +
 	"\x05Scope\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
@@ -1238,7 +1302,9 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\rnot_mergeable\x18\x06 \x01(\x04R\fnotMergeable\"8\n" +
 	"\x0eSettledRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x06R\x05fence\"J\n" +
+	"\x05fence\x18\x02 \x01(\x06R\x05fence\",\n" +
+	"\x05Skips\x12#\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.recant.v1.SkipR\x04keys\"J\n" +
 	"\fSkipsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
@@ -1287,7 +1353,7 @@ func file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP() []byte {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescData
 }
 
-var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*ExamineRequest)(nil),          // 0: recant.rollback.ExamineRequest
 	(*ResolveOneRequest)(nil),       // 1: recant.rollback.ResolveOneRequest
@@ -1298,63 +1364,65 @@ var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*SettleRequest)(nil),           // 6: recant.rollback.SettleRequest
 	(*Settled)(nil),                 // 7: recant.rollback.Settled
 	(*SettledRequest)(nil),          // 8: recant.rollback.SettledRequest
-	(*SkipsRequest)(nil),            // 9: recant.rollback.SkipsRequest
-	(*SkipsResponse)(nil),           // 10: recant.rollback.SkipsResponse
-	(*TaintRequest)(nil),            // 11: recant.rollback.TaintRequest
-	(*TaintResponse)(nil),           // 12: recant.rollback.TaintResponse
-	(*RetraceRequest)(nil),          // 13: recant.rollback.RetraceRequest
-	(*RetraceResponse)(nil),         // 14: recant.rollback.RetraceResponse
-	(*SampleRequest)(nil),           // 15: recant.rollback.SampleRequest
-	(*SampleResponse)(nil),          // 16: recant.rollback.SampleResponse
-	nil,                             // 17: recant.rollback.SampleResponse.FieldsEntry
-	(*Targets)(nil),                 // 18: recant.rollback.Targets
-	(*ConflictResponse)(nil),        // 19: recant.rollback.ConflictResponse
-	(*recantpb.ResolveRequest)(nil), // 20: recant.v1.ResolveRequest
-	(*Author)(nil),                  // 21: recant.rollback.Author
-	(*Pass)(nil),                    // 22: recant.rollback.Pass
-	(*recantpb.ConflictFilter)(nil), // 23: recant.v1.ConflictFilter
-	(recantpb.Facet)(0),             // 24: recant.v1.Facet
-	(*recantpb.Conflict)(nil),       // 25: recant.v1.Conflict
-	(*recantpb.ConflictGroup)(nil),  // 26: recant.v1.ConflictGroup
-	(recantpb.ResolveAction)(0),     // 27: recant.v1.ResolveAction
-	(*recantpb.Skip)(nil),           // 28: recant.v1.Skip
-	(*recantpb.Ref)(nil),            // 29: recant.v1.Ref
-	(*recantpb.PathStep)(nil),       // 30: recant.v1.PathStep
-	(*recantpb.Sample)(nil),         // 31: recant.v1.Sample
+	(*Skips)(nil),                   // 9: recant.rollback.Skips
+	(*SkipsRequest)(nil),            // 10: recant.rollback.SkipsRequest
+	(*SkipsResponse)(nil),           // 11: recant.rollback.SkipsResponse
+	(*TaintRequest)(nil),            // 12: recant.rollback.TaintRequest
+	(*TaintResponse)(nil),           // 13: recant.rollback.TaintResponse
+	(*RetraceRequest)(nil),          // 14: recant.rollback.RetraceRequest
+	(*RetraceResponse)(nil),         // 15: recant.rollback.RetraceResponse
+	(*SampleRequest)(nil),           // 16: recant.rollback.SampleRequest
+	(*SampleResponse)(nil),          // 17: recant.rollback.SampleResponse
+	nil,                             // 18: recant.rollback.SampleResponse.FieldsEntry
+	(*Targets)(nil),                 // 19: recant.rollback.Targets
+	(*ConflictResponse)(nil),        // 20: recant.rollback.ConflictResponse
+	(*recantpb.ResolveRequest)(nil), // 21: recant.v1.ResolveRequest
+	(*Author)(nil),                  // 22: recant.rollback.Author
+	(*Pass)(nil),                    // 23: recant.rollback.Pass
+	(*recantpb.ConflictFilter)(nil), // 24: recant.v1.ConflictFilter
+	(recantpb.Facet)(0),             // 25: recant.v1.Facet
+	(*recantpb.Conflict)(nil),       // 26: recant.v1.Conflict
+	(*recantpb.ConflictGroup)(nil),  // 27: recant.v1.ConflictGroup
+	(recantpb.ResolveAction)(0),     // 28: recant.v1.ResolveAction
+	(*recantpb.Skip)(nil),           // 29: recant.v1.Skip
+	(*recantpb.Ref)(nil),            // 30: recant.v1.Ref
+	(*recantpb.PathStep)(nil),       // 31: recant.v1.PathStep
+	(*recantpb.Sample)(nil),         // 32: recant.v1.Sample
 }
 var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
-	18, // 0: recant.rollback.ExamineRequest.targets:type_name -> recant.rollback.Targets
-	19, // 1: recant.rollback.ExamineRequest.entry:type_name -> recant.rollback.ConflictResponse
-	20, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
+	19, // 0: recant.rollback.ExamineRequest.targets:type_name -> recant.rollback.Targets
+	20, // 1: recant.rollback.ExamineRequest.entry:type_name -> recant.rollback.ConflictResponse
+	21, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
 	0,  // 3: recant.rollback.ResolveOneRequest.examine:type_name -> recant.rollback.ExamineRequest
-	21, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
-	22, // 5: recant.rollback.FileRequest.pass:type_name -> recant.rollback.Pass
-	22, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
-	18, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
-	23, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
+	22, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
+	23, // 5: recant.rollback.FileRequest.pass:type_name -> recant.rollback.Pass
+	23, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
+	19, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
+	24, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
 	3,  // 9: recant.rollback.SurveyRequest.scope:type_name -> recant.rollback.Scope
-	24, // 10: recant.rollback.SurveyRequest.by:type_name -> recant.v1.Facet
-	25, // 11: recant.rollback.SurveyResponse.conflicts:type_name -> recant.v1.Conflict
-	26, // 12: recant.rollback.SurveyResponse.groups:type_name -> recant.v1.ConflictGroup
+	25, // 10: recant.rollback.SurveyRequest.by:type_name -> recant.v1.Facet
+	26, // 11: recant.rollback.SurveyResponse.conflicts:type_name -> recant.v1.Conflict
+	27, // 12: recant.rollback.SurveyResponse.groups:type_name -> recant.v1.ConflictGroup
 	3,  // 13: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
-	27, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
-	21, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
-	28, // 16: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
-	22, // 17: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
-	29, // 18: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
-	18, // 19: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
-	29, // 20: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
-	30, // 21: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
-	29, // 22: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
-	22, // 23: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
-	18, // 24: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
-	31, // 25: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
-	17, // 26: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
+	22, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
+	29, // 16: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
+	29, // 17: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
+	23, // 18: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
+	30, // 19: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
+	19, // 20: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
+	30, // 21: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
+	31, // 22: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
+	30, // 23: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
+	23, // 24: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
+	19, // 25: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
+	32, // 26: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
+	18, // 27: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_resolve_proto_init() }
@@ -1369,7 +1437,7 @@ func file_internal_rollback_rollbackpb_resolve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_resolve_proto_rawDesc), len(file_internal_rollback_rollbackpb_resolve_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

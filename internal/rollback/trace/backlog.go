@@ -85,17 +85,18 @@ func (b *backlog) at(number uint32, version hlc.Timestamp) (state, bool) {
 }
 
 // rows yields the backlog's rows in order, each as a name and a value that last until the next.
-func (b *backlog) rows() iter.Seq2[[]byte, []byte] {
+func (b *backlog) rows(pace func()) iter.Seq2[[]byte, []byte] {
 	order := make([]sortItem, 0, b.spans)
 	var u unsaved
 	for i, page := range b.pages {
+		pace()
 		for at := 0; at < len(page); at += unsavedBytes + len(u.key) + len(u.because) {
 			offset := uint32(i*pageBytes + at)
 			b.read(&u, offset)
 			order = append(order, sortItem{offset: offset})
 		}
 	}
-	sortByKey(order, make([]sortItem, len(order)), 0, b.key)
+	sorter{b.key, pace}.sort(order, make([]sortItem, len(order)), 0)
 	return func(yield func(name, value []byte) bool) {
 		var name, value []byte
 		ahead := make([]unsaved, 4*maxRunSpans)

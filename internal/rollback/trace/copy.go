@@ -8,29 +8,19 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// Touches returns the key whose entry in the conflict list a saved row may change, or "". Only a
-// revert takes a key off the list, so any other such row has a span that is on it. A row of a pack
-// may change many, and names none.
+// Touches returns the key whose spans a saved row holds, or "". A row of a pack has many, and names none.
 func Touches(row store.Row) (key string, many bool) {
 	if !strings.HasPrefix(row.Key, spanRows) {
 		return "", row.Key != checkpointRow
 	}
-	escaped, first, err := splitName([]byte(row.Key))
-	h := History{Key: recordKey(escaped)}
-	if err == nil && h.addRun(first, row.Value, hlc.Max) == nil && (h.spans[0].jumps || h.firstListed() >= 0) {
-		return h.Key, false
-	}
-	return "", false
-}
-
-func (h *History) firstListed() int {
-	return slices.IndexFunc(h.spans, func(s span) bool { return s.state.listed() })
+	escaped, _, err := splitName([]byte(row.Key))
+	return recordKey(escaped), err != nil
 }
 
 // CopyAfter returns the rows that bring a copy of the conflict list, which Histories can read, from
 // one moment up to the end of h. A copy has all the spans of each key that has ever been listed.
 func (h *History) CopyAfter(copied hlc.Timestamp) (rows []store.Row) {
-	first := h.firstListed()
+	first := slices.IndexFunc(h.spans, func(s span) bool { return s.state.listed() })
 	if first < 0 {
 		return nil
 	}
@@ -42,6 +32,23 @@ func (h *History) CopyAfter(copied hlc.Timestamp) (rows []store.Row) {
 		rows = append(rows, encodeRun([]byte(h.Key), run))
 	}
 	return rows
+}
+
+// PackCopies returns what to save in a copy of the conflict list for some rows from CopyAfter, which
+// are in order. All the calls for one span of history add to one pack, so any two of them must have
+// the same rows or ones that do not overlap. A pack that is never finished holds nothing untrue.
+func PackCopies(into Rows, span store.Range, rows []store.Row) ([]store.Row, error) {
+	pack := packName(span.After, span.UpTo)
+	if packs, err := listPacks(into); err != nil || len(packs) >= maxPacks && !slices.Contains(packs, pack) {
+		return rows, err
+	}
+	return slices.AppendSeq([]store.Row{directoryRow(pack)}, packed(pack, func(yield func(name, value []byte) bool) {
+		for _, row := range rows {
+			if !yield([]byte(row.Key), row.Value) {
+				return
+			}
+		}
+	})), nil
 }
 
 // Open reports whether the key has an open conflict at a moment.

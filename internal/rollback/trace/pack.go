@@ -17,7 +17,7 @@ import (
 // fixes its content as a span row's name does. Readers merge the loose rows with the packs that
 // the directory lists.
 const (
-	directoryRows = "d" // + a pack's name, once all its blocks are saved
+	directoryRows = "d" // + a pack's name
 	blockRows     = "b" // + a pack's name + a span row's name
 	blockBytes    = 3500
 	// maxPacks bounds the seeks in a look-up. Later saves are loose, however large.
@@ -26,6 +26,10 @@ const (
 
 func packName(after, upTo hlc.Timestamp) string {
 	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(after)), uint64(upTo)))
+}
+
+func directoryRow(pack string) store.Row {
+	return store.Row{Key: directoryRows + pack, Value: []byte{1}}
 }
 
 func listPacks(rows Rows) (names []string, err error) {

@@ -15,10 +15,22 @@ type sortItem struct {
 // radixFrom is the fewest items that repay a radix sort's counting.
 const radixFrom = 48
 
-// sortByKey is a stable sort of items whose keys agree up to depth. spare is as long as items.
-func sortByKey(items, spare []sortItem, depth int, keyOf func(offset uint32) []byte) {
+// itemsPerPace is some tens of microseconds of any pass over sort items or slots.
+const itemsPerPace = 2048
+
+type sorter struct {
+	keyOf func(offset uint32) []byte
+	pace  func()
+}
+
+// sort is a stable sort of items whose keys agree up to depth. spare is as long as items.
+func (s sorter) sort(items, spare []sortItem, depth int) {
+	keyOf := s.keyOf
 	var differ uint64
 	for i := range items {
+		if i%itemsPerPace == 0 {
+			s.pace()
+		}
 		items[i].digits = digitsOf(keyOf(items[i].offset)[depth:])
 		differ |= items[i].digits ^ items[0].digits
 	}
@@ -28,7 +40,7 @@ func sortByKey(items, spare []sortItem, depth int, keyOf func(offset uint32) []b
 	}
 	for shift := 0; shift < 64; shift += 8 {
 		if byte(differ>>shift) != 0 {
-			sortByDigit(items, spare, shift)
+			s.sortByDigit(items, spare, shift)
 		}
 	}
 	for len(items) > 0 {
@@ -37,7 +49,7 @@ func sortByKey(items, spare []sortItem, depth int, keyOf func(offset uint32) []b
 			n++
 		}
 		if ended := byte(items[0].digits) == 0; n > 1 && !ended {
-			sortByKey(items[:n], spare[:n], depth+8, keyOf)
+			s.sort(items[:n], spare[:n], depth+8)
 		}
 		items = items[n:]
 	}
@@ -51,19 +63,25 @@ func digitsOf(key []byte) (digits uint64) {
 	return digits
 }
 
-func sortByDigit(items, spare []sortItem, shift int) {
+func (s sorter) sortByDigit(items, spare []sortItem, shift int) {
 	var next [256]int
-	for _, item := range items {
-		next[byte(item.digits>>shift)]++
+	for some := range slices.Chunk(items, itemsPerPace) {
+		s.pace()
+		for _, item := range some {
+			next[byte(item.digits>>shift)]++
+		}
 	}
 	start := 0
 	for digit, count := range next {
 		next[digit], start = start, start+count
 	}
-	for _, item := range items {
-		digit := byte(item.digits >> shift)
-		spare[next[digit]] = item
-		next[digit]++
+	for some := range slices.Chunk(items, itemsPerPace) {
+		s.pace()
+		for _, item := range some {
+			digit := byte(item.digits >> shift)
+			spare[next[digit]] = item
+			next[digit]++
+		}
 	}
 	copy(items, spare)
 }

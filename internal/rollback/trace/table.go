@@ -86,17 +86,25 @@ func (t *table) find(key []byte) (s *slot, maybeEvicted bool) {
 	return nil, t.evicted != nil && t.evicted[word]&bits == bits
 }
 
-// add makes a slot for a key that has none, from its saved spans.
-func (t *table) add(key []byte, spans []span) *slot {
-	if t.used >= len(t.slots)/4*3 {
+// reserve makes room for n more keys. Growing a large table takes a good part of a second.
+func (t *table) reserve(n int, pace func()) {
+	for t.used+n > len(t.slots)/4*3 {
 		tags, slots := t.tags, t.slots
 		t.reset(2 * len(slots))
 		for i, tag := range tags {
+			if i%(itemsPerPace/8) == 0 {
+				pace()
+			}
 			if tag != 0 {
 				t.place(slots[i])
 			}
 		}
 	}
+}
+
+// add makes a slot for a key that has none, from its saved spans.
+func (t *table) add(key []byte, spans []span) *slot {
+	t.reserve(1, func() {})
 	s := slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]

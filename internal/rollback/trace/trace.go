@@ -133,11 +133,15 @@ func (t *Trace) load(ctx context.Context) error {
 		if table.used >= t.maxKeys {
 			table.evict()
 		}
+		table.reserve(1, t.pace(ctx))
 		table.add([]byte(h.Key), h.spans)
 	}
 	t.table, t.histories, t.exists = table, map[string]*History{}, map[change.Ref]bool{}
 	return nil
 }
+
+// pace is for long work that cannot stop halfway. If ctx ends, the work runs on, and the next Step fails.
+func (t *Trace) pace(ctx context.Context) func() { return func() { _ = t.pacer.Step(ctx) } }
 
 // Advance sweeps up to a time that is not in the future, and calls moved as the watermark rises.
 // After an error the trace is still sound, though it may have fallen back to its last save.
@@ -180,6 +184,7 @@ func (t *Trace) sweep(ctx context.Context, m *merger, watermark hlc.Timestamp) e
 				return err
 			}
 		}
+		t.table.reserve(len(events), t.pace(ctx))
 		t.table.warm(events)
 		t.unsavedEvents += len(events)
 		for i := range events {
@@ -229,15 +234,16 @@ func (t *Trace) saveBacklog(ctx context.Context) error {
 	if t.backlog.spans == 0 {
 		return nil
 	}
+	rows := t.backlog.rows(t.pace(ctx))
 	if t.backlog.spans < t.packFrom || len(t.packs) >= maxPacks {
-		return t.saveRows(ctx, loose(t.backlog.rows()))
+		return t.saveRows(ctx, loose(rows))
 	}
 	pack := packName(t.saved.Through, t.progress.Through)
-	if err := t.saveRows(ctx, packed(pack, t.backlog.rows())); err != nil {
+	if err := t.saveRows(ctx, packed(pack, rows)); err != nil {
 		return err
 	}
 	t.packs = append(t.packs, pack)
-	return t.rows.Save(ctx, []store.Row{{Key: directoryRows + pack, Value: []byte{1}}})
+	return t.rows.Save(ctx, []store.Row{directoryRow(pack)})
 }
 
 func (t *Trace) saveRows(ctx context.Context, all iter.Seq[store.Row]) error {

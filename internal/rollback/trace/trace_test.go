@@ -289,3 +289,55 @@ func BenchmarkSweep(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*changes/b.Elapsed().Seconds(), "changes/s")
 }
+
+// Deliveries are loose or packed, and some are cut short and then repeated to a later moment.
+func TestACopyHasTheSpansOfEveryKeyEverListed(t *testing.T) {
+	for seed := range uint64(100) {
+		rng, m, docket := rand.New(rand.NewPCG(seed, 4)), newModel(seed, 400), newWorld(1, 1, seed)
+		if err := saveThrough(t.Context(), open(t, m.config(plenty)), m.end); err != nil {
+			t.Fatal(err)
+		}
+		for filed := hlc.Timestamp(0); filed < m.end; {
+			span := store.Range{After: filed, UpTo: filed + 1 + hlc.Timestamp(rng.IntN(30))}
+			var rows []store.Row
+			var want []string
+			for h, err := range Histories(m, "", "", span.UpTo) {
+				if rows = append(rows, h.CopyAfter(filed)...); err != nil {
+					t.Fatal(err)
+				}
+				if len(h.CopyAfter(0)) > 0 {
+					want = append(want, fmt.Sprint(h))
+				}
+			}
+			whole := rng.IntN(4) > 0
+			for round := range slices.Chunk(rows, 3) {
+				var err error
+				if seed%4 > 0 {
+					round, err = PackCopies(docket, span, round)
+				}
+				if whole || rng.IntN(2) == 0 {
+					err = errors.Join(err, docket.Save(t.Context(), round))
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			if !whole {
+				continue
+			}
+			var got []string
+			for h, err := range Histories(docket, "", "", span.UpTo) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				if len(h.CopyAfter(0)) > 0 { // an unfinished delivery may have brought a key that is listed later
+					got = append(got, fmt.Sprint(h))
+				}
+			}
+			if packs, _ := listPacks(docket); !slices.Equal(got, want) || len(packs) > maxPacks {
+				t.Fatalf("seed %d: as of %d, %d packs hold\n%v, want\n%v", seed, span.UpTo, len(packs), got, want)
+			}
+			filed = span.UpTo
+		}
+	}
+}

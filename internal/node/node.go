@@ -117,7 +117,7 @@ func (n *node) assemble(st *store.Store) error {
 		return err
 	}
 	n.router, n.metrics = route.New(n.host, n.DirectUpTo), newRegistry(n.host)
-	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host})
+	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, cpuTime: n.CPUTime})
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,8 @@ type Options struct {
 	Dial    peer.DialFunc
 	// Wall is the machine's wall clock.
 	Wall func() time.Time
+	// CPUTime is what the process has used so far.
+	CPUTime func() time.Duration
 	// Crash ends the node at once, with no handover, when it is closed.
 	Crash        <-chan struct{}
 	Store        store.Options
@@ -66,7 +69,16 @@ func (o Options) withDefaults() Options {
 	if o.Wall == nil {
 		o.Wall = time.Now
 	}
+	if o.CPUTime == nil {
+		o.CPUTime = cpuTime
+	}
 	return o
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // listenTCP listens on every interface for a public name, which may not resolve to a local address.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -30,19 +29,16 @@ const vouchRisk = "If this node's disk is not the one that it last ran on, or ha
 // reporter answers for this node alone.
 type reporter struct {
 	wire.UnimplementedNodesServer
-	host *replica.Host
+	host    *replica.Host
+	cpuTime func() time.Duration
 }
 
 // Report implements wire.NodesServer.
 func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.NodeReport, error) {
 	h := s.host
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return nil, err
-	}
 	status := &recantpb.NodeStatus{
 		Up: true, ClockOffsetMs: h.Peers.WallOffset().Seconds() * 1000, StoredBytes: h.Store.StoredBytes(),
-		CpuS: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), Elections: h.Elections(),
+		CpuS: s.cpuTime().Seconds(), Elections: h.Elections(),
 		Peers: uint32(h.Peers.Links()),
 	}
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()

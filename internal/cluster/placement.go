@@ -157,12 +157,10 @@ func interleave(nodes []Node, place func(Node) string) []Node {
 }
 
 // copyset takes a group's replicas from one stretch of the ring, so a node has few peers and few
-// sets of failures lose a shard. The followers' order rotates, to spread a lost node's leaders.
+// sets of failures lose a shard. A node leads neighbouring groups, which together have their share of
+// the shards even where groups differ in size. The followers' order rotates, to spread a lost node's leaders.
 func (l *Layout) copyset(ring []Node, g, groups, replicas int) []NodeID {
-	first := g % len(ring)
-	if groups < len(ring) {
-		first = g * len(ring) / groups
-	}
+	first := g * len(ring) / groups
 	var set []NodeID
 	for len(set) < replicas {
 		best, least := NodeID(0), Crowding(math.MaxInt)
@@ -174,7 +172,7 @@ func (l *Layout) copyset(ring []Node, g, groups, replicas int) []NodeID {
 		}
 		set = append(set, best)
 	}
-	turn := 1 + g/len(ring)%max(1, replicas-1)
+	turn := 1 + g*len(ring)%groups/len(ring)%max(1, replicas-1)
 	return slices.Concat(set[:1], set[turn:], set[1:turn])
 }
 

@@ -44,6 +44,22 @@ func TestPlacementIsEvenAndSpreadsOverZones(t *testing.T) {
 	}
 }
 
+func TestLeadersHaveEvenSharesOfTheShards(t *testing.T) {
+	for _, nodes := range []int{3, 6, 24, 48, 96} {
+		l, err := NewLayout(nodesIn(nodes, 3), 0, 0, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		led := make([]uint32, nodes)
+		for g, members := range l.Groups {
+			led[members[0]-1] += l.ShardCount(GroupID(g))
+		}
+		if slices.Max(led)-slices.Min(led) > 1 {
+			t.Errorf("shards led by each of %d nodes: %v", nodes, led)
+		}
+	}
+}
+
 func TestAKeysGroupCoversItsShard(t *testing.T) {
 	for _, groups := range []int{1, 7, 12, 511, 512} {
 		l, err := NewLayout(nodesIn(3, 3), 512, 3, groups)

@@ -105,15 +105,18 @@ func (a *app) initCluster(create node.InitFunc, o node.InitOptions) error {
 	return a.result(struct {
 		Cluster   string         `json:"cluster"`
 		Shards    uint32         `json:"shards"`
+		Groups    int            `json:"groups"`
 		Nodes     []cluster.Node `json:"nodes"`
 		CA        string         `json:"ca"`
 		TokenFile string         `json:"token_file"`
-	}{layout.ID, layout.Shards, layout.Nodes, ca, tokenFile}, func() {
+	}{layout.ID, layout.Shards, len(layout.Groups), layout.Nodes, ca, tokenFile}, func() {
 		rows := [][]string{heading("node", "zone", "http", "grpc", "peer", "folder")}
 		for _, n := range layout.Nodes {
 			rows = append(rows, []string{n.Name, n.Zone, n.HTTP, n.GRPC, n.Peer, filepath.Join(o.Dir, n.Name)})
 		}
 		a.printTable(rows)
+		a.notef("It has %s, for good, and writes get no faster beyond that many nodes. If it may outgrow that, create it anew with --groups.",
+			counted(len(layout.Groups), "group"))
 		a.notef("Move each folder, which holds secret keys, to its machine, and there run: recant node --dir FOLDER")
 		settings := fmt.Sprintf("RECANT_ADDR=%s RECANT_TOKEN=$(cat %s)", shellWord(layout.Nodes[0].GRPC), shellWord(tokenFile))
 		if !cluster.Private(layout.Nodes[0].GRPC) {

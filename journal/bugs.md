@@ -32,3 +32,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - `admin.token`, a restore's checkpoint, a new authority's key and the names of new folders were not synced, and the token kept the mode of a file that it replaced. `durable.TestNewFoldersSurviveALossOfPower`, `durable.TestASecretDoesNotInheritAnOldFilesMode`; no test cuts the power under the three files.
 - A node that was cut off answered audits for a revoked token for as long as the cut lasted. `sim.TestACutOffNodeStopsAnsweringForThePast`.
 - Rollbacks and resolutions were listed in the order of their random IDs, and the console sorted each page on its own. `rollback.TestListsAreNewestFirstAcrossPages`.
+- Clusters that started at once could draw the same free ports, since a draw saw only ports that were already bound. Found by reading, as a possible cause of one failure of the `machines` script, whose output was lost. A draw now reserves its ports. `local.TestDrawnPortsAreNotDrawnAgain`.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 // Free ports are drawn from below the range that the kernel hands out. One from that range can go to
@@ -14,17 +15,43 @@ const (
 	firstFreePort = 10_000
 	freePortSpan  = 10_000
 	freePortDraws = 100
+	// reserveFor outlasts the start of the nodes that bind the ports.
+	reserveFor = 30 * time.Second
 )
 
-// FreePorts returns the first of count consecutive ports that nothing on loopback listens on.
+// FreePorts returns the first of count consecutive ports that nothing on loopback listens on, or has just drawn.
 func FreePorts(count int) (base int, err error) {
 	for range freePortDraws {
 		base = firstFreePort + rand.IntN(freePortSpan-count)
-		if err = tryListening(loopbackAddrs(base, count)); err == nil {
+		if err = reserve(loopbackAddrs(base, count)); err == nil {
 			break
 		}
 	}
 	return base, err
+}
+
+// reserve keeps other draws, in any process, off free ports for a while. It holds their numbers in UDP, which leaves TCP to the nodes.
+func reserve(addrs []string) error {
+	var held []net.PacketConn
+	release := func() {
+		for _, conn := range held {
+			conn.Close()
+		}
+	}
+	for _, addr := range addrs {
+		conn, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			release()
+			return fmt.Errorf("a port is taken: %w", err)
+		}
+		held = append(held, conn)
+	}
+	if err := tryListening(addrs); err != nil {
+		release()
+		return err
+	}
+	time.AfterFunc(reserveFor, release)
+	return nil
 }
 
 // freeAddrs returns addresses that nothing listens on: from base upward, or any if it is zero.

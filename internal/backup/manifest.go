@@ -15,6 +15,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/harbor-mutual/recant/internal/backup/shelf"
 	"github.com/harbor-mutual/recant/internal/evidence"
@@ -43,6 +44,7 @@ type Backup struct {
 	// Checkpoint is what Signed states.
 	Checkpoint *evidence.Checkpoint `json:"-"`
 	shelf      shelf.Shelf
+	decoder    *zstd.Decoder
 }
 
 type group struct {
@@ -118,7 +120,7 @@ func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Ba
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{shelf: s}
+	b := &Backup{shelf: s, decoder: newDecoder()}
 	if err := b.decode(text, id, key); err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %s", manifestName(id), recantpb.AsError(err, recantpb.Code_CODE_INVALID).Message)
 	}

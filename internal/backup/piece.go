@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/harbor-mutual/recant/internal/backup/shelf"
 	"github.com/harbor-mutual/recant/internal/evidence"
 )
 
@@ -28,24 +26,23 @@ type piece struct {
 
 func (p piece) name() string { return pieceSection + "/" + p.SHA256.String() + ".zst" }
 
-// With these options and no stream, neither can fail or start a goroutine.
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(parallelGroups))
-		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(parallelGroups), zstd.WithDecoderMaxMemory(maxPieceBytes))
-		return d
-	})
-)
+// With these options and no stream, neither coder can fail or start a goroutine.
+func newEncoder() *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(parallelGroups))
+	return e
+}
 
-func (p piece) read(ctx context.Context, s shelf.Shelf) ([]byte, error) {
-	stored, err := s.Get(ctx, p.name(), maxPieceBytes)
+func newDecoder() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(parallelGroups), zstd.WithDecoderMaxMemory(maxPieceBytes))
+	return d
+}
+
+func (b *Backup) read(ctx context.Context, p piece) ([]byte, error) {
+	stored, err := b.shelf.Get(ctx, p.name(), maxPieceBytes)
 	if err != nil {
 		return nil, err
 	}
-	content, err := decoder().DecodeAll(stored, nil)
+	content, err := b.decoder.DecodeAll(stored, nil)
 	if err != nil || sha256.Sum256(content) != p.SHA256 {
 		return nil, fmt.Errorf("%s is damaged", p.name())
 	}

@@ -47,7 +47,7 @@ func (b *Backup) load(ctx context.Context, g int, stores []*store.Store, progres
 	}
 	var at store.Place
 	for _, r := range b.Groups[g].History {
-		fragments, err := r.Piece.read(ctx, b.shelf)
+		fragments, err := b.read(ctx, r.Piece)
 		if err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func (b *Backup) load(ctx context.Context, g int, stores []*store.Store, progres
 		return fmt.Errorf("the history of group %d does not lead to the hash chain that the cluster signed; the backup has been altered", g)
 	}
 	for _, p := range b.Groups[g].Rows {
-		page, err := p.read(ctx, b.shelf)
+		page, err := b.read(ctx, p)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/backup/shelf"
@@ -31,6 +32,7 @@ type taker struct {
 	*Backup
 	cluster  recantpb.BackupsClient
 	progress *Progress
+	encoder  *zstd.Encoder
 	// shelved has the sizes of the pieces that need not be written again.
 	shelved map[string]int64
 }
@@ -38,7 +40,7 @@ type taker struct {
 // Take adds a backup to a shelf. It reads only the history that is newer than the shelf's last backup,
 // and writes only the pieces that the shelf lacks. With full, it trusts nothing that is there.
 func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
-	t := &taker{Backup: &Backup{Format: formatVersion, shelf: s}, cluster: cluster, progress: progress}
+	t := &taker{Backup: &Backup{Format: formatVersion, shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
 	base, err := t.survey(ctx, full)
 	if err != nil {
 		return nil, err
@@ -174,7 +176,7 @@ func (p *Progress) follow(at store.Place, fragments []byte) (end store.Place, ch
 }
 
 func (t *taker) put(ctx context.Context, content []byte) (piece, error) {
-	stored := encoder().EncodeAll(content, nil)
+	stored := t.encoder.EncodeAll(content, nil)
 	p := piece{sha256.Sum256(content), int64(len(stored))}
 	if t.shelved[p.name()] == p.Bytes {
 		return p, nil

@@ -1,0 +1,145 @@
+// Package compat_test holds every release to the data that earlier ones wrote.
+//
+// Each archive in testdata has a cluster's folders as a crash left them, a backup, and the answers that
+// the cluster gave. A released archive never changes. Its keys and tokens guard nothing else.
+//
+// Nodes run on a fake clock and network, so no certificate or token expires, and no port is needed.
+package compat_test
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/backup"
+	"github.com/harbor-mutual/recant/internal/backup/shelf"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/store"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+var keep = flag.String("keep", "", "keep what this build writes as testdata/`NAME`.zip, which must not exist")
+
+// The parts of an archive.
+const (
+	clusterDir = "cluster"
+	backupDir  = "backup"
+	notesFile  = "notes.json"
+)
+
+func TestEveryKeptFormatOpensWhole(t *testing.T) {
+	archives := must(filepath.Glob("testdata/*.zip"))
+	if len(archives) == 0 {
+		t.Fatal("there is no archive")
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { checkArchive(t, archive) })
+	}
+}
+
+func TestWhatThisBuildWritesOpensWhole(t *testing.T) {
+	dir, archive := t.TempDir(), filepath.Join(t.TempDir(), "new.zip")
+	inBubble(t, time.Now(), func(t *testing.T) {
+		check(os.WriteFile(filepath.Join(dir, notesFile), must(json.Marshal(writeStory(t, dir))), 0o600))
+	})
+	if t.Failed() {
+		return
+	}
+	file := must(os.Create(archive))
+	packer := zip.NewWriter(file)
+	check(errors.Join(packer.AddFS(os.DirFS(dir)), packer.Close(), file.Close()))
+	if checkArchive(t, archive); *keep != "" && !t.Failed() {
+		kept := must(os.OpenFile(filepath.Join("testdata", *keep+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+		must(kept.Write(must(os.ReadFile(archive))))
+		check(kept.Close())
+	}
+}
+
+func checkArchive(t *testing.T, archive string) {
+	// with runs a test on a copy of its own, some time after the archive was written.
+	with := func(name string, later time.Duration, test func(t *testing.T, dir string, n *notes)) {
+		t.Run(name, func(t *testing.T) {
+			dir, packed, n := t.TempDir(), must(zip.OpenReader(archive)), new(notes)
+			check(errors.Join(os.CopyFS(dir, packed), packed.Close()))
+			check(json.Unmarshal(must(os.ReadFile(filepath.Join(dir, notesFile))), n))
+			inBubble(t, n.Time.Add(later), func(t *testing.T) { test(t, dir, n) })
+		})
+	}
+	with("the stores end before the logs", 0, func(t *testing.T, dir string, n *notes) {
+		for _, member := range members() {
+			folder := filepath.Join(dir, clusterDir, member.Name)
+			id := must(node.ReadIdentity(vfs.Default, folder))
+			groups := id.Layout.AllGroups()
+			s := must(store.Open(vfs.Default, node.StoreDir(folder), id.Layout.GroupsOn(id.Self), store.Options{CacheBytes: cacheBytes}))
+			for _, g := range groups {
+				if at := uint64(s.Group(g).Durable().Stamp); at < n.TailAfter || at >= n.TailFrom {
+					t.Errorf("%s has group %d up to %x, and the tail should begin between %x and %x", member.Name, g, at, n.TailAfter, n.TailFrom)
+				}
+			}
+			check(s.Close())
+		}
+	})
+	with("the folders a minute later", time.Minute, func(t *testing.T, dir string, n *notes) {
+		s := start(t, filepath.Join(dir, clusterDir), n.AdminToken, store.Options{})
+		s.wantAsWritten(n)
+		s.wantTokens(n)
+		s.wantRepeatsRecognized(n)
+		must(s.Evidence().CreateCheckpoint(t.Context(), &pb.CreateCheckpointRequest{Previous: n.Checkpoint}))
+		s.carryOn(n)
+		b := must(backup.Take(t.Context(), s.Backups(), backups(dir), false, new(backup.Progress)))
+		check(b.Check(t.Context(), new(backup.Progress)))
+	})
+	with("the folders ten years later", 10*365*24*time.Hour, func(t *testing.T, dir string, n *notes) {
+		id := must(node.ReadIdentity(vfs.Default, filepath.Join(dir, clusterDir, members()[0].Name)))
+		token, _, err := auth.NewSigner(id.TokenKey, id.Layout.ID, time.Now).Issue(auth.Grant{Subject: "admin", Roles: auth.AllRoles, TTL: time.Hour})
+		check(err)
+		s := start(t, filepath.Join(dir, clusterDir), token, store.Options{})
+		s.wantAsWritten(n)
+		s.carryOn(n)
+	})
+	with("the backup", time.Minute, func(t *testing.T, dir string, n *notes) {
+		b, restored := must(backup.Open(t.Context(), backups(dir), 0, n.Key)), filepath.Join(dir, "restored")
+		_, token, err := b.Restore(t.Context(), node.InitOptions{Dir: restored, Nodes: members()}, new(backup.Progress))
+		check(err)
+		s := start(t, restored, token, store.Options{})
+		s.wantAsWritten(n)
+		s.wantRepeatsRecognized(n)
+		s.carryOn(n)
+	})
+}
+
+func backups(dir string) shelf.Shelf {
+	return must(shelf.Open(filepath.Join(dir, backupDir), shelf.S3Config{}))
+}
+
+// inBubble runs test on a fake clock that begins at a given moment.
+func inBubble(t *testing.T, at time.Time, test func(t *testing.T)) {
+	// Libraries pool channels, which belong to the bubble that made them. Two collections empty the pools.
+	runtime.GC()
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(at))
+		test(t)
+	})
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

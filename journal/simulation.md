@@ -23,15 +23,35 @@ loop hangs the seed. That found four loops that a real cluster would have shown 
 | --- | --- |
 | Fixed streams for `select`, maps, timers and the run queue; a one-hour time slice; no collector | 11 of 64, under heavy load and with different command lines |
 | The same, and no processor is taken away in a system call | 13 of 16; 22 of 40 on later code, with the cores saturated |
-| The same, with seeded type-assertion caches | 20 of 25. No gain, so it was dropped |
+| The same, with seeded type-assertion caches | 20 of 25. No gain, so it was dropped at first |
+| Seeded caches again, and no thread started before the test | 38 of 40, against 23 of 40 without, in alternate runs at 833aaf0 |
+| The same, and no real CPU time in a status | 100 of 100 at 24f6be6 |
 
-Plain Go was not measured. My guess for what is left is maps keyed by pointers, such as a context's children, whose order
-follows heap addresses. That is not confirmed. Printing the log with `os.Stdout` made two failures vanish on replay, so
+Plain Go was not measured. Printing the log with `os.Stdout` made two failures vanish on replay, so
 it now goes through `print`, and is on in both of the script's modes.
+
+To find what parted two runs, I printed at every goroutine switch the random stream and a hash of all addresses allocated so far.
+Addresses always differed first, and the schedule thousands of switches later, presumably through maps keyed by pointers. Three things moved them:
+
+- The main goroutine is locked to its thread during initialization, so the runtime starts others, two or three by chance, and allocates for each.
+- Type-assertion caches grow on a thread's random stream, which contended runtime locks also draw from. This one is from reading the runtime.
+- A status held the process's real CPU time, whose digits changed the reply's length.
+
+## A spin in gRPC
+
+Seed 7485 at 833aaf0 hung in 5 of 12 replays, and in 6 of 6 on another occasion. When a write to a connection fails, gRPC's writer closes its queue, but leaves
+it to the reader to report the connection as lost. Until then each new call fails at once and is retried with no pause, which no option turns off.
+The dump showed the readers runnable, behind the spinning call.
+
+With one change, a preemption after 2^20 allocations in a turn, 9 of 9 replays passed. Eight were preempted, once each; in the trace that I read, a gRPC reader
+ran within two switches. No other turn took over 4,254 allocations, so the patch now ends a turn at 65,536. A loop that waits for time to pass still hangs its seed.
+
+A real node needs no fix. A socket that fails writes also fails its reader, which Go runs on another processor, or within a 10 ms time slice.
+If a reader never learned of it, the ping in `peer.Call` would drop the connection after a second. That last part is only reasoned about.
 
 ## What went wrong
 
-- With preemption off, `-test.timeout` cannot stop a goroutine that spins. Three seeds ran for ten minutes. The script now sends `SIGQUIT`.
+- With preemption off, `-test.timeout` could not stop a goroutine that spins. Three seeds ran for ten minutes. The script now sends `SIGQUIT`.
 - I took every `*.log` file for the write-ahead log. Pebble has one too, and syncs it under its mutex, which stopped the clock.
 - Pebble's `errorfs` does not wrap a reused file, and the log reuses its files. Hence the small wrapper in `simdisk`.
 
@@ -61,4 +81,4 @@ The bugs are in [bugs.md](bugs.md).
 | a88de28 | 4,512 | One violation, fixed in 212f9ee |
 | 212f9ee | 2,156 | No violation. 17 passed the 20 s limit on saturated cores, and passed when run again |
 | da90965 | 5,043 | Seeds 3099 and 4028 failed; both are in `bugs.md` |
-| 833aaf0 | 10,000 | No violation; seed 7485 spins in 5 of 12 replays |
+| 833aaf0 | 10,000 | No violation; seed 7485 hung, through the harness (see above) |

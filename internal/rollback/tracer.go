@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxTracedKeys, about 480 MB, bounds each trace that is at work, and all of a node's idle ones together.
+	// maxTracedKeys, about 340 MB, bounds each trace that is at work, and all of a node's idle ones together.
 	maxTracedKeys   = 5 << 20
 	maxBacklogBytes = 64 << 20
 	// packFrom leaves the steps of following as loose rows, which add nothing to the cost of a look-up.

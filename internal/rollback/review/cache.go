@@ -17,9 +17,11 @@ const (
 // Cache remembers the profiles of one group's conflicts, and keeps equal ones once. The zero Cache
 // is empty, and safe for concurrent use.
 type Cache struct {
-	mu       sync.Mutex
-	byCase   map[string]map[caseID]*Profile // by rollback
-	distinct map[string]*Profile
+	mu sync.Mutex
+	// Both maps hold indexes of profiles, as the garbage collector would follow a million pointers.
+	byCase   map[string]map[caseID]int32 // by rollback
+	distinct map[string]int32
+	profiles []*Profile
 	bytes    int
 }
 
@@ -48,7 +50,10 @@ func (p *Profile) appendTo(buf []byte) []byte {
 func (m *Cache) Get(rollback string, c Case) *Profile {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.byCase[rollback][c.id()]
+	if i, ok := m.byCase[rollback][c.id()]; ok {
+		return m.profiles[i]
+	}
+	return nil
 }
 
 // Put remembers a profile and returns the shared copy. A full cache starts again.
@@ -57,16 +62,16 @@ func (m *Cache) Put(rollback string, c Case, p Profile) *Profile {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byCase == nil || m.bytes > maxCacheBytes {
-		m.byCase, m.distinct, m.bytes = map[string]map[caseID]*Profile{}, map[string]*Profile{}, 0
+		m.byCase, m.distinct, m.profiles, m.bytes = map[string]map[caseID]int32{}, map[string]int32{}, nil, 0
 	}
 	if m.byCase[rollback] == nil {
-		m.byCase[rollback] = map[caseID]*Profile{}
+		m.byCase[rollback] = map[caseID]int32{}
 	}
-	shared := m.distinct[string(text)]
-	if shared == nil {
-		shared = new(p)
+	shared, ok := m.distinct[string(text)]
+	if !ok {
+		shared, m.profiles = int32(len(m.profiles)), append(m.profiles, new(p))
 		m.distinct[string(text)], m.bytes = shared, m.bytes+4*len(text)
 	}
 	m.byCase[rollback][c.id()], m.bytes = shared, m.bytes+caseBytes
-	return shared
+	return m.profiles[shared]
 }

@@ -1,6 +1,7 @@
 package review
 
 import (
+	"hash/maphash"
 	"iter"
 	"sync"
 
@@ -18,8 +19,16 @@ type Heads struct {
 	mu sync.Mutex
 	// Invariant: byKey has its keys' newest versions as of through.
 	through hlc.Timestamp
-	byKey   map[string]hlc.Timestamp
-	bytes   int
+	byKey   map[keyHash]hlc.Timestamp
+}
+
+// keyHash stands for a key, so that the garbage collector has nothing to follow. Its seeds are secret.
+type keyHash [2]uint64
+
+var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashOf(key string) keyHash {
+	return keyHash{maphash.String(seeds[0], key), maphash.String(seeds[1], key)}
 }
 
 // Advance moves up to a moment by reading the group's changes since the last one. If those are so
@@ -32,7 +41,7 @@ func (h *Heads) Advance(asOf hlc.Timestamp, changes func(store.Range) iter.Seq2[
 		return nil
 	}
 	// Every changed key is noted, since others may be put while the lock is not held.
-	moved, whole := map[string]hlc.Timestamp{}, room > 0
+	moved, whole := map[keyHash]hlc.Timestamp{}, room > 0
 	if whole {
 		for c, err := range changes(store.Range{After: from, UpTo: asOf}) {
 			if err != nil {
@@ -42,7 +51,7 @@ func (h *Heads) Advance(asOf hlc.Timestamp, changes func(store.Range) iter.Seq2[
 				whole = false
 				break
 			}
-			moved[c.Key] = c.Version
+			moved[hashOf(c.Key)] = c.Version
 		}
 	}
 
@@ -52,7 +61,7 @@ func (h *Heads) Advance(asOf hlc.Timestamp, changes func(store.Range) iter.Seq2[
 		return nil
 	}
 	if h.through = asOf; !whole {
-		h.byKey, h.bytes = map[string]hlc.Timestamp{}, 0
+		h.byKey = map[keyHash]hlc.Timestamp{}
 	}
 	for key, version := range moved {
 		if h.byKey[key] != 0 {
@@ -64,8 +73,9 @@ func (h *Heads) Advance(asOf hlc.Timestamp, changes func(store.Range) iter.Seq2[
 
 // At returns a key's newest version as of a moment. It calls find only if it does not know.
 func (h *Heads) At(key string, asOf hlc.Timestamp, find func(string, hlc.Timestamp) (hlc.Timestamp, error)) (hlc.Timestamp, error) {
+	hash := hashOf(key)
 	h.mu.Lock()
-	head, covered := h.byKey[key], asOf <= h.through
+	head, covered := h.byKey[hash], asOf <= h.through
 	h.mu.Unlock()
 	if covered && head != 0 && head <= asOf {
 		return head, nil
@@ -73,8 +83,8 @@ func (h *Heads) At(key string, asOf hlc.Timestamp, find func(string, hlc.Timesta
 	head, err := find(key, asOf)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err == nil && asOf == h.through && h.bytes < maxCacheBytes {
-		h.byKey[key], h.bytes = head, h.bytes+caseBytes+len(key)
+	if err == nil && asOf == h.through && len(h.byKey) < maxCacheBytes/caseBytes {
+		h.byKey[hash] = head
 	}
 	return head, err
 }

@@ -15,7 +15,7 @@ type sortItem struct {
 // radixFrom is the fewest items that repay a radix sort's counting.
 const radixFrom = 48
 
-// itemsPerPace is some tens of microseconds of any pass over sort items or slots.
+// itemsPerPace is some tens of microseconds of any pass.
 const itemsPerPace = 2048
 
 type sorter struct {

@@ -24,15 +24,16 @@ type slot struct {
 
 // table finds a key's slot by a 96-bit fingerprint under seeds that nobody outside the process
 // knows. With 5 million slots and 2 billion keys, the odds of any mix-up are 1 in 10^13. It holds
-// no keys and no pointers, so it costs the garbage collector nothing.
+// no keys, and its slots no pointers, so it costs the garbage collector little.
 //
-// It is open addressing with linear probing, and not a Go map, because the sweep's time goes on
-// cache misses: the tags are small enough to stay cached, so an absent key costs none and a present
-// one costs one.
+// It is not a Go map, because the sweep's time goes on cache misses and on fresh memory. The slots lie
+// in the order in which their keys were met, which is often the order in which they are met again.
+// The index is open addressing with linear probing, and its tags are small enough to stay cached.
 type table struct {
 	seed, checkSeed maphash.Seed
-	tags            []uint8 // seven bits of each slot's hash, or zero if it is free
-	slots           []slot  // a power of two, at most three quarters used
+	tags            []uint8  // seven bits of a hash, or zero; a power of two, at most three quarters used
+	numbers         []uint32 // of the tags' slots
+	pages           []*[pageSlots]slot
 	used            int
 	// evicted is a Bloom filter of the keys whose slots were dropped, or nil if none were.
 	evicted []uint64
@@ -40,64 +41,78 @@ type table struct {
 	warmed uint64
 }
 
+const pageSlots = 512
+
 // evictedWords makes the filter 32 MiB, which is wrong for about 1 key in 70 once it holds 20 million.
 const evictedWords = 1 << 22
 
 func newTable() *table {
 	t := &table{seed: maphash.MakeSeed(), checkSeed: maphash.MakeSeed()}
-	t.reset(16)
+	t.resetIndex(16)
 	return t
 }
 
-func (t *table) reset(size int) { t.tags, t.slots, t.used = make([]uint8, size), make([]slot, size), 0 }
+func (t *table) resetIndex(size int) { t.tags, t.numbers = make([]uint8, size), make([]uint32, size) }
+
+func (t *table) slot(number uint32) *slot { return &t.pages[number/pageSlots][number%pageSlots] }
 
 func (t *table) check(key []byte) uint32 { return uint32(maphash.Bytes(t.checkSeed, key)) }
 
 func tagOf(hash uint64) uint8 { return uint8(hash>>56) | 1 }
 
-// warm loads the slots that some events are about to need. Here the cache misses overlap, where
-// taking the events would wait for each in turn.
+// warm loads the slots that some events are about to need. Here the cache misses
+// overlap, where taking the events would wait for each in turn.
 func (t *table) warm(events []event) {
-	var places [2 * eventsPerStep]uint64
+	var hashes [2 * eventsPerStep]uint64
 	n, mask := 0, uint64(len(t.tags)-1)
 	for i := range events {
-		places[n] = maphash.Bytes(t.seed, events[i].key) & mask
+		hashes[n] = maphash.Bytes(t.seed, events[i].key)
 		if n++; len(events[i].reads) > 0 {
 			reads := codec.NewReader(events[i].reads)
-			places[n] = maphash.Bytes(t.seed, reads.Bytes()) & mask
+			hashes[n] = maphash.Bytes(t.seed, reads.Bytes())
 			n++
 		}
 	}
-	for _, i := range places[:n] {
-		t.warmed += uint64(t.tags[i]) + uint64(t.slots[i].first) + uint64(t.slots[i].state)
+	if t.used == 0 {
+		return
+	}
+	// These loops have no branch to mispredict. Where the tag does not match, they load the first slot.
+	var numbers [len(hashes)]uint32
+	for i, hash := range hashes[:n] {
+		matches := uint32((int32(t.tags[hash&mask]^tagOf(hash)) - 1) >> 31)
+		numbers[i] = t.numbers[hash&mask] & matches
+	}
+	for _, number := range numbers[:n] {
+		s := t.slot(number)
+		t.warmed += uint64(s.first) + uint64(s.state)
 	}
 }
 
-// find returns the key's slot, which is valid until the next add. If there is none, maybeEvicted
-// says whether the rows have to be asked.
+// find returns the key's slot, which is valid until evict. If there is none, maybeEvicted says
+// whether the rows have to be asked.
 func (t *table) find(key []byte) (s *slot, maybeEvicted bool) {
 	hash, mask := maphash.Bytes(t.seed, key), uint64(len(t.tags)-1)
 	for i := hash & mask; t.tags[i] != 0; i = (i + 1) & mask {
-		if t.tags[i] == tagOf(hash) && t.slots[i].hash == hash && t.slots[i].check == t.check(key) {
-			return &t.slots[i], false
+		if t.tags[i] != tagOf(hash) {
+			continue
+		}
+		if s := t.slot(t.numbers[i]); s.hash == hash && s.check == t.check(key) {
+			return s, false
 		}
 	}
 	word, bits := filterBits(hash)
 	return nil, t.evicted != nil && t.evicted[word]&bits == bits
 }
 
-// reserve makes room for n more keys. Growing a large table takes a good part of a second.
+// reserve makes room in the index for n more keys. With millions, that takes a tenth of a second.
 func (t *table) reserve(n int, pace func()) {
-	for t.used+n > len(t.slots)/4*3 {
-		tags, slots := t.tags, t.slots
-		t.reset(2 * len(slots))
-		for i, tag := range tags {
-			if i%(itemsPerPace/8) == 0 {
+	for t.used+n > len(t.tags)/4*3 {
+		t.resetIndex(2 * len(t.tags))
+		for number := range uint32(t.used) {
+			if number%pageSlots == 0 {
 				pace()
 			}
-			if tag != 0 {
-				t.place(slots[i])
-			}
+			t.index(number)
 		}
 	}
 }
@@ -105,7 +120,11 @@ func (t *table) reserve(n int, pace func()) {
 // add makes a slot for a key that has none, from its saved spans.
 func (t *table) add(key []byte, spans []span) *slot {
 	t.reserve(1, func() {})
-	s := slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
+	if t.used == len(t.pages)*pageSlots {
+		t.pages = append(t.pages, new([pageSlots]slot))
+	}
+	s := t.slot(uint32(t.used))
+	*s = slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
 		s.first, s.firstState, s.since, s.state = spans[0].from, spans[0].state, last.from, last.state
@@ -113,18 +132,18 @@ func (t *table) add(key []byte, spans []span) *slot {
 	if n := len(spans); n > 1 {
 		s.prior, s.priorState = spans[n-2].from, spans[n-2].state
 	}
-	return t.place(s)
+	t.index(uint32(t.used))
+	t.used++
+	return s
 }
 
-func (t *table) place(s slot) *slot {
-	mask := uint64(len(t.tags) - 1)
-	i := s.hash & mask
+func (t *table) index(number uint32) {
+	hash, mask := t.slot(number).hash, uint64(len(t.tags)-1)
+	i := hash & mask
 	for t.tags[i] != 0 {
 		i = (i + 1) & mask
 	}
-	t.tags[i], t.slots[i] = tagOf(s.hash), s
-	t.used++
-	return &t.slots[i]
+	t.tags[i], t.numbers[i] = tagOf(hash), number
 }
 
 // evict drops every slot. All spans must have been saved.
@@ -132,9 +151,9 @@ func (t *table) evict() {
 	if t.evicted == nil {
 		t.evicted = make([]uint64, evictedWords)
 	}
-	for i, tag := range t.tags {
-		if tag != 0 && t.slots[i].first != 0 {
-			word, bits := filterBits(t.slots[i].hash)
+	for number := range uint32(t.used) {
+		if s := t.slot(number); s.first != 0 {
+			word, bits := filterBits(s.hash)
 			t.evicted[word] |= bits
 		}
 	}

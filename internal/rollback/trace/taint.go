@@ -59,9 +59,6 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 			if causeKey, cause, err = t.taintedRead(ctx, e); err != nil {
 				return err
 			}
-			if len(e.reads) > 0 && s != nil && t.table.evicted != nil {
-				s, _ = t.table.find(e.key) // loading another key's slot may have moved this one
-			}
 		}
 		next.state &^= tainted
 		if was.has(aimed) && !was.has(targeted|resolved) {

@@ -30,7 +30,8 @@ func (g *Group) borrowReader() *reader {
 }
 
 func (r *reader) giveBack() {
-	r.source, r.chain = nil, r.chain[:0]
+	r.source = nil
+	r.forget()
 	readerPool.Put(r)
 }
 

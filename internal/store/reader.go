@@ -30,6 +30,9 @@ type reader struct {
 
 	linkBytes    []byte
 	value, spare []byte
+	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one.
+	whole   []byte
+	wholeOf hlc.Timestamp
 }
 
 // dangling turns the absence of a version that a head or a link names into damage.
@@ -109,13 +112,15 @@ func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
 	if err != nil || r.chain[0].form == formAbsent {
 		return nil, err
 	}
+	var value []byte
 	switch bottom := &r.chain[len(r.chain)-1]; bottom.form {
 	case formInline:
 		r.value = append(r.value[:0], bottom.payload...)
+		value = r.value
 	case formCopy:
-		err = r.loadCopy(bottom.version)
+		value, err = r.loadCopy(bottom.version)
 	case formDeltaOnCopy:
-		err = r.loadCopy(bottom.base)
+		value, err = r.loadCopy(bottom.base)
 	default:
 		err = codec.Damaged("the delta at %v has no base", version)
 	}
@@ -124,24 +129,32 @@ func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
 	}
 	for i := range slices.Backward(r.chain) {
 		if l := &r.chain[i]; l.isDelta() && len(l.payload) > 0 {
-			if r.spare, err = delta.Apply(r.spare[:0], r.value, l.payload); err != nil {
+			if r.spare, err = delta.Apply(r.spare[:0], value, l.payload); err != nil {
 				return nil, codec.Damaged("the delta at %v: %w", l.version, err)
 			}
-			r.value, r.spare = r.spare, r.value
+			value, r.value, r.spare = r.spare, r.spare, r.value
 		}
 	}
-	return r.value, nil
+	return value, nil
 }
 
-func (r *reader) loadCopy(version hlc.Timestamp) (err error) {
+func (r *reader) loadCopy(version hlc.Timestamp) (_ []byte, err error) {
+	if r.wholeOf == version && version != 0 {
+		return r.whole, nil
+	}
 	if r.spare, err = r.source.record(r.spare[:0], copyColumn, version); err != nil {
-		return dangling(err)
+		return nil, dangling(err)
 	}
-	if r.value, err = minlz.Decode(r.value[:cap(r.value)], r.spare); err != nil {
-		return codec.Damaged("the copy at %v: %w", version, err)
+	r.wholeOf = 0
+	if r.whole, err = minlz.Decode(r.whole[:cap(r.whole)], r.spare); err != nil {
+		return nil, codec.Damaged("the copy at %v: %w", version, err)
 	}
-	return nil
+	r.wholeOf = version
+	return r.whole, nil
 }
+
+// forget is for when a version may come to mean something else.
+func (r *reader) forget() { r.chain, r.wholeOf = r.chain[:0], 0 }
 
 // recordOf returns the state that a version left its key in.
 func (r *reader) recordOf(version hlc.Timestamp) (Record, error) {

@@ -167,7 +167,7 @@ func (w *Writer) Discard() {
 			delete(w.heads, c.key)
 		}
 	}
-	w.reader.chain = w.reader.chain[:0] // its versions may be given out again
+	w.reader.forget() // its versions may be given out again
 	w.resetOpen()
 }
 

@@ -35,6 +35,8 @@ type shape struct {
 	latency, syncTime          time.Duration
 	blockBytes, retainBytes    int
 	segmentBytes, logFileBytes int64
+	// directUpTo is 1 to have reads go through relays, as in a large cluster.
+	directUpTo int
 }
 
 // oneGroup is a cluster in which every node is a replica of the same group.

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -162,6 +163,9 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 	records := make([]recantpb.Record, len(req.Keys))
 	read := make([]*recantpb.Record, 0, len(records))
 	for i, size := 0, 0; i < len(records) && size <= int(req.MaxBytes); i++ {
+		if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
+			r.Store().Prefetch(rest[:min(len(rest), store.PrefetchBatch)])
+		}
 		stored, err := r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
 		if err != nil {
 			return nil, err

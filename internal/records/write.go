@@ -96,13 +96,23 @@ func failAll(results []*recantpb.WriteResult, items []int, sent int, err error) 
 // writeToGroup judges as many of the writes as fit one transaction. A rejection, too, is reported
 // only once the transaction commits: until then, what it was judged against is not certain.
 func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wire.Writes) (*recantpb.WriteResponse, error) {
+	keys := make([]string, len(req.Writes))
+	for i, write := range req.Writes {
+		keys[i] = write.Key
+	}
+	// A person's edit waits for the disk before it takes the lock. A batch's work must wait for its turn.
 	priority := replica.Foreground
 	if req.Bulk {
 		priority, ctx = replica.Bulk, budget.ForCaller(ctx, req.Subject)
+	} else {
+		r.Store().PrefetchEdits(keys)
 	}
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
 	err := r.Update(ctx, priority, func(w *store.Writer) error {
+		if req.Bulk {
+			r.Store().Prefetch(keys)
+		}
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
 		defer j.release()

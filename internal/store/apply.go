@@ -7,9 +7,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 )
 
-// writebackBytes is how much a group applies between two requests for writeback.
-const writebackBytes = 1 << 20
-
 // applier is the state that only Apply uses.
 type applier struct {
 	chain hashChain
@@ -18,11 +15,10 @@ type applier struct {
 	indexed   map[Term]bool
 	lastNames [fieldCount]string
 
-	steps     []step
-	hashes    []keyHash // of the steps that are changes
-	rowKey    []byte
-	derived   []derivedRow
-	unwritten int
+	steps   []step
+	hashes  []keyHash // of the steps that are changes
+	rowKey  []byte
+	derived []derivedRow
 }
 
 // derivedRow is an index or chain row that an entry gives rise to.
@@ -54,15 +50,7 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	g.publish(steps, Position{index, term, stamp})
 	clear(steps)
 	g.steps, g.derived = steps, g.derived[:0]
-
-	if g.unwritten += len(entry); g.unwritten >= writebackBytes {
-		select {
-		case g.store.writeback <- g:
-			g.unwritten = 0
-		default:
-		}
-	}
-	return nil
+	return g.countUnwritten(len(entry))
 }
 
 // ApplyMembers is Apply for an entry that says who holds the group. The store does not read

@@ -61,10 +61,9 @@ func decodeState(data []byte) (groupState, error) {
 
 // frozenGroup is a group at the moment of a checkpoint.
 type frozenGroup struct {
-	group     *Group
-	state     groupState
-	rows      *kv.Layer
-	snapshots []*column.Snapshot
+	group *Group
+	state groupState
+	rows  *kv.Layer
 }
 
 // Checkpoint makes everything applied before the call durable, in all groups at once. Apply and
@@ -83,15 +82,18 @@ func (s *Store) Checkpoint() error {
 	return nil
 }
 
-func (s *Store) storeChangedGroups() (err error) {
+func (s *Store) storeChangedGroups() error {
 	var frozen []*frozenGroup
 	for _, g := range s.Groups() {
 		if g.Applied() != g.Durable() {
-			f, freezeErr := g.freeze()
-			frozen, err = append(frozen, f), errors.Join(err, freezeErr)
+			frozen = append(frozen, g.freeze())
 		}
 	}
-	if err = errors.Join(err, inParallel(frozen, (*frozenGroup).sync)); err != nil || len(frozen) == 0 {
+	// An Apply that failed since Checkpoint looked has left half an entry in the columns.
+	if err := s.failed(); err != nil || len(frozen) == 0 {
+		return err
+	}
+	if err := inParallel(frozen, func(f *frozenGroup) error { return f.group.syncColumns() }); err != nil {
 		return err
 	}
 	if err := s.commit(frozen); err != nil {
@@ -105,40 +107,23 @@ func (s *Store) storeChangedGroups() (err error) {
 	return s.writeReceipt()
 }
 
-// freeze sets the group's dirty rows aside, between two entries. The result must be synced even if
-// there is an error, which closes its files.
-func (g *Group) freeze() (*frozenGroup, error) {
+// freeze sets the group's dirty rows aside, between two entries.
+func (g *Group) freeze() *frozenGroup {
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
 	f := &frozenGroup{group: g, state: groupState{position: g.applied, chain: g.chain.sum, members: g.members}, rows: g.dirty}
-	// An Apply that failed since Checkpoint looked has left half an entry in the columns.
-	if err := g.store.failed(); err != nil {
-		return f, err
-	}
-	if err := f.snapshotColumns(); err != nil {
-		return f, err
+	for i, col := range g.columns {
+		f.state.columns[i] = col.State()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.frozen, g.dirty = g.dirty, kv.NewLayer()
-	return f, nil
+	return f
 }
 
-func (f *frozenGroup) snapshotColumns() error {
-	for i, col := range f.group.columns {
-		snapshot, err := col.Snapshot()
-		if err != nil {
-			return err
-		}
-		f.state.columns[i], f.snapshots = snapshot.State, append(f.snapshots, snapshot)
-	}
-	return nil
-}
-
-func (f *frozenGroup) sync() error {
-	var err error
-	for _, snapshot := range f.snapshots {
-		err = errors.Join(err, snapshot.Sync())
+func (g *Group) syncColumns() (err error) {
+	for _, col := range g.columns {
+		err = errors.Join(err, col.Sync())
 	}
 	return err
 }
@@ -162,21 +147,4 @@ func (s *Store) commit(frozen []*frozenGroup) (err error) {
 		return err
 	}
 	return batch.Commit()
-}
-
-// runWriteback trickles history to the disk. One large fsync at the checkpoint would hold up the
-// Raft log, which shares the disk.
-func (s *Store) runWriteback() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case g := <-s.writeback:
-			s.syncMu.Lock()
-			for _, col := range g.columns {
-				_ = s.fail(col.Writeback()) // the next Apply or Checkpoint returns it
-			}
-			s.syncMu.Unlock()
-		}
-	}
 }

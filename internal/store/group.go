@@ -43,6 +43,8 @@ type Group struct {
 	disowned atomic.Bool
 	dropped  atomic.Bool
 	arrived  atomic.Pointer[arrivals]
+	// unwritten counts the bytes applied since the last writeback began.
+	unwritten atomic.Int64
 
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex

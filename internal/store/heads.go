@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -62,18 +63,22 @@ type headShard struct {
 	_       [lineBytes - 24]byte
 }
 
-// era counts the checkpoints begun before a head was applied. It wraps, which only makes a few very
-// old heads spill that could have been forgotten.
-type era uint8
+// A headMark's low bits count the checkpoints begun before the head was applied. They wrap, which only
+// makes a few very old heads spill that could have been forgotten.
+type headMark uint8
 
-func (s *headShard) era() era { return era((s.phase + 1) / 2) }
+// wanted marks a head that has been looked up. Most others are of groups that another node leads.
+const wanted headMark = 0x80
 
-func (s *headShard) unstored(e era) bool { return s.era()-e <= era(s.phase%2) }
+// era returns the mark of a head that was applied some checkpoints ago.
+func (s *headShard) era(ago uint64) headMark { return headMark((s.phase+1)/2-ago) &^ wanted }
+
+func (s *headShard) unstored(m headMark) bool { return (s.era(0)-m)&^wanted <= headMark(s.phase%2) }
 
 // headSet fills two cache lines. Its entries are in order of last write.
 type headSet struct {
 	entries [headWays]headEntry
-	eras    [headWays]era
+	marks   [headWays]headMark
 }
 
 const headWays = 5
@@ -85,7 +90,7 @@ type headEntry struct {
 
 type spilledHead struct {
 	version hlc.Timestamp
-	era     era
+	mark    headMark
 }
 
 func newHeadCache(bytes int64) *headCache {
@@ -115,6 +120,7 @@ func (c *headCache) preload(hashes []keyHash) {
 func (s *headShard) find(set *headSet, hash keyHash) (_ hlc.Timestamp, known bool) {
 	for i := range set.entries {
 		if set.entries[i].hash == hash {
+			set.marks[i] |= wanted
 			return set.entries[i].version, true
 		}
 	}
@@ -141,7 +147,7 @@ func (c *headCache) fill(hash keyHash, stored hlc.Timestamp, phase uint64) hlc.T
 	}
 	// After a checkpoint, a newer head may have come and been forgotten.
 	if shard.phase == phase {
-		shard.insert(set, headEntry{hash, stored}, shard.era()-2)
+		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
 	}
 	return stored
 }
@@ -152,23 +158,34 @@ func (c *headCache) put(hash keyHash, version hlc.Timestamp) {
 	set, shard := c.setOf(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	shard.insert(set, headEntry{hash, version}, shard.era())
+	shard.insert(set, headEntry{hash, version}, shard.era(0))
 }
 
-func (s *headShard) insert(set *headSet, entry headEntry, e era) {
-	i := 0
-	for i < headWays-1 && set.entries[i].hash != entry.hash {
-		i++
-	}
-	if old := set.entries[i]; old.hash != entry.hash {
+func (s *headShard) insert(set *headSet, entry headEntry, mark headMark) {
+	i := slices.IndexFunc(set.entries[:], func(e headEntry) bool { return e.hash == entry.hash })
+	if i >= 0 {
+		mark |= set.marks[i] & wanted
+	} else {
 		delete(s.spilled, entry.hash)
-		if old.version != 0 && s.unstored(set.eras[i]) {
-			s.spilled[old.hash] = spilledHead{old.version, set.eras[i]}
-		}
+		i = s.evict(set)
 	}
 	copy(set.entries[1:i+1], set.entries[:i])
-	copy(set.eras[1:i+1], set.eras[:i])
-	set.entries[0], set.eras[0] = entry, e
+	copy(set.marks[1:i+1], set.marks[:i])
+	set.entries[0], set.marks[0] = entry, mark
+}
+
+// evict frees the way of the oldest head that is not wanted, or else of the oldest.
+func (s *headShard) evict(set *headSet) (way int) {
+	way = headWays - 1
+	for i, mark := range set.marks {
+		if mark&wanted == 0 {
+			way = i
+		}
+	}
+	if old := set.entries[way]; old.version != 0 && s.unstored(set.marks[way]) {
+		s.spilled[old.hash] = spilledHead{old.version, set.marks[way]}
+	}
+	return way
 }
 
 // nextPhase is called before a checkpoint looks at any group, and again once it has succeeded.
@@ -177,7 +194,7 @@ func (c *headCache) nextPhase() {
 		shard := &c.shards[i]
 		shard.mu.Lock()
 		if shard.phase++; shard.phase%2 == 0 {
-			maps.DeleteFunc(shard.spilled, func(_ keyHash, head spilledHead) bool { return !shard.unstored(head.era) })
+			maps.DeleteFunc(shard.spilled, func(_ keyHash, head spilledHead) bool { return !shard.unstored(head.mark) })
 		}
 		shard.mu.Unlock()
 	}

@@ -149,8 +149,7 @@ func (g *Group) install(state *groupState, batch *kv.Batch) error {
 		return err
 	}
 	// A segment that the copy left out may have been sealed here since the last checkpoint.
-	own := frozenGroup{group: g}
-	if err := errors.Join(own.snapshotColumns(), own.sync()); err != nil {
+	if err := g.syncColumns(); err != nil {
 		return s.fail(err)
 	}
 	if err := g.replace(state, batch); err != nil {

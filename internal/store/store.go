@@ -40,8 +40,6 @@ const (
 	historyDir = "history"
 	// parallelGroups is how many groups are opened or synced at once.
 	parallelGroups = 4
-	// queuedWritebacks is more than the groups that are busy at once.
-	queuedWritebacks = 64
 )
 
 // Options configure a Store. Zero values mean the defaults.
@@ -88,7 +86,7 @@ type Store struct {
 	writers               atomic.Uint64
 	heads                 *headCache
 
-	// syncMu admits one checkpoint, writeback or import commit at a time. It is taken before any
+	// syncMu admits one checkpoint or import commit at a time. It is taken before any
 	// group's lock.
 	syncMu sync.Mutex
 	// failure is the first failed write or sync. Nothing is made durable after it, because the
@@ -108,13 +106,16 @@ type Store struct {
 func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store, error) {
 	opts = opts.withDefaults()
 	share := opts.CacheBytes / 32
+	// For its size, a cached head saves ten times the work that a value does. But heads lie scattered
+	// over all their memory, however few they are, so a large cache gives them a smaller part.
+	headBytes := max(2*share, min(8*share, 256<<20))
 	s := &Store{
 		fs: fs, dir: dir, opts: opts,
 		files:      column.NewFiles(fs, opts.OpenSegments),
-		values:     newValueCache(22 * share),
+		values:     newValueCache(24*share - headBytes),
 		blockCache: column.NewCache(5*share, opts.BlockBytes),
 		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
-		heads:      newHeadCache(2 * share),
+		heads:      newHeadCache(headBytes),
 		writeback:  make(chan *Group, queuedWritebacks),
 		closing:    make(chan struct{}),
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"math/bits"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -96,13 +98,34 @@ func (r *valueRing) find(hash keyHash) (slot *uint64, e *valueEntry, body []byte
 	return slot, nil, nil
 }
 
-// get returns a version of a key, with the value appended to what room returns. It trusts applied history and one Writer.
+// holds trusts applied history and one Writer. A nil entry holds nothing.
+func (e *valueEntry) holds(version hlc.Timestamp, trusted writerID) bool {
+	return e != nil && e.version == version && (e.writer == 0 || e.writer == trusted)
+}
+
+// preload starts to fetch the keys' slots from memory.
+func (c *valueCache) preload(hashes []keyHash) {
+	for _, hash := range hashes {
+		atomic.LoadUint64(&c.ringOf(hash).setOf(hash)[0])
+	}
+	runtime.KeepAlive(c)
+}
+
+func (c *valueCache) has(hash keyHash, version hlc.Timestamp, trusted writerID) bool {
+	r := c.ringOf(hash)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, e, _ := r.find(hash)
+	return e.holds(version, trusted)
+}
+
+// get returns a version of a key, with the value appended to what room returns.
 func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, body := r.find(hash)
-	if e == nil || e.version != version || e.writer != 0 && e.writer != trusted {
+	if !e.holds(version, trusted) {
 		return Record{}, false
 	}
 	return Record{version, string(body[:e.actorBytes]), append(room(int(e.valueBytes)), body[e.actorBytes:][:e.valueBytes]...)}, true

@@ -42,10 +42,8 @@ func fill(t testing.TB, c *Column, after, upTo hlc.Timestamp) State {
 		_, err := c.Append(version, recordOf(version))
 		check(t, err)
 	}
-	snapshot, err := c.Snapshot()
-	check(t, err)
-	check(t, snapshot.Sync())
-	return snapshot.State
+	check(t, c.Sync())
+	return c.State()
 }
 
 // verify returns the first error, and fails the test on any wrong answer.
@@ -91,8 +89,7 @@ func TestOpenForgetsWhatFollowedItsState(t *testing.T) {
 			_, err := c.Append(version, []byte("a record that a crash takes away"))
 			check(t, err)
 		}
-		_, err := c.Snapshot()
-		check(t, errors.Join(err, c.Close()))
+		check(t, errors.Join(c.Writeback(), c.Close()))
 	}
 }
 

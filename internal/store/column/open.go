@@ -13,7 +13,7 @@ import (
 // Open returns the column as it was at state, and deletes any later files. Missing, short or bad
 // files do not fail it: they show in Damaged.
 func Open(opts Options, state State) (*Column, error) {
-	c := &Column{opts: opts, fs: opts.Files.fs}
+	c := &Column{opts: opts, fs: opts.Files.fs, output: output{turn: make(chan struct{}, 1)}}
 	if err := c.Install(state); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -21,9 +21,11 @@ func Open(opts Options, state State) (*Column, error) {
 }
 
 // Install switches the column to a state whose files are in place, and deletes all its other files.
-// Reads that are under way start again on the new ones.
+// Reads that are under way start again on the new ones. The segments that it keeps must be synced.
 func (c *Column) Install(state State) error {
-	if err := c.closeForAppend(); err != nil {
+	c.output.lock()
+	defer c.output.unlock()
+	if err := c.output.closeFiles(); err != nil {
 		return err
 	}
 	old := c.segments
@@ -47,7 +49,7 @@ func (c *Column) Install(state State) error {
 
 	c.mu.Lock()
 	c.cacheID, c.generation, c.rawBytes = cacheIDs.Add(1), state.Generation, state.RawBytes
-	c.segments, c.index, c.unwritten = segments, index, nil
+	c.segments, c.index = segments, index
 	c.tail, c.tailFirst, c.last = slices.Clone(state.Tail), 0, 0
 	for rs := recordsOf(c.tail); rs.next(); c.last = rs.version {
 		if c.tailFirst == 0 {
@@ -61,10 +63,8 @@ func (c *Column) Install(state State) error {
 			seg.retire()
 		}
 	}
-	if seg := c.openSegment(); seg != nil {
-		if err := c.openForAppend(seg); err != nil {
-			return err
-		}
+	if c.output.next = len(segments); c.openSegment() != nil {
+		c.output.next--
 	}
 	return c.RemoveStrays()
 }
@@ -130,21 +130,6 @@ func (c *Column) RemoveStrays() error {
 	return err
 }
 
-func (c *Column) closeForAppend() error {
-	files := c.unsynced
-	if c.writeFile != nil {
-		files = append(files, c.writeFile, c.syncFile)
-	}
-	c.mu.Lock()
-	c.unsynced, c.writeFile, c.syncFile = nil, nil, nil
-	c.mu.Unlock()
-	var err error
-	for _, file := range files {
-		err = errors.Join(err, file.Close())
-	}
-	return err
-}
-
 // Close closes the files, without syncing them. Later reads fail.
 func (c *Column) Close() error {
 	c.mu.Lock()
@@ -153,5 +138,8 @@ func (c *Column) Close() error {
 	for _, seg := range c.segments {
 		seg.retire()
 	}
-	return c.closeForAppend()
+	c.output.lock()
+	defer c.output.unlock()
+	c.output.err = fs.ErrClosed
+	return c.output.closeFiles()
 }

@@ -68,17 +68,8 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 // load reads a stored block. The result lies in b.
 func (c *Column) load(p place, b *buffers) ([]byte, error) {
 	b.stored = resize(b.stored, int(p.end-p.offset))
-	c.mu.RLock()
-	written := p.seg.Size - int64(len(c.unwritten))
-	inMemory := p.seg == c.openSegment() && p.offset >= written
-	if inMemory {
-		copy(b.stored, c.unwritten[p.offset-written:])
-	}
-	c.mu.RUnlock()
-	if !inMemory {
-		if err := p.seg.readAt(b.stored, p.offset); err != nil {
-			return nil, err
-		}
+	if err := p.seg.readAt(b.stored, p.offset); err != nil {
+		return nil, err
 	}
 	raw, err := b.unpack(p.id.first)
 	if err != nil {
@@ -133,6 +124,7 @@ func (c *Column) BlockOf(version hlc.Timestamp) (hlc.Timestamp, error) {
 type Cursor struct {
 	column  *Column
 	buffers buffers
+	ahead   readahead
 	records records
 	from    hlc.Timestamp
 	next    hlc.Timestamp // where to look once records runs out, or zero at the end
@@ -181,6 +173,7 @@ func (cur *Cursor) NextBlock() bool {
 			raw = cur.buffers.raw
 		})
 		if err == nil && p.seg != nil {
+			cur.ahead.before(p)
 			raw, err = cur.column.load(p, &cur.buffers)
 		}
 		if errors.Is(err, errReplaced) {

@@ -67,6 +67,11 @@ type segment struct {
 
 	mu   sync.RWMutex // held for reading while file is in use
 	file vfs.File
+
+	// The file has the bytes before written, and unwritten is the rest.
+	unwrittenMu sync.Mutex
+	written     int64
+	unwritten   []byte
 }
 
 // damage records that the file is bad, and returns the error for the reader.
@@ -86,16 +91,25 @@ func (s *segment) touch() {
 
 // readAt fills buf. Every failed read counts as damage, since another replica can cure it.
 func (s *segment) readAt(buf []byte, offset int64) error {
+	if s.readUnwritten(buf, offset) {
+		return nil
+	}
+	return s.withFile(func(file vfs.File) error {
+		if n, err := file.ReadAt(buf, offset); n < len(buf) {
+			return s.damage(err)
+		}
+		return nil
+	})
+}
+
+func (s *segment) withFile(use func(vfs.File) error) error {
 	s.touch()
 	for {
 		s.mu.RLock()
 		if s.file != nil {
-			n, err := s.file.ReadAt(buf, offset)
+			err := use(s.file)
 			s.mu.RUnlock()
-			if n < len(buf) {
-				return s.damage(err)
-			}
-			return nil
+			return err
 		}
 		s.mu.RUnlock()
 		if err := s.open(); err != nil {

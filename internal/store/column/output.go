@@ -1,0 +1,134 @@
+package column
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/durable"
+)
+
+// output takes what has been appended to the files. Even a write to the kernel's cache can wait for
+// the disk, or for memory to be freed, and the appender is the loop that serves all Raft groups.
+type output struct {
+	// turn is the lock on the rest. It is held across I/O, so it is no mutex.
+	turn chan struct{}
+	// The segments before next are whole in their files. file is the next one's, once it is open.
+	next     int
+	file     vfs.File
+	unsynced []vfs.File // of the segments finished since the last Sync
+	newFiles bool
+	// err is the first failure. A sync that has failed may seem to succeed when it is repeated.
+	err error
+}
+
+func (o *output) lock()   { o.turn <- struct{}{} }
+func (o *output) unlock() { <-o.turn }
+
+// extend adds whole frames to a segment, with its column locked.
+func (s *segment) extend(data []byte) {
+	s.Size, s.Sum = s.Size+int64(len(data)), crc32.Update(s.Sum, crc32.IEEETable, data)
+	s.unwrittenMu.Lock()
+	defer s.unwrittenMu.Unlock()
+	s.unwritten = append(s.unwritten, data...)
+}
+
+func (s *segment) isWritten(offset int64) bool {
+	s.unwrittenMu.Lock()
+	defer s.unwrittenMu.Unlock()
+	return offset < s.written
+}
+
+// readUnwritten fills buf, which is for one frame, if that is not yet in the file.
+func (s *segment) readUnwritten(buf []byte, offset int64) bool {
+	s.unwrittenMu.Lock()
+	defer s.unwrittenMu.Unlock()
+	return offset >= s.written && copy(buf, s.unwritten[offset-s.written:]) == len(buf)
+}
+
+// writeTo moves the unwritten bytes to the segment's file, and has the system start on them.
+func (s *segment) writeTo(file vfs.File) error {
+	s.unwrittenMu.Lock()
+	data := s.unwritten
+	s.unwrittenMu.Unlock()
+	if len(data) == 0 {
+		return nil
+	}
+	if _, err := file.WriteAt(data, s.written); err != nil {
+		return err
+	}
+	s.unwrittenMu.Lock()
+	s.written, s.unwritten = s.written+int64(len(data)), append(s.unwritten[:0], s.unwritten[len(data):]...)
+	s.unwrittenMu.Unlock()
+	_, err := file.SyncTo(s.written)
+	return err
+}
+
+func (c *Column) writeSegments() (err error) {
+	for o := &c.output; ; o.next++ {
+		seg, desc := c.segmentAt(o.next)
+		if seg == nil {
+			return nil
+		}
+		if o.file == nil {
+			if o.file, err = c.fs.OpenReadWrite(seg.path, vfs.WriteCategoryUnspecified); err != nil {
+				o.file = nil
+				return err
+			}
+			o.newFiles = true
+		}
+		if err := seg.writeTo(o.file); err != nil || !desc.Sealed() {
+			return err
+		}
+		seg.unwrittenMu.Lock()
+		seg.unwritten = nil
+		seg.unwrittenMu.Unlock()
+		o.unsynced, o.file = append(o.unsynced, o.file), nil
+	}
+}
+
+// Writeback passes all but the tail to the system and has it start writing, so that the next Sync
+// has little to do. Until then those bytes take memory.
+func (c *Column) Writeback() error {
+	o := &c.output
+	o.lock()
+	defer o.unlock()
+	if o.err == nil {
+		o.err = c.writeSegments()
+	}
+	return o.err
+}
+
+// Sync makes the files durable, as far as any State returned before it.
+func (c *Column) Sync() error {
+	if err := c.Writeback(); err != nil {
+		return err
+	}
+	o := &c.output
+	o.lock()
+	defer o.unlock()
+	for _, file := range o.unsynced {
+		o.err = errors.Join(o.err, file.SyncData(), file.Close())
+	}
+	if o.file != nil {
+		o.err = errors.Join(o.err, o.file.SyncData())
+	}
+	if o.newFiles {
+		o.err = errors.Join(o.err, durable.SyncDir(c.fs, c.opts.Dir))
+	}
+	o.unsynced, o.newFiles = nil, false
+	return o.err
+}
+
+// closeFiles does not sync them.
+func (o *output) closeFiles() (err error) {
+	if o.file != nil {
+		err = o.file.Close()
+	}
+	for _, file := range o.unsynced {
+		err = errors.Join(err, file.Close())
+	}
+	o.file, o.unsynced = nil, nil
+	return err
+}

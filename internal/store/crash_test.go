@@ -208,6 +208,7 @@ func badCopiesThenAGoodOne(t *testing.T, resume bool) {
 	to := openStore(t, disk, tiny).Group(from.id)
 	log.applyTo(t, to, 20)
 	stream := exportFor(t, from, to).Bytes()
+	check(t, to.writeBack()) // so that its own files are all there before they are counted
 	// Whole segments are kept for the next copy. Nothing else may be left behind.
 	countFiles := func() int {
 		count := len(slices.DeleteFunc(must(disk.List(to.dir))(t), func(name string) bool { return name == arrivalsFile }))

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	actors = 40_000
+	// After its nth lost race, an editor rests for up to min(n, maxRests) times restStep.
+	restStep, maxRests = 2 * time.Millisecond, 8
+)
+
+// style is how editors use the Go client.
+type style struct {
+	// shared editors have one client, which gathers their calls into common requests. Otherwise each
+	// has its own connections, and every read and every save is a request.
+	shared bool
+	// queued editors of one key wait for each other in this process, so none loses a race.
+	queued bool
+}
+
+var styles = map[string]style{
+	"separate": {}, "separate-queued": {queued: true}, "shared": {shared: true}, "shared-queued": {shared: true, queued: true},
+}
+
+// editsRun is one timed run.
+type editsRun struct {
+	name    string
+	editors int
+}
+
+// edit is an acknowledged save, with the read that it was built on.
+type edit struct {
+	key, actor          int
+	read, saved         client.Version
+	readHash, savedHash uint64
+}
+
+// edits is the workload: read one record, change a field or two, and save it whole if nobody else has.
+type edits struct {
+	*cluster
+	seed      uint64
+	zipfShare float64
+	ranks     zipf
+	loaded    []client.Version
+	turns     []sync.Mutex
+	log       []edit
+}
+
+func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writer) error {
+	records := positive(flags, "records", 1_000_000, "the `number` of records")
+	zipfShare := flags.Float64("zipf-share", 0.5, "the `share` of edits whose keys are Zipf 0.99; the rest are uniform")
+	duration := flags.Duration("duration", 10*time.Second, "the length of each run")
+	runs := []editsRun{{"separate", 48}, {"shared", 48}, {"shared-queued", 256}}
+	flags.Func("runs", "a `list` of STYLE:EDITORS, where a style is separate or shared, with or without -queued (default separate:48,shared:48,shared-queued:256)", func(list string) error {
+		runs = nil
+		for item := range strings.SplitSeq(list, ",") {
+			name, count, _ := strings.Cut(item, ":")
+			editors, err := strconv.Atoi(count)
+			if _, known := styles[name]; !known || err != nil || editors < 1 {
+				return fmt.Errorf("%q is not a run such as shared:48", item)
+			}
+			runs = append(runs, editsRun{name, editors})
+		}
+		return nil
+	})
+	return func(ctx context.Context, c *cluster, out io.Writer) (err error) {
+		e := &edits{cluster: c, seed: rand.Uint64(), zipfShare: *zipfShare, ranks: newZipf(*records), turns: make([]sync.Mutex, *records)}
+		e.loaded, err = c.load(ctx, *records, func(i int) client.Write {
+			return client.Write{Op: client.OpPut, Key: quoteKey(i), Value: newQuote(e.seed, i)}
+		})
+		if err != nil {
+			return err
+		}
+		for _, run := range runs {
+			t, lost, err := e.time(ctx, styles[run.name], run.editors, *duration)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "recant %s editors=%d: %.0f edits/s p50=%.2fms p99=%.2fms lost/edit=%.2f cpu=%.0fus/edit\n",
+				run.name, run.editors, t.rate(), t.waitMillis(0.5), t.waitMillis(0.99), float64(lost)/float64(t.items), t.cpuMicros())
+		}
+		if err := e.check(ctx); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(out, "history holds exactly the %d acknowledged edits, and each read the value before it\n", len(e.log))
+		return err
+	}
+}
+
+func positive(flags *flag.FlagSet, name string, n int, usage string) *int {
+	flags.Func(name, fmt.Sprintf("%s (default %d)", usage, n), func(text string) (err error) {
+		if n, err = strconv.Atoi(text); err != nil || n < 1 {
+			return errors.New("it must be a whole number above 0")
+		}
+		return nil
+	})
+	return &n
+}
+
+func quoteKey(n int) string { return "quote/" + strconv.Itoa(n) }
+func clerk(n int) string    { return "clerk-" + strconv.Itoa(n) }
+
+type editor struct {
+	client *client.Client
+	rand   *rand.Rand
+	log    []edit
+	lost   int
+}
+
+func (e *edits) time(ctx context.Context, s style, count int, d time.Duration) (t timing, lost int, err error) {
+	editors := make([]editor, count)
+	for i := range editors {
+		editors[i] = editor{client: editors[0].client, rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+		if i == 0 || !s.shared {
+			if editors[i].client, err = e.dial(ctx); err != nil {
+				return t, 0, err
+			}
+			defer editors[i].client.Close()
+		}
+	}
+	t, err = e.measure(ctx, count, d, func(ctx context.Context, i int) (int, error) {
+		who := &editors[i]
+		key := who.rand.IntN(len(e.ranks))
+		if who.rand.Float64() < e.zipfShare {
+			key = e.ranks.draw(who.rand)
+		}
+		if s.queued {
+			e.turns[key].Lock()
+			defer e.turns[key].Unlock()
+		}
+		return 1, who.edit(ctx, key)
+	})
+	for _, who := range editors {
+		e.log, lost = append(e.log, who.log...), lost+who.lost
+	}
+	return t, lost, err
+}
+
+func (who *editor) edit(ctx context.Context, key int) error {
+	actor := who.rand.IntN(actors)
+	for lost := 1; ; lost++ {
+		record, err := who.client.Get(ctx, quoteKey(key))
+		if err != nil {
+			return err
+		}
+		value, err := reprice(who.rand, record.Value)
+		if err != nil {
+			return err
+		}
+		version, err := who.client.Put(ctx, client.Write{Key: record.Key, Value: value, IfVersion: record.Version, Actor: clerk(actor)})
+		if err == nil {
+			who.log = append(who.log, edit{key, actor, record.Version, version, xxhash.Sum64(record.Value), xxhash.Sum64(value)})
+		}
+		if client.CodeOf(err) != client.CodeVersionMismatch {
+			return err
+		}
+		who.lost++
+		time.Sleep(rand.N(time.Duration(min(lost, maxRests)) * restStep))
+	}
+}
+
+// check replays the log in history's order, beside an audit of everything since the load.
+func (e *edits) check(ctx context.Context) error {
+	slices.SortFunc(e.log, func(a, b edit) int {
+		if a.saved != b.saved {
+			return cmp.Compare(a.saved, b.saved)
+		}
+		return strings.Compare(quoteKey(a.key), quoteKey(b.key))
+	})
+	latest, todo := map[int]edit{}, e.log
+	from := min(slices.Max(e.loaded)+1, todo[0].saved)
+	for change, err := range e.admin.Audit(ctx, &recantpb.AuditRequest{From: uint64(from), Limit: recantpb.MaxBatchItems}) {
+		switch {
+		case err != nil:
+			return err
+		case change.Prev == 0: // the end of the load
+			continue
+		case len(todo) == 0:
+			return fmt.Errorf("history has a change that nobody was told of: %v", change)
+		}
+		want := todo[0]
+		if change.Key != quoteKey(want.key) || change.Version != uint64(want.saved) || change.Prev != uint64(want.read) ||
+			change.Actor != clerk(want.actor) || xxhash.Sum64(change.Value) != want.savedHash {
+			return fmt.Errorf("history has %v in place of the edit %+v", change, want)
+		}
+		before, edited := latest[want.key]
+		if !edited {
+			before = edit{saved: e.loaded[want.key], savedHash: xxhash.Sum64(newQuote(e.seed, want.key))}
+		}
+		if want.read != before.saved || want.readHash != before.savedHash {
+			return fmt.Errorf("the edit %+v did not read the one before it, %+v", want, before)
+		}
+		latest[want.key], todo = want, todo[1:]
+	}
+	if len(todo) > 0 {
+		return fmt.Errorf("history lacks %d acknowledged edits, the first of them %+v", len(todo), todo[0])
+	}
+	return nil
+}

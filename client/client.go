@@ -63,6 +63,8 @@ type Client struct {
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc
 
+	lines lines
+
 	mu         sync.Mutex
 	nodes      map[string]*node // by address
 	goroutines sync.WaitGroup   // added to under mu, and only while ctx is live
@@ -78,7 +80,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	case config.RetryFor == 0:
 		config.RetryFor = DefaultRetryFor
 	}
-	c := &Client{config: config, nodes: map[string]*node{}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
+	c := &Client{config: config, nodes: map[string]*node{}, lines: lines{waiting: map[string][]*update{}}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.service = recantpb.NewRecantClient(anyNode{c})
 	c.routes.Store(&routes{all: &ring{nodes: c.nodesAt(config.Addrs)}})

@@ -38,18 +38,9 @@ func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) 
 // Write applies any number of writes, each on its own, and returns their results in order.
 // Writes to one key are applied in the order given, a round trip apart, though any may fail.
 func (c *Client) Write(ctx context.Context, writes []Write) []Result {
-	b := batch{client: c, lane: laneFor(len(writes)), items: itemsOf(writes, actorOf(ctx)), results: make([]Result, len(writes))}
-	b.retry = c.newRetrier()
+	b := c.newBatch(laneFor(len(writes)), writes, actorOf(ctx))
 	for _, wave := range wavesOf(writes) {
-		for len(wave) > 0 {
-			var slice []int
-			slice, wave = b.nextSlice(ctx, wave)
-			// RetryFor starts afresh after a slice that got through, so a long import can outlast
-			// several failovers, but a cluster that is down costs it only once.
-			if b.apply(ctx, slice) {
-				b.retry = c.newRetrier()
-			}
-		}
+		b.applyWave(ctx, wave)
 	}
 	return b.results
 }
@@ -107,7 +98,7 @@ func itemsOf(writes []Write, actor string) []item {
 	return items
 }
 
-// batch is one call of Write.
+// batch is one call of Write, or one chain of updates.
 type batch struct {
 	client  *Client
 	lane    lane
@@ -116,6 +107,22 @@ type batch struct {
 	retry   retrier
 	// unsureKeys have a write that may yet be applied, which a later one must not overtake.
 	unsureKeys map[string]bool
+}
+
+func (c *Client) newBatch(which lane, writes []Write, actor string) batch {
+	return batch{client: c, lane: which, items: itemsOf(writes, actor), results: make([]Result, len(writes)), retry: c.newRetrier()}
+}
+
+func (b *batch) applyWave(ctx context.Context, wave []int) {
+	for len(wave) > 0 {
+		var slice []int
+		slice, wave = b.nextSlice(ctx, wave)
+		// RetryFor starts afresh after a slice that got through, so a long import can outlast
+		// several failovers, but a cluster that is down costs it only once.
+		if b.apply(ctx, slice) {
+			b.retry = b.client.newRetrier()
+		}
+	}
 }
 
 // nextSlice takes from a wave as much as may be in flight at once. It reuses the wave's memory.
@@ -164,6 +171,9 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 	split := b.client.newSplitter(len(todo))
 	for _, i := range todo {
 		it := &b.items[i]
+		if it.message.IfPrevious && !b.relink(ctx, i) {
+			continue
+		}
 		p := split.add(i, it.message.Key)
 		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
 		p.bytes += it.bytes
@@ -190,6 +200,19 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 		}
 	})
 	return again
+}
+
+// relink is for a write that depends on the one before it. Once that one has its result it is not
+// sent again, so this one names its version, or shares its failure and is not to be sent.
+func (b *batch) relink(ctx context.Context, i int) (send bool) {
+	switch previous, m := b.results[i-1], &b.items[i].message; {
+	case previous.Err != nil:
+		b.fail(ctx, i, errChainBroken)
+		return false
+	case previous.Version != 0:
+		m.IfPrevious, m.IfVersion = false, uint64(previous.Version)
+	}
+	return true
 }
 
 func (b *batch) fail(ctx context.Context, i int, e *Error) {

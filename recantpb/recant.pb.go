@@ -1026,7 +1026,10 @@ type Write struct {
 	// Takes the place of the call's idempotency key for this item.
 	IdempotencyKey []byte `protobuf:"bytes,11,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Add no version if the value would stay the same. This is judged before the other conditions.
-	IfChanged     bool `protobuf:"varint,20,opt,name=if_changed,json=ifChanged,proto3" json:"if_changed,omitempty"`
+	IfChanged bool `protobuf:"varint,20,opt,name=if_changed,json=ifChanged,proto3" json:"if_changed,omitempty"`
+	// In place of if_version: the version that the item just before this one makes. That item must be
+	// for the same key. If it is not applied, neither is this one.
+	IfPrevious    bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1144,13 @@ func (x *Write) GetIdempotencyKey() []byte {
 func (x *Write) GetIfChanged() bool {
 	if x != nil {
 		return x.IfChanged
+	}
+	return false
+}
+
+func (x *Write) GetIfPrevious() bool {
+	if x != nil {
+		return x.IfPrevious
 	}
 	return false
 }
@@ -7623,7 +7633,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\xdf\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\x80\x03\n" +
 	"\x05Write\x12\x1d\n" +
 	"\x02op\x18\x01 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7639,7 +7649,9 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	" \x01(\tR\x05actor\x12'\n" +
 	"\x0fidempotency_key\x18\v \x01(\fR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
-	"if_changed\x18\x14 \x01(\bR\tifChanged\"8\n" +
+	"if_changed\x18\x14 \x01(\bR\tifChanged\x12\x1f\n" +
+	"\vif_previous\x18\x15 \x01(\bR\n" +
+	"ifPrevious\"8\n" +
 	"\fWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.recant.v1.WriteR\x06writes\"O\n" +
 	"\vWriteResult\x12\x18\n" +

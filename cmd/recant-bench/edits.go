@@ -33,10 +33,13 @@ type style struct {
 	shared bool
 	// queued editors of one key wait for each other in this process, so none loses a race.
 	queued bool
+	// chained editors call Update, which saves the waiting edits of one key in one request.
+	chained bool
 }
 
 var styles = map[string]style{
 	"separate": {}, "separate-queued": {queued: true}, "shared": {shared: true}, "shared-queued": {shared: true, queued: true},
+	"chained": {shared: true, chained: true},
 }
 
 // editsRun is one timed run.
@@ -45,10 +48,10 @@ type editsRun struct {
 	editors int
 }
 
-// edit is an acknowledged save, with the read that it was built on.
+// edit is an acknowledged save, with the value that it was built on.
 type edit struct {
 	key, actor          int
-	read, saved         client.Version
+	saved               client.Version
 	readHash, savedHash uint64
 }
 
@@ -67,8 +70,8 @@ func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writ
 	records := positive(flags, "records", 1_000_000, "the `number` of records")
 	zipfShare := flags.Float64("zipf-share", 0.5, "the `share` of edits whose keys are Zipf 0.99; the rest are uniform")
 	duration := flags.Duration("duration", 10*time.Second, "the length of each run")
-	runs := []editsRun{{"separate", 48}, {"shared", 48}, {"shared-queued", 256}}
-	flags.Func("runs", "a `list` of STYLE:EDITORS, where a style is separate or shared, with or without -queued (default separate:48,shared:48,shared-queued:256)", func(list string) error {
+	runs := []editsRun{{"separate", 48}, {"shared", 48}, {"shared-queued", 64}, {"chained", 1024}}
+	flags.Func("runs", "a `list` of STYLE:EDITORS, where a style is separate, shared, either with -queued, or chained", func(list string) error {
 		runs = nil
 		for item := range strings.SplitSeq(list, ",") {
 			name, count, _ := strings.Cut(item, ":")
@@ -145,6 +148,9 @@ func (e *edits) time(ctx context.Context, s style, count int, d time.Duration) (
 			e.turns[key].Lock()
 			defer e.turns[key].Unlock()
 		}
+		if s.chained {
+			return 1, who.update(ctx, key)
+		}
 		return 1, who.edit(ctx, key)
 	})
 	for _, who := range editors {
@@ -166,7 +172,7 @@ func (who *editor) edit(ctx context.Context, key int) error {
 		}
 		version, err := who.client.Put(ctx, client.Write{Key: record.Key, Value: value, IfVersion: record.Version, Actor: clerk(actor)})
 		if err == nil {
-			who.log = append(who.log, edit{key, actor, record.Version, version, xxhash.Sum64(record.Value), xxhash.Sum64(value)})
+			who.log = append(who.log, edit{key, actor, version, xxhash.Sum64(record.Value), xxhash.Sum64(value)})
 		}
 		if client.CodeOf(err) != client.CodeVersionMismatch {
 			return err
@@ -174,6 +180,18 @@ func (who *editor) edit(ctx context.Context, key int) error {
 		who.lost++
 		time.Sleep(rand.N(time.Duration(min(lost, maxRests)) * restStep))
 	}
+}
+
+func (who *editor) update(ctx context.Context, key int) (err error) {
+	e := edit{key: key, actor: who.rand.IntN(actors)}
+	who.lost--
+	e.saved, err = who.client.Update(ctx, client.Write{Key: quoteKey(key), Actor: clerk(e.actor)}, func(old []byte) ([]byte, error) {
+		value, err := reprice(who.rand, old)
+		e.readHash, e.savedHash, who.lost = xxhash.Sum64(old), xxhash.Sum64(value), who.lost+1
+		return value, err
+	})
+	who.log = append(who.log, e)
+	return err
 }
 
 // check replays the log in history's order, beside an audit of everything since the load.
@@ -196,7 +214,7 @@ func (e *edits) check(ctx context.Context) error {
 			return fmt.Errorf("history has a change that nobody was told of: %v", change)
 		}
 		want := todo[0]
-		if change.Key != quoteKey(want.key) || change.Version != uint64(want.saved) || change.Prev != uint64(want.read) ||
+		if change.Key != quoteKey(want.key) || change.Version != uint64(want.saved) ||
 			change.Actor != clerk(want.actor) || xxhash.Sum64(change.Value) != want.savedHash {
 			return fmt.Errorf("history has %v in place of the edit %+v", change, want)
 		}
@@ -204,7 +222,7 @@ func (e *edits) check(ctx context.Context) error {
 		if !edited {
 			before = edit{saved: e.loaded[want.key], savedHash: xxhash.Sum64(newQuote(e.seed, want.key))}
 		}
-		if want.read != before.saved || want.readHash != before.savedHash {
+		if change.Prev != uint64(before.saved) || want.readHash != before.savedHash {
 			return fmt.Errorf("the edit %+v did not read the one before it, %+v", want, before)
 		}
 		latest[want.key], todo = want, todo[1:]

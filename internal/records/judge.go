@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/delta"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -20,6 +22,8 @@ type judge struct {
 	retries retryTable
 	// allowed is the last actor found not to be suspended. A batch usually has only one.
 	allowed string
+	// previous is the version that the call's last write to this group made, or zero if it was rejected.
+	previous uint64
 
 	change       change.Change
 	delta, value []byte
@@ -40,6 +44,14 @@ func (j *judge) release() {
 
 // write returns the write's version, or why it is rejected. An error ends the transaction.
 func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
+	if write.IfPrevious {
+		if j.previous == 0 {
+			return 0, ErrPreviousFailed, nil
+		}
+		// From here on it is a plain conditional write, so it may be repeated in either form.
+		write = proto.CloneOf(write)
+		write.IfVersion = j.previous
+	}
 	digest := digestOf(write, requestID)
 	head, err := j.writer.Record(write.Key, hlc.Max)
 	if err != nil {

@@ -21,7 +21,11 @@ const (
 	maxTransactionBytes  = 1 << 20
 )
 
+// ErrPreviousFailed rejects a write with if_previous.
+var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the write before this one, which it was built on, was not applied")
+
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
+// A write with if_previous must come just after another of its key.
 func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
 	results := make([]*recantpb.WriteResult, len(writes))
 	todo := map[cluster.GroupID][]int{}
@@ -42,6 +46,9 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 		for g, items := range todo {
 			reqs[g] = nextWrites(by, writes, followed, items)
 			reqs[g].Bulk = isBulk(ctx, len(writes))
+			if writes[items[0]].IfPrevious {
+				reqs[g].Previous = results[items[0]-1].Version
+			}
 		}
 		for g, result := range method.CallEach(ctx, reqs) {
 			items := todo[g]
@@ -119,6 +126,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		if err := j.retries.fence(req); err != nil {
 			return err
 		}
+		j.previous = req.Previous
 		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
 			judge := j.write
 			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
@@ -128,7 +136,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 			if err != nil {
 				return err
 			}
-			results[i].Version, results[i].Error = uint64(version), rejection
+			results[i].Version, results[i].Error, j.previous = uint64(version), rejection, uint64(version)
 			resp.Results = append(resp.Results, &results[i])
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,6 +26,11 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			b.refuseIf(i, c.prepare(w))
 		}
 		s.admitReads(ctx, &b)
+		for i, w := range b.writes {
+			if w.GetIfPrevious() {
+				b.refuseIf(i, b.checkPrevious(i))
+			}
+		}
 		results := s.deps.Records.Write(ctx, c.author(), b.writes)
 		for i, failure := range b.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}
@@ -48,6 +54,17 @@ func (b *batch) refuseIf(i int, err error) {
 		b.refused = map[int]*recantpb.Error{}
 	}
 	b.writes[i], b.refused[i] = nil, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+}
+
+// checkPrevious is for a write with if_previous.
+func (b *batch) checkPrevious(i int) error {
+	switch refusal := b.refused[i-1]; {
+	case refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE: // both may succeed next time
+		return refusal
+	case refusal != nil:
+		return records.ErrPreviousFailed
+	}
+	return require(i > 0 && b.writes[i-1].Key == b.writes[i].Key, "if_previous needs the item before it to be for the same key")
 }
 
 func checkBatch(writes []*recantpb.Write) error {
@@ -83,7 +100,10 @@ func (c Caller) prepare(w *recantpb.Write) error {
 
 // checkOp checks that a write has the content and the condition that its op calls for.
 func checkOp(w *recantpb.Write) error {
-	conditional, hasValue := w.IfVersion != 0, len(w.Value) > 0
+	conditional, hasValue := w.IfVersion != 0 || w.IfPrevious, len(w.Value) > 0
+	if w.IfPrevious && (w.IfVersion != 0 || w.Overwrite || w.Unconditional) {
+		return recantpb.Invalidf("if_previous cannot go with if_version, overwrite or unconditional")
+	}
 	if conditional && (w.Overwrite || w.Unconditional) {
 		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
 	}

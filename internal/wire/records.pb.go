@@ -36,7 +36,9 @@ type Writes struct {
 	// call is the same in all attempts at these writes, and zero if no attempt need be fenced off.
 	Call uint64 `protobuf:"fixed64,7,opt,name=call,proto3" json:"call,omitempty"`
 	// repeats counts the earlier attempts whose outcome is unknown.
-	Repeats       uint32 `protobuf:"varint,8,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	Repeats uint32 `protobuf:"varint,8,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// If the first write has if_previous: the version that the one before it made, or zero.
+	Previous      uint64 `protobuf:"fixed64,20,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *Writes) GetCall() uint64 {
 func (x *Writes) GetRepeats() uint32 {
 	if x != nil {
 		return x.Repeats
+	}
+	return 0
+}
+
+func (x *Writes) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
 	}
 	return 0
 }
@@ -718,7 +727,7 @@ var File_internal_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xe1\x01\n" +
+	"\x1binternal/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xfd\x01\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
@@ -728,7 +737,8 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
 	"\bfollowed\x18\x06 \x03(\rR\bfollowed\x12\x12\n" +
 	"\x04call\x18\a \x01(\x06R\x04call\x12\x18\n" +
-	"\arepeats\x18\b \x01(\rR\arepeats\"\x91\x01\n" +
+	"\arepeats\x18\b \x01(\rR\arepeats\x12\x1a\n" +
+	"\bprevious\x18\x14 \x01(\x06R\bprevious\"\x91\x01\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +

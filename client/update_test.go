@@ -1,0 +1,222 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func addOne(value []byte) ([]byte, error) {
+	n, _ := strconv.Atoi(string(value))
+	return fmt.Append(nil, n+1), nil
+}
+
+// Two clients race for two counters while each node in turn fails. Some updates are declined or refused.
+func TestUpdatesApplyOnceEachThroughFailures(t *testing.T) {
+	t.Parallel()
+	nodes, first := startReal(t)
+	clients := []*client.Client{first, dial(t, client.Config{Addrs: []string{nodes.Layout.Nodes[1].GRPC}, Token: nodes.Token})}
+	running, stop := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	var saved atomic.Int64
+	var acknowledged sync.Map // from key@version to actor=value
+	errDeclined := errors.New("declined")
+	for i := range 24 {
+		callers.Go(func() {
+			w, c := client.Write{Key: fmt.Sprint("counter/", i%2)}, clients[i/2%2]
+			for n := 0; running.Err() == nil; n++ {
+				var value []byte
+				actor := fmt.Sprint("clerk-", i)
+				version, err := c.Update(client.ActingFor(t.Context(), actor), w, func(old []byte) ([]byte, error) {
+					value, _ = addOne(old)
+					return [][]byte{value, value, value, []byte("{"), nil}[n%5], []error{4: errDeclined}[n%5]
+				})
+				switch {
+				case n%5 < 3 && err == nil:
+					acknowledged.Store(fmt.Sprint(w.Key, "@", version), actor+"="+string(value))
+					saved.Add(1)
+				case n%5 == 3 && client.CodeOf(err) == client.CodeInvalid, n%5 == 4 && errors.Is(err, errDeclined):
+				case n%5 == 3 && client.CodeOf(err) == client.CodeOutcomeUnknown: // its refusal was lost
+				default:
+					t.Errorf("update %d: %v", n, err)
+					return
+				}
+			}
+		})
+	}
+	progress := func() {
+		for goal := saved.Load() + 100; saved.Load() < goal && !t.Failed(); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for i, fail := range []func(int){nodes.Kill, nodes.Stop, nodes.Kill} {
+		progress()
+		fail(i)
+		progress()
+		nodes.Restart(i)
+		nodes.AwaitReady(i)
+	}
+	stop()
+	callers.Wait()
+
+	total := 0
+	for _, key := range []string{"counter/0", "counter/1"} {
+		for n, change := range history(t, first, key) {
+			told, _ := acknowledged.Load(fmt.Sprint(key, "@", client.Version(change.Version)))
+			if total++; string(change.Value) != strconv.Itoa(n+1) || told != change.Actor+"="+string(change.Value) {
+				t.Fatalf("change %d is %v, and its caller was told %v", n+1, change, told)
+			}
+		}
+	}
+	if total != int(saved.Load()) {
+		t.Errorf("history has %d changes after %d updates", total, saved.Load())
+	}
+}
+
+func TestIfPrevious(t *testing.T) {
+	t.Parallel()
+	_, c := startReal(t)
+	put := func(key, value string, ifPrevious bool) *recantpb.Write {
+		return &recantpb.Write{Op: client.OpPut, Key: key, Value: []byte(value), IfPrevious: ifPrevious, IdempotencyKey: []byte(key + value)}
+	}
+	send := func(writes ...*recantpb.Write) []*recantpb.WriteResult {
+		reply, err := c.Service().Write(t.Context(), &recantpb.WriteRequest{Writes: writes})
+		wantCode(t, err, 0)
+		return reply.Results
+	}
+
+	long := make([]*recantpb.Write, 600) // several transactions
+	for i := range long {
+		long[i] = put("long", strconv.Itoa(i), i > 0)
+	}
+	results := send(long...)
+	long[300].IfPrevious, long[300].IfVersion = false, results[299].Version
+	repeats, changes := send(long[300:]...), history(t, c, "long")
+	if len(changes) != len(long) {
+		t.Fatalf("%d writes made %d changes", len(long), len(changes))
+	}
+	for i, change := range changes {
+		if results[i].Version != change.Version || string(change.Value) != strconv.Itoa(i) || i >= 300 && repeats[i-300].Version != change.Version {
+			t.Fatalf("write %d got %v, and history has %v", i, results[i], change)
+		}
+	}
+
+	long[0], long[300] = put("long", "-1", false), put("long", "300", true)
+	for i, result := range send(long...)[1:] {
+		if result.Error.GetCode() != client.CodeVersionMismatch {
+			t.Fatalf("write %d after a rejected one got %v", i+1, result)
+		}
+	}
+
+	both := put("c", "3", true)
+	both.Overwrite = true
+	want := []client.Code{client.CodeInvalid, 0, client.CodeInvalid, client.CodeInvalid, client.CodeVersionMismatch, 0, client.CodeInvalid}
+	for i, result := range send(put("a", "1", true), put("a", "2", false), put("b", "1", true), put("c", "{", false), put("c", "1", true), put("c", "2", false), both) {
+		if result.Error.GetCode() != want[i] {
+			t.Errorf("item %d got %v, not %v", i, result, want[i])
+		}
+	}
+}
+
+// startLine starts updates of one key that reach the node as one chain, and returns a wait for their results.
+func startLine(ctx context.Context, t *testing.T, f *fakeCluster, c *client.Client, changes ...func([]byte) ([]byte, error)) func() []error {
+	f.delay = func(*recantpb.StreamRequest) time.Duration { return 10 * time.Millisecond }
+	var calls sync.WaitGroup
+	calls.Go(func() { // the others gather during its read
+		_, err := c.Update(t.Context(), client.Write{Key: "k"}, func([]byte) ([]byte, error) { return nil, errors.ErrUnsupported })
+		if !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("a declined update returned %v", err)
+		}
+	})
+	errs := make([]error, len(changes))
+	for i, change := range changes {
+		synctest.Wait()
+		calls.Go(func() {
+			defer func() { _ = recover() }()
+			_, errs[i] = c.Update(ctx, client.Write{Key: "k"}, change)
+		})
+	}
+	return func() []error { calls.Wait(); return errs }
+}
+
+func TestAChainAtBadMoments(t *testing.T) {
+	var declinedOn []string
+	decline := func(value []byte) ([]byte, error) {
+		declinedOn = append(declinedOn, string(value))
+		return nil, recantpb.Errorf(client.CodeForbidden, "declined")
+	}
+	type changes = []func([]byte) ([]byte, error)
+	unknown, suspended := client.CodeOutcomeUnknown, client.CodeActorSuspended
+	for name, test := range map[string]struct {
+		changes         changes
+		steps           []step // for each write that arrives; later ones are applied
+		want            []client.Code
+		applied, listed string
+	}{
+		"a lost reply":         {changes{addOne, addOne}, []step{{true, unknown}, {true, unknown}}, []client.Code{0, 0}, "[1 2]", "[]"},
+		"only the first lands": {changes{addOne, addOne}, []step{{true, 0}, {false, client.CodeUnavailable}}, []client.Code{0, 0}, "[1 2]", "[]"},
+		"the first is refused": {changes{addOne, decline, addOne}, []step{{false, suspended}}, []client.Code{suspended, client.CodeForbidden, 0}, "[1]", ""},
+		"a caller panics":      {changes{addOne, func([]byte) ([]byte, error) { panic("bug") }, addOne}, nil, []client.Code{0, 0, 0}, "[1 2]", "[]"},
+		"a real value is declined": {changes{addOne, decline}, nil, []client.Code{0, client.CodeForbidden}, "[1]", "[1]"},
+		"a refusal does not settle the rest": {
+			changes{addOne, addOne}, []step{{false, unknown}, {false, unknown}, {false, suspended}}, []client.Code{unknown, unknown}, "[]", "[]",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, steps := startFake(t), test.steps
+				declinedOn = nil
+				f.judge = func(int, *recantpb.Write) (bool, *recantpb.Error) {
+					s := step{apply: true}
+					if len(steps) > 0 {
+						s, steps = steps[0], steps[1:]
+					}
+					if s.code == 0 {
+						return s.apply, nil
+					}
+					return s.apply, recantpb.Errorf(s.code, "scripted")
+				}
+				for i, err := range startLine(t.Context(), t, f, dial(t, f.config()), test.changes...)() {
+					wantCode(t, err, test.want[i])
+				}
+				if got := fmt.Sprint(f.appliedValues()); got != test.applied {
+					t.Errorf("applied %s, not %s", got, test.applied)
+				}
+				// With no list given, the value first declined was never saved, so there must be a second look.
+				if got := fmt.Sprint(declinedOn); test.listed == "" && len(declinedOn) != 2 || test.listed != "" && got != test.listed {
+					t.Errorf("declined %s", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUpdateThatIsGivenUpSaysWhetherItMayApply(t *testing.T) {
+	for after, want := range map[time.Duration]client.Code{15 * time.Millisecond: client.CodeUnavailable, 25 * time.Millisecond: client.CodeOutcomeUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFake(t)
+			c := dial(t, f.config())
+			ctx, cancel := context.WithTimeout(t.Context(), after)
+			defer cancel()
+			wantCode(t, startLine(ctx, t, f, c, addOne)()[0], want)
+			time.Sleep(time.Second)
+			if applied := len(f.appliedValues()) > 0; applied != (want == client.CodeOutcomeUnknown) {
+				t.Errorf("after %v, applied is %v", want, applied)
+			}
+			_, err := c.Update(t.Context(), client.Write{Key: "k", Overwrite: true}, addOne)
+			wantCode(t, err, client.CodeInvalid)
+			c.Close()
+			_, err = c.Update(t.Context(), client.Write{Key: "k"}, addOne)
+			wantCode(t, err, client.CodeUnavailable)
+		})
+	}
+}

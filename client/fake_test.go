@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"testing"
@@ -262,7 +264,10 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 		reply.Reply = &recantpb.StreamResponse_Get{Get: f.get(keys)}
 	default:
 		results := &recantpb.WriteResponse{}
-		for _, w := range writes {
+		for i, w := range writes {
+			if w.IfPrevious { // No key is at version 2^64-1, so a write after a failed one mismatches.
+				w.IfVersion = cmp.Or(f.repeats[string(writes[i-1].IdempotencyKey)], math.MaxUint64)
+			}
 			results.Results = append(results.Results, n.write(w))
 		}
 		reply.Reply = &recantpb.StreamResponse_Write{Write: results}

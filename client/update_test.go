@@ -162,10 +162,10 @@ func TestAChainAtBadMoments(t *testing.T) {
 		want            []client.Code
 		applied, listed string
 	}{
-		"a lost reply":         {changes{addOne, addOne}, []step{{true, unknown}, {true, unknown}}, []client.Code{0, 0}, "[1 2]", "[]"},
-		"only the first lands": {changes{addOne, addOne}, []step{{true, 0}, {false, client.CodeUnavailable}}, []client.Code{0, 0}, "[1 2]", "[]"},
-		"the first is refused": {changes{addOne, decline, addOne}, []step{{false, suspended}}, []client.Code{suspended, client.CodeForbidden, 0}, "[1]", ""},
-		"a caller panics":      {changes{addOne, func([]byte) ([]byte, error) { panic("bug") }, addOne}, nil, []client.Code{0, 0, 0}, "[1 2]", "[]"},
+		"a lost reply":             {changes{addOne, addOne}, []step{{true, unknown}, {true, unknown}}, []client.Code{0, 0}, "[1 2]", "[]"},
+		"only the first lands":     {changes{addOne, addOne}, []step{{true, 0}, {false, client.CodeUnavailable}}, []client.Code{0, 0}, "[1 2]", "[]"},
+		"the first is refused":     {changes{addOne, decline, addOne}, []step{{false, suspended}}, []client.Code{suspended, client.CodeForbidden, 0}, "[1]", ""},
+		"a caller panics":          {changes{addOne, func([]byte) ([]byte, error) { panic("bug") }, addOne}, nil, []client.Code{0, 0, 0}, "[1 2]", "[]"},
 		"a real value is declined": {changes{addOne, decline}, nil, []client.Code{0, client.CodeForbidden}, "[1]", "[1]"},
 		"a refusal does not settle the rest": {
 			changes{addOne, addOne}, []step{{false, unknown}, {false, unknown}, {false, suspended}}, []client.Code{unknown, unknown}, "[]", "[]",

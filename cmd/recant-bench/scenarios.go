@@ -285,8 +285,9 @@ func snapshots(load loader, items int, mayFail bool) plan {
 			}
 			if mayFail {
 				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, floodPatience)
+				ctx, cancel = context.WithCancel(ctx)
 				defer cancel()
+				defer time.AfterFunc(floodPatience, cancel).Stop()
 			}
 			got, err := expect(want, func(visit func(row)) error { return d.read(ctx, keys, visit) })
 			if mayFail && got == 0 && (client.CodeOf(err) == client.CodeOverloaded || ctx.Err() != nil) {

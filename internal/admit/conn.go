@@ -100,6 +100,15 @@ func (c *Conn) add(counter *int64, n int64) {
 	}
 }
 
+func (c *Conn) owed() int64 {
+	if c == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unsent
+}
+
 func (c *Conn) waiting() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

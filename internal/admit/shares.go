@@ -52,6 +52,8 @@ type Ticket struct {
 	shares *Shares
 	caller string
 	held   holding
+	// Conn, if set, is where the reply goes. Replies that wait there count against a large request.
+	Conn *Conn
 }
 
 // Ticket returns a ticket that holds nothing yet.
@@ -79,13 +81,13 @@ func (t *Ticket) Hold(size int64) error {
 	if more == (holding{}) {
 		return nil
 	}
-	s := t.shares
+	s, unsent := t.shares, t.Conn.owed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	has := s.callers[t.caller]
-	if !requestLimit.allows(more.requests, has.requests, s.total.requests) || !byteLimit.allows(more.bytes, has.bytes, s.total.bytes) {
+	if !requestLimit.allows(more.requests, has.requests, s.total.requests) || !byteLimit.allows(more.bytes, has.bytes+unsent, s.total.bytes) {
 		err := recantpb.Errorf(recantpb.Code_CODE_OVERLOADED,
-			"%q has its share of this node in flight: %d requests and %d MiB; send less at once", t.caller, has.requests, has.bytes>>20)
+			"%q has its share of this node in flight: %d requests and %d MiB; send less at once", t.caller, has.requests, (has.bytes+unsent)>>20)
 		err.RetryAfterMs = 100
 		return err
 	}

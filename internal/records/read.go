@@ -20,6 +20,7 @@ import (
 const maxRoundBytes = 16 << 20
 
 // firstRoundKeyBytes is what a caller's read may fetch for each key before it has reserved memory for more.
+// Each group may fetch four keys' worth, so that one record of a few dozen kilobytes costs no second round.
 const firstRoundKeyBytes = 16 << 10
 
 // Get reads each key on its own: linearizably, or as of a time.
@@ -74,10 +75,13 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		method = s.readPast
 	}
 	records := make([]*recantpb.Record, len(keys))
-	ticket := admit.TicketOf(ctx)
-	for fetched, first := 0, true; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; first = false {
-		if ticket != nil && !first {
-			if err := ticket.Hold(int64(min(fetched+maxRoundBytes, len(keys)*recantpb.MaxValueBytes, recantpb.MaxBatchBytes))); err != nil {
+	ticket, bulk := admit.TicketOf(ctx), isBulk(ctx, len(keys))
+	// Finding out that a read is large costs a value from each group, so a caller who has been
+	// reading large values must first reserve the most that the read could take.
+	large := ticket != nil && len(keys) > 1 && !bulk && s.appetites.greedy(ticket.Caller())
+	for fetched, left := 0, len(keys); len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; large = true {
+		if ticket != nil && large {
+			if err := ticket.Hold(int64(min(fetched+left*recantpb.MaxValueBytes, recantpb.MaxBatchBytes))); err != nil {
 				for _, items := range todo {
 					failReads(records, keys, items, err)
 				}
@@ -86,10 +90,10 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		}
 		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
 		for g, items := range todo {
-			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: isBulk(ctx, len(keys))}
+			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: bulk}
 			if ticket != nil {
-				if reqs[g].Caller = ticket.Caller(); first {
-					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(len(items)*firstRoundKeyBytes)), true
+				if reqs[g].Caller = ticket.Caller(); !large && len(keys) > 1 {
+					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(max(len(items), 4)*firstRoundKeyBytes)), true
 				}
 			}
 			for n, i := range items {
@@ -104,7 +108,7 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 				continue
 			}
 			for n, record := range result.Resp.Records {
-				records[items[n]], fetched = record, fetched+len(record.Value)
+				records[items[n]], fetched, left = record, fetched+len(record.Value), left-1
 			}
 			if todo[g] = items[len(result.Resp.Records):]; len(todo[g]) == 0 {
 				delete(todo, g)
@@ -153,7 +157,7 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 		resp.Records, err = s.readKeys(r, req, asOf, scratch)
 		return err
 	}
-	if req.Bulk {
+	if req.Bulk || s.appetites.greedy(req.Caller) {
 		return resp, s.budget.Bulk(budget.ForCaller(ctx, req.Caller), read)
 	}
 	return resp, read()
@@ -162,7 +166,8 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timestamp, scratch *Scratch) ([]*recantpb.Record, error) {
 	records := make([]recantpb.Record, len(req.Keys))
 	read := make([]*recantpb.Record, 0, len(records))
-	for i, size := 0, 0; i < len(records) && size <= int(req.MaxBytes); i++ {
+	size := 0
+	for i := 0; i < len(records) && size <= int(req.MaxBytes); i++ {
 		if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
 			r.Store().Prefetch(rest[:min(len(rest), store.PrefetchBatch)])
 		}
@@ -170,13 +175,16 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 		if err != nil {
 			return nil, err
 		}
-		if req.Strict && size+len(stored.Value) > int(req.MaxBytes) {
+		if size += len(stored.Value); req.Strict && size > int(req.MaxBytes) {
 			break
 		}
 		s.router.Clock().Observe(stored.Version)
 		record := &records[i]
 		record.Key, record.Version, record.Actor, record.Value = req.Keys[i], uint64(stored.Version), stored.Actor, stored.Value
-		read, size = append(read, record), size+len(stored.Value)
+		read = append(read, record)
+	}
+	if !req.Bulk {
+		s.appetites.note(req.Caller, size)
 	}
 	if req.AsOf == 0 && s.mark != nil {
 		s.mark(r.ID(), read)

@@ -45,6 +45,7 @@ type Records struct {
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
+	appetites   appetites
 	mark        func(cluster.GroupID, []*recantpb.Record)
 }
 

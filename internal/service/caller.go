@@ -60,7 +60,9 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 // Ticket returns an empty part of the caller's share of this node, for one request on conn.
 func (s *Service) Ticket(c Caller, conn *admit.Conn) admit.Ticket {
 	conn.Claim(c.claims.Subject)
-	return s.shares.Ticket(c.claims.Subject)
+	ticket := s.shares.Ticket(c.claims.Subject)
+	ticket.Conn = conn
+	return ticket
 }
 
 // Renew returns the caller of a stream with the roles that its token has now, since a provider's

@@ -43,14 +43,6 @@ func (c Caller) checkReadKey(key string) error {
 	return cmp.Or(c.checkKey(key), c.checkSystemRead(key))
 }
 
-// reading lets a read of several keys reserve memory as it goes.
-func (c Caller) reading(ctx context.Context, keys []string) context.Context {
-	if len(keys) <= 1 {
-		return ctx
-	}
-	return admit.WithTicket(ctx, c.Ticket)
-}
-
 // Get reads each key on its own. A key that is refused gets an error, and the others are read.
 func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
 	return serve(ctx, s, c, readRule("get", req.AsOf), func() (*recantpb.GetResponse, error) {
@@ -71,7 +63,7 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 			all[i] = &recantpb.Record{Key: key, Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
 		}
 		req.Keys = allowed
-		resp, err := s.deps.Records.Get(c.reading(ctx, req.Keys), req)
+		resp, err := s.deps.Records.Get(admit.WithTicket(ctx, c.Ticket), req)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +94,7 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 		if err := checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey); err != nil {
 			return nil, err
 		}
-		return s.deps.Records.Read(c.reading(ctx, req.Keys), c.After, req)
+		return s.deps.Records.Read(admit.WithTicket(ctx, c.Ticket), c.After, req)
 	})
 }
 

@@ -127,6 +127,14 @@ func TestUnreadRepliesCostTheirCallerItsConnection(t *testing.T) {
 		if sent > 36 {
 			t.Fatalf("the node holds %d replies of 30 MiB", sent)
 		}
+		if sent > 0 && sent%8 == 0 { // The connection has its caller's share, so more takes another.
+			var reply pb.GetResponse
+			err := conn.Invoke(withToken(t.Context(), job), pb.Recant_Get_FullMethodName, &pb.GetRequest{Keys: keys}, &reply)
+			if err != nil || reply.Records[0].Error.GetCode() != pb.Code_CODE_OVERLOADED {
+				t.Fatalf("after 8 unread replies: %v, and %d bytes", err, reply.SizeVT())
+			}
+			conn = l.dial()
+		}
 		call := must[grpc.ClientStream](t)(conn.NewStream(withToken(t.Context(), job), &grpc.StreamDesc{}, pb.Recant_Get_FullMethodName))
 		_ = call.SendMsg(&pb.GetRequest{Keys: keys}) // the connection is expected to fail
 		_, _ = call.Header()

@@ -1016,7 +1016,7 @@ components:
       type: object
       required: [path]
       properties:
-        path: {type: string, description: "A JSON Pointer."}
+        path: {type: string, description: "Member names with dots between them, or a dot alone for the whole value."}
         before: {$ref: "#/components/schemas/Value"}
         after: {$ref: "#/components/schemas/Value"}
     Change:

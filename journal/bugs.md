@@ -33,3 +33,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A node that was cut off answered audits for a revoked token for as long as the cut lasted. `sim.TestACutOffNodeStopsAnsweringForThePast`.
 - Rollbacks and resolutions were listed in the order of their random IDs, and the console sorted each page on its own. `rollback.TestListsAreNewestFirstAcrossPages`.
 - Clusters that started at once could draw the same free ports, since a draw saw only ports that were already bound. Found by reading, as a possible cause of one failure of the `machines` script, whose output was lost. A draw now reserves its ports. `local.TestDrawnPortsAreNotDrawnAgain`.
+- Reads of a few large values ran as people's work, without limit, and replies that waited on a connection were outside their caller's share. A thousand at once held up other callers' saves for over 2 s. `service.TestUnreadRepliesCostTheirCallerItsConnection`, `records.TestOnlyAStreamOfLargeReadsIsGreedy`.
+- A field was `/a/b` in audits, `a/b` in their CSV and `a.b` in conflicts, so a summary's name did not work as a filter, and the filter `a.b` also matched a member with a dot in its name. `jsondoc.TestANameIsUnambiguousAndCutBetweenCharacters`.

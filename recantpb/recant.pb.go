@@ -1922,7 +1922,8 @@ func (x *Change) GetFieldsOmitted() uint32 {
 // FieldChange is one place where two values differ. An empty side is absent.
 type FieldChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An RFC 6901 JSON Pointer, which is empty for the whole value. Arrays are compared whole.
+	// Member names with dots between them, or a dot alone for the whole value. A name that is empty, or
+	// holds a dot or a quote, is a JSON string. Arrays are compared whole.
 	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Before        []byte `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`

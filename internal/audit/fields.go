@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
@@ -47,7 +46,7 @@ func changedFields(before, after []byte) (fields []*recantpb.FieldChange, omitte
 	room := maxRowPathBytes
 	for field := range jsondoc.EachField(before, after) {
 		if omitted == 0 && len(fields) < maxRowFields {
-			if path, whole := pointer(field.Path, room); whole {
+			if path, whole := field.NameWithin(room); whole {
 				fields, room = append(fields, &recantpb.FieldChange{Path: path, Before: field.Before, After: field.After}), room-len(path)
 				continue
 			}
@@ -55,16 +54,4 @@ func changedFields(before, after []byte) (fields []*recantpb.FieldChange, omitte
 		omitted++
 	}
 	return fields, omitted
-}
-
-var pointerEscapes = strings.NewReplacer("~", "~0", "/", "~1")
-
-// pointer returns a path as an RFC 6901 JSON Pointer, or as much of it as fits in maxBytes.
-func pointer(path []string, maxBytes int) (text string, whole bool) {
-	for _, name := range path {
-		if text += "/" + pointerEscapes.Replace(name[:min(len(name), maxBytes)]); len(text) > maxBytes {
-			return strings.ToValidUTF8(text[:maxBytes], ""), false
-		}
-	}
-	return text, true
 }

@@ -55,11 +55,11 @@ func TestRowsShowWhatChanged(t *testing.T) {
 		got = append(got, fmt.Sprintf("%s %s", change.Before, fields))
 	}
 	want := []string{
-		` [{"path":"","after":{"a":{"b":1.50},"c":[1]}}]`,
-		`{"a":{"b":1.50},"c":[1]} [{"path":"/a/b","before":1.50,"after":2},{"path":"/c","before":[1]},{"path":"/d","after":null}]`,
+		` [{"path":".","after":{"a":{"b":1.50},"c":[1]}}]`,
+		`{"a":{"b":1.50},"c":[1]} [{"path":"a.b","before":1.50,"after":2},{"path":"c","before":[1]},{"path":"d","after":null}]`,
 		`{"a":{"b":2},"d":null} []`,
-		`{"a":{"b":2},"d":null} [{"path":"","before":{"a":{"b":2},"d":null}}]`,
-		` [{"path":"","after":7}]`,
+		`{"a":{"b":2},"d":null} [{"path":".","before":{"a":{"b":2},"d":null}}]`,
+		` [{"path":".","after":7}]`,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
@@ -108,7 +108,7 @@ func TestASummaryAgreesWithItsAudit(t *testing.T) {
 
 	top, err := c.Summarize(t.Context(), &pb.SummarizeRequest{Audit: &pb.AuditRequest{Limit: 2}, By: []string{"field"}})
 	check(t, err)
-	if b := top.Breakdowns[0]; len(top.Breakdowns) != 1 || len(b.Counts) != 2 || b.Counts[0].Name != "/n" || b.OthersAtMost == 0 {
+	if b := top.Breakdowns[0]; len(top.Breakdowns) != 1 || len(b.Counts) != 2 || b.Counts[0].Name != "n" || b.OthersAtMost == 0 {
 		t.Errorf("the two busiest fields: %v", top)
 	}
 }

@@ -148,7 +148,7 @@ func (n *counter) add(past *store.Past, c *change.Change) error {
 			return err
 		}
 		for field := range jsondoc.EachField(before, after) {
-			name, whole := pointer(field.Path, recantpb.MaxNameBytes)
+			name, whole := field.NameWithin(recantpb.MaxNameBytes)
 			if !whole {
 				name += "…"
 			}

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 )
@@ -63,14 +62,5 @@ func TestARowsFieldsAreBounded(t *testing.T) {
 		if fields, omitted := changedFields(doc(1), doc(2)); len(fields) != test.shown || int(omitted) != 5000-test.shown {
 			t.Errorf("under a name of %d bytes: %d fields, and %d omitted", len(test.parent), len(fields), omitted)
 		}
-	}
-}
-
-func TestAPointerIsEscapedAndCutBetweenCharacters(t *testing.T) {
-	if text, whole := pointer([]string{"a/b", "", "~"}, 100); text != "/a~1b//~0" || !whole {
-		t.Errorf("got %q, %v", text, whole)
-	}
-	if text, whole := pointer([]string{"ééé"}, 4); text != "/é" || whole || !utf8.ValidString(text) {
-		t.Errorf("got %q, %v", text, whole)
 	}
 }

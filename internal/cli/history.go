@@ -159,8 +159,8 @@ func fieldsText(c *recantpb.Change) string {
 	var parts []string
 	for _, field := range c.Fields {
 		part := valueText(field.Before, recantpb.MaxValueBytes) + " → " + valueText(field.After, recantpb.MaxValueBytes)
-		if field.Path != "" {
-			part = field.Path[1:] + ": " + part
+		if field.Path != jsondoc.WholeValue {
+			part = field.Path + ": " + part
 		}
 		parts = append(parts, part)
 	}
@@ -251,7 +251,7 @@ func differences(before, after []byte) string {
 	for _, field := range fields[:min(len(fields), tableFields)] {
 		part := valueText(field.Before, tableFieldChars) + " → " + valueText(field.After, tableFieldChars)
 		if len(field.Path) > 0 {
-			part = shorten(strings.Join(field.Path, "."), tableValueChars) + ": " + part
+			part = shorten(field.Name(), tableValueChars) + ": " + part
 		}
 		parts = append(parts, part)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -79,7 +80,7 @@ func (a *app) printBreakdown(b *recantpb.Breakdown) {
 		switch {
 		case b.By == "hour":
 			name = momentText(hlc.FromTime(hlc.Timestamp(n.First).Time().Truncate(time.Hour)), a.zone)
-		case b.By == "field" && name == "":
+		case b.By == "field" && name == jsondoc.WholeValue:
 			name = "(whole record)"
 		case name == "":
 			name = "(none)"

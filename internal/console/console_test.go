@@ -119,12 +119,12 @@ func TestScripts(t *testing.T) {
 		{`stringify(parseReply('{"a":[{"value":{"2":1.0,"1":[1e400,"],\\"\\\\"]}}],"b":null}'))`, `{"a":[{"value":{"2":1.0,"1":[1e400,"],\"\\"]}}],"b":null}`},
 		{`new Doc('{"a":[],"b":{"c":"{,:"}}').lines().join('|')`, `{|  "a": [],|  "b": {|    "c": "{,:"|  }|}`},
 		{`typedDoc(' { "a b" :\n 1.50 } ').text`, `{"a b":1.50}`},
-		{`leaves('{"a":{"x":1},"b/":[1]}', '{"a":{"y":2},"b/":[1]}')`, `/a/x=1, /a/y=,2 /b~1=[1],[1]`},
-		{`leaves('{"a":{}}', '{"a":{"y":2}}', '{}')`, `/a={},{"y":2},`},
-		{`leaves('{"a":{"y":2}}', '{"a":null}')`, `/a={"y":2},null`},
-		{`leaves('', '{"a":1}')`, `/a=,1`},
-		{`leaves('1', '{"a":1}')`, `=1,{"a":1}`},
-		{`['', '/a/b', '/a.b/', '/~0~1'].map(fieldName).join(' ')`, `(whole value) a.b "a.b"."" ~/`},
+		{`leaves('{"a":{"x":1},"b/":[1]}', '{"a":{"y":2},"b/":[1]}')`, `a.x=1, a.y=,2 b/=[1],[1]`},
+		{`leaves('{"a":{}}', '{"a":{"y":2}}', '{}')`, `a={},{"y":2},`},
+		{`leaves('{"a":{"y":2}}', '{"a":null}')`, `a={"y":2},null`},
+		{`leaves('', '{"a":1}')`, `a=,1`},
+		{`leaves('1', '{"a":1}')`, `.=1,{"a":1}`},
+		{`fieldLabel('.') + ' ' + leaves('{"a":{"b":1},"a.b":{"":2},"~/":3}')`, `(whole value) a.b=1 "a.b".""=2 ~/=3`},
 		{`['2027-03', '2027-03-02 09:30 -05:00', '18fae27693b40000'].map(instant).join(' ')`, `2027-03-01T00:00:00Z 2027-03-02T09:30:00-05:00 18fae27693b40000`},
 		{`csvRow({ key: ' -1', actor: 'a;=b', via: '"x"', op: 'a\n=b' }).replace(/(,"")+\r\n/, '')`, `"","","' -1","a\u003b=b","""x""","a\u000a=b"`},
 		{`csvRow({ reason: 'x'.repeat(40000) }).match(/x…[^"]*/)[0]`, `x… (cut from 40000 characters)`},
@@ -133,7 +133,7 @@ func TestScripts(t *testing.T) {
 	} {
 		got := eval[string](b, `(async () => {
 			const { Doc, align, parseReply, stringify, typedDoc } = await import('./js/lib/json.js');
-			const { fieldName, instant, timeOf } = await import('./js/lib/format.js');
+			const { fieldLabel, instant, timeOf } = await import('./js/lib/format.js');
 			const { csvRow } = await import('./js/lib/csv.js');
 			const { h } = await import('./js/lib/dom.js');
 			const leaves = (...texts) => align(texts.map((text) => text ? new Doc(text) : undefined))

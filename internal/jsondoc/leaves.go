@@ -1,9 +1,6 @@
 package jsondoc
 
-import (
-	"iter"
-	"strings"
-)
+import "iter"
 
 // EachLeaf is EachField, except that an object which appears or disappears is taken apart into its
 // leaves. Arrays and empty objects are leaves.
@@ -22,14 +19,6 @@ func EachLeaf(before, after []byte) iter.Seq[FieldChange] {
 		}
 		walkFields(nil, nilIfEmpty(before), nilIfEmpty(after), split)
 	}
-}
-
-// Name returns the path with dots between its parts. The whole value is a dot alone.
-func (c FieldChange) Name() string {
-	if len(c.Path) == 0 {
-		return "."
-	}
-	return strings.Join(c.Path, ".")
 }
 
 // Paths is a set of places in a value. The zero Paths is empty.

@@ -1,10 +1,10 @@
 // Changes as CSV that a spreadsheet opens as text.
 
 import { visible } from './dom.js';
-import { clip, fieldName } from './format.js';
+import { clip, fieldLabel } from './format.js';
 
 const differences = ({ fields = [], fields_omitted: omitted }) =>
-  fields.map(({ path, before, after }) => `${fieldName(path)}: ${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
+  fields.map(({ path, before, after }) => `${fieldLabel(path)}: ${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
     .concat(omitted ? `and ${omitted} more` : []).join(', ');
 
 const COLUMNS = {

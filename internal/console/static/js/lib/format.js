@@ -17,14 +17,7 @@ export function bytes(n) {
 /** The time of a version, which counts nanoseconds, to the millisecond. */
 export const timeOf = (version) => new Date(Number(BigInt('0x' + version) / 1_000_000n)).toISOString().replace('T', ' ').slice(0, -1);
 
-/** A JSON Pointer as a path with dots. A name that would be ambiguous there is quoted. */
-export function fieldName(pointer) {
-  const names = pointer.split('/').slice(1).map((name) => name.replaceAll('~1', '/').replaceAll('~0', '~'));
-  return names.map((name) => (/^[^."]+$/.test(name) ? name : JSON.stringify(name))).join('.') || '(whole value)';
-}
-
-/** A field as conflicts and previews name it. */
-export const fieldLabel = (name) => (name === '.' ? fieldName('') : name);
+export const fieldLabel = (name) => (name === '.' ? '(whole value)' : name);
 
 const TIME = /^(\d{4}-\d\d)(-\d\d)?(?:[T ](\d\d:\d\d)(:\d\d(?:\.\d+)?)?)? ?(Z|[+-]\d\d:\d\d)?$/;
 

@@ -97,14 +97,14 @@ export function typedDoc(text) {
 }
 
 /**
- * Lines up several versions of a record, leaf by leaf. Each row has a JSON Pointer and that leaf
+ * Lines up several versions of a record, leaf by leaf. Each row has a leaf's name, as the API writes it, and that leaf
  * in each version. Arrays are leaves, as they are for a merge.
  */
-export function align(docs, path = '') {
+export function align(docs, parts = []) {
   const objects = docs.map((doc) => (doc ? doc.members() : new Map()));
   const names = new Set(objects.flatMap((members) => [...(members?.keys() ?? [])]));
   const emptyOrAbsent = docs.includes(undefined) && docs.some((doc) => doc?.text === '{}');
-  if (objects.includes(undefined) || names.size === 0 || emptyOrAbsent) return [{ path, cells: docs }];
+  if (objects.includes(undefined) || names.size === 0 || emptyOrAbsent) return [{ path: parts.join('.') || '.', cells: docs }];
   return [...names].flatMap((name) =>
-    align(objects.map((members) => members.get(name)), `${path}/${name.replaceAll('~', '~0').replaceAll('/', '~1')}`));
+    align(objects.map((members) => members.get(name)), [...parts, /^[^."]+$/.test(name) ? name : JSON.stringify(name)]));
 }

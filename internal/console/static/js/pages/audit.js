@@ -3,7 +3,7 @@
 import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { filterBody, filterParams } from '../lib/filter.js';
-import { count, fieldName, plural } from '../lib/format.js';
+import { count, fieldLabel, plural } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { changeTable, fetchChanges, filterFields } from '../ui/changes.js';
 import { ranking } from '../ui/charts.js';
@@ -54,7 +54,7 @@ function summary(filter) {
 
 /** Counting fields reads every value, so a large count waits to be asked for. */
 function fields(filter, total) {
-  const counted = () => load(async () => breakdown((await summarize(filter, ['field'], NAMES_SHOWN)).by.field, (name) => h('code', fieldName(name))));
+  const counted = () => load(async () => breakdown((await summarize(filter, ['field'], NAMES_SHOWN)).by.field, (name) => h('code', fieldLabel(name))));
   if (total <= 50_000) return counted();
   const offer = empty('Not counted yet', `This reads the values of ${plural(total, 'change')}. `,
     button('Count fields', () => offer.replaceWith(counted()), { style: 'link' }));

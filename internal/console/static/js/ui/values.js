@@ -1,7 +1,7 @@
 // Shows records' values and their differences, from their text. What is large is shown on request.
 
 import { fill, h } from '../lib/dom.js';
-import { clip, count, fieldName, plural } from '../lib/format.js';
+import { clip, count, fieldLabel, plural } from '../lib/format.js';
 import { align } from '../lib/json.js';
 import { button } from './parts.js';
 
@@ -52,7 +52,7 @@ export function briefDifferences(differences, { lines, chars }, omitted = 0) {
 
 /** The fields that a row of an audit altered. */
 export const briefFields = ({ fields = [], fields_omitted: omitted }, size) =>
-  briefDifferences(fields.map(({ path, ...sides }) => ({ field: path ? fieldName(path) : '.', ...sides })), size, omitted);
+  briefDifferences(fields.map(({ path, ...sides }) => ({ field: path, ...sides })), size, omitted);
 
 /**
  * Versions of a record side by side, a field to a row. Columns are {title, note, doc, tone}: a cell
@@ -67,7 +67,7 @@ export function sideBySide(columns) {
   const draw = (shown) => h('table.compare',
     h('thead', h('tr', h('th', { scope: 'col' }, 'Field'), columns.map(({ title, note }) => h('th', { scope: 'col' }, title, h('small', note))))),
     h('tbody', shown.map(({ path, cells }) =>
-      h('tr', h('th', { scope: 'row' }, fieldName(path)), cells.map((cell, i) => h('td', { 'data-tone': tone(cells, i) }, leaf(cell)))))));
+      h('tr', h('th', { scope: 'row' }, fieldLabel(path)), cells.map((cell, i) => h('td', { 'data-tone': tone(cells, i) }, leaf(cell)))))));
 
   const box = h('div.comparison');
   const show = (all) => fill(box, firstThenAll(all ? rows : changed, ROWS_AT_FIRST, 'field', draw),

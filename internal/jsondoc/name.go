@@ -1,0 +1,41 @@
+package jsondoc
+
+import (
+	"math"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// WholeValue is the name of the empty path.
+const WholeValue = "."
+
+// Name is how every interface writes a field: its path with dots between the parts. A part that is
+// empty, or holds a dot or a quote, is a JSON string, so no two paths have one name.
+func (c FieldChange) Name() string {
+	name, _ := c.NameWithin(math.MaxInt)
+	return name
+}
+
+// NameWithin returns as much of Name as fits in maxBytes, without building the rest.
+func (c FieldChange) NameWithin(maxBytes int) (name string, whole bool) {
+	if len(c.Path) == 0 {
+		return WholeValue, true
+	}
+	text := make([]byte, 0, 64)
+	for i, part := range c.Path {
+		if i > 0 {
+			text = append(text, '.')
+		}
+		head := part[:min(len(part), maxBytes)]
+		if part == "" || strings.ContainsAny(head, `."`) {
+			text, _ = jsontext.AppendQuote(text, head) // It fails only for a character that was cut, and that is dropped below.
+		} else {
+			text = append(text, head...)
+		}
+		if len(text) > maxBytes || len(head) < len(part) {
+			return strings.ToValidUTF8(string(text[:maxBytes]), ""), false
+		}
+	}
+	return string(text), true
+}

@@ -21,6 +21,8 @@ A node that was cut off at first went on answering audits for a revoked token, f
 | The record's leader | Only the past | One group's outage stops every audit, even of healthy shards, although nothing can be revoked during it |
 | Any leader with a majority | Only the past | None that a healthy node pays. A side of a split that holds some majority keeps its old copy |
 
+I first let `--rescue` lift the rule, for reading a cluster's last node. On real processes that was useless: a node restarted alone never learns the time.
+
 Between healthy nodes, the tests saw a change arrive in 0.54 to 0.99 s. A known token still costs one map look-up, 0.11 µs
 (`go test ./internal/auth -bench .`): its claims remember the last policy version that accepted them.
 

@@ -38,7 +38,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	countFlag(flags, &o.Cores, "cores", "the `number` of cores that are this node's to use (default all)")
 	var joining joinFlags
 	joining.bind(cmd)
-	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour; and answer audits even when cut off")
+	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour")
 	offset := clockOffsetFlag(cmd)
 	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

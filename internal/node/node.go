@@ -131,12 +131,8 @@ func (n *node) assemble(st *store.Store) error {
 		return err
 	}
 	n.control = control.New(n.router, n.host, n.identity, recs)
-	inTouch := n.signIn.InTouch
-	if n.Rescue { // whoever runs the node may need the history on the last disk
-		inTouch = nil
-	}
 	n.service = service.New(service.Deps{
-		Signer: n.tokens, InTouch: inTouch,
+		Signer: n.tokens, InTouch: n.signIn.InTouch,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: n.backups,
 		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),

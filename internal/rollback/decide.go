@@ -169,6 +169,13 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 // prejudge brings each case up to the key's applied head.
 func (w *worker) prejudge(ctx context.Context) error {
 	g, lookup := w.replica.Store(), w.lookup(ctx)
+	keys := make([]string, len(w.cases))
+	for i, c := range w.cases {
+		keys[i] = c.Key
+	}
+	if err := cmp.Or(w.job.Step(ctx), g.LoadHeads(keys)); err != nil {
+		return err
+	}
 	for _, c := range w.cases {
 		if err := w.job.Step(ctx); err != nil {
 			return err

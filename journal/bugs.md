@@ -35,3 +35,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Clusters that started at once could draw the same free ports, since a draw saw only ports that were already bound. Found by reading, as a possible cause of one failure of the `machines` script, whose output was lost. A draw now reserves its ports. `local.TestDrawnPortsAreNotDrawnAgain`.
 - Reads of a few large values ran as people's work, without limit, and replies that waited on a connection were outside their caller's share. A thousand at once held up other callers' saves for over 2 s. `service.TestUnreadRepliesCostTheirCallerItsConnection`, `records.TestOnlyAStreamOfLargeReadsIsGreedy`.
 - A field was `/a/b` in audits, `a/b` in their CSV and `a.b` in conflicts, so a summary's name did not work as a filter, and the filter `a.b` also matched a member with a dot in its name. `jsondoc.TestANameIsUnambiguousAndCutBetweenCharacters`.
+- In a large cluster a job's batch passed for people's edits, as each node got only a few of its items. `client.TestSmallPartsOfBatchesShareRequestsAndStayBulk`.
+- Audits made every node call every other, so connections grew with the square of the cluster. `route.TestAnyNodeReachesAllOthersInTwoHopsThroughFewConnections`.
+- Of 48 founding nodes, a third led twelve shards and the rest ten. `cluster.TestLeadersHaveEvenSharesOfTheShards`.

@@ -48,8 +48,7 @@ func (a *app) printCautions(status *recantpb.StatusResponse) {
 		a.printf("\nTwo or more replicas share a machine for %s, for want of other machines.\n", counted(crowded, "shard"))
 	}
 	if groups := len(status.Groups); len(status.Nodes) >= groups {
-		a.printf("\nThe cluster has %s, so no more nodes than that can lead. Each further one only takes over replicas, until there are %d.\n",
-			counted(groups, "group"), groups*len(status.Groups[0].Replicas))
+		a.printf("\nThe cluster has %s, so no more nodes than that can lead. Further ones only take over replicas.\n", counted(groups, "group"))
 	}
 	if slices.ContainsFunc(status.Nodes, func(n *recantpb.NodeStatus) bool { return !n.Up && !n.Dead }) {
 		a.printf("\nA node's replicas are rebuilt elsewhere once it has been down for %s.\n", time.Duration(status.Settings.GetReplaceAfterS())*time.Second)

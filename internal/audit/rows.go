@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -66,11 +67,18 @@ func (a *Audits) readRows(ctx context.Context, r *replica.Replica, req *wire.Aud
 	defer job.Pause()
 	g := r.Store()
 	rows, past, size := &wire.AuditRows{Changes: make([]*recantpb.Change, 0, len(req.Versions))}, g.Past(), 0
-	for _, version := range req.Versions {
+	versions := make([]hlc.Timestamp, len(req.Versions))
+	for i, version := range req.Versions {
+		versions[i] = hlc.Timestamp(version)
+	}
+	for i, version := range versions {
 		if err := job.Step(ctx); err != nil {
 			return nil, err
 		}
-		c, err := g.Change(hlc.Timestamp(version))
+		if i%store.PrefetchBatch == 0 {
+			g.PrefetchValues(versions[i:min(i+store.PrefetchBatch, len(versions))])
+		}
+		c, err := g.Change(version)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -22,15 +23,18 @@ const (
 )
 
 func (h *Host) checkpoints(ctx context.Context) error {
-	for last := time.Now(); wait.Sleep(ctx, 2*tickEvery); {
+	// Replicas' logs grow in step, so with one limit they would all be busy at the same moment.
+	drawLimit := func() int64 {
+		return checkpointLogFiles*h.WAL.FileBytes - h.WAL.FileBytes/2 + rand.Int64N(h.WAL.FileBytes)
+	}
+	for last, limit := time.Now(), drawLimit(); wait.Sleep(ctx, 2*tickEvery); {
 		if h.Store.RowsDamaged() { // all groups share them, so no one group's copy can mend them
 			return fmt.Errorf("the heads and indexes: %w", store.ErrDamaged)
 		}
-		if time.Since(last) < checkpointEvery && h.Store.DirtyBytes() < checkpointDirtyBytes &&
-			h.journal.written.Load() < checkpointLogFiles*h.WAL.FileBytes {
+		if time.Since(last) < checkpointEvery && h.Store.DirtyBytes() < checkpointDirtyBytes && h.journal.written.Load() < limit {
 			continue
 		}
-		last = time.Now()
+		last, limit = time.Now(), drawLimit()
 		h.journal.written.Store(0)
 		if err := h.Store.Checkpoint(); err != nil {
 			return fmt.Errorf("making history durable: %w", err)

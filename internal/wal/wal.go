@@ -17,9 +17,14 @@ import (
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
-// spareFiles old files are kept for reuse. Syncing an overwrite is quicker than syncing growth,
-// as it changes no file metadata.
-const spareFiles = 4
+const (
+	// spareFiles old files are kept for reuse. Syncing an overwrite is quicker than syncing growth, as it
+	// changes no file metadata. They are more than a bulk load frees, since deleting one can take 40 ms.
+	spareFiles = 8
+	// A write that enters a page fills it with zeros, which the next overwrites. Otherwise the system would
+	// first read the rest of that page from a reused file, unless it still had it in its cache.
+	pageBytes = 4 << 10
+)
 
 // Options says where a log lives.
 type Options struct {
@@ -128,13 +133,17 @@ func (l *Log) writeFrame(records []*wire.LogRecord) error {
 	if err != nil {
 		return err
 	}
+	end := l.size + int64(len(buf))
+	if (end-1)/pageBytes > (l.size-1)/pageBytes {
+		buf = append(buf, make([]byte, -end&(pageBytes-1))...)
+	}
 	if int64(cap(buf)) <= l.FileBytes {
 		l.buf = buf
 	}
-	if _, err := l.file.Write(buf); err != nil {
+	if _, err := l.file.WriteAt(buf, l.size); err != nil {
 		return err
 	}
-	l.size += int64(len(buf))
+	l.size = end
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}

@@ -117,3 +117,21 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestFramesOverwriteThePaddingBeforeThem(t *testing.T) {
+	o := Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 3 * pageBytes}
+	l, _, err := Open(o)
+	must(0, err)
+	const entries, released = 1000, 500
+	for index := range uint64(entries) {
+		add(t, l, index+1, 1)
+		must(0, l.Release(func(cluster.GroupID) uint64 { return min(index, released) }))
+		if size := must(o.FS.Stat(l.path(l.current().number, logSuffix))).Size(); l.size > pageBytes && size%pageBytes != 0 {
+			t.Fatalf("after entry %d the file ends within a page, at %d", index+1, size)
+		}
+	}
+	_, groups, err := Open(o)
+	if g := must(groups, err)[7]; g.State.Doubtful || g.State.LastIndex != entries || len(g.Entries) < entries-released {
+		t.Fatalf("got %v and %d entries", g.State, len(g.Entries))
+	}
+}

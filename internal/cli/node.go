@@ -48,13 +48,13 @@ With --join it first becomes a member of a running cluster, unless the folder is
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
 		}
 		o.Cores = cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
-		node.TuneProcess(o.Cores)
 		if o.CacheBytes == 0 {
 			var err error
 			if o.CacheBytes, err = node.DefaultCacheBytes(1); err != nil {
 				return err
 			}
 		}
+		node.TuneProcess(o.Cores, o.CacheBytes)
 		if *profileAddr != "" {
 			server, err := serveProfiles(*profileAddr, o.Log)
 			if err != nil {

@@ -1,15 +1,37 @@
 package node
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// largestDefaultCache holds about a million of Harbor's records. Larger caches are for an operator to ask for.
-const largestDefaultCache = 4 << 30
+const (
+	// largestDefaultCache holds about a million of Harbor's records. Larger caches are for an operator to ask for.
+	largestDefaultCache = 4 << 30
+	// A busy node's live heap is about typicalHeap: mostly the end of its log, and rows that await a checkpoint.
+	typicalHeap                   = 256 << 20
+	leastGCPercent, mostGCPercent = 50, 300
+)
+
+// memoryBytes returns the memory of this machine or container.
+var memoryBytes = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
 // DefaultCacheBytes returns the cache for each of the nodes that share this machine or container:
 // a quarter of its memory in all, as history that is not cached is read through the kernel's cache.
 func DefaultCacheBytes(nodes int) (int64, error) {
-	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	memory, err := memoryBytes()
 	return int64(min(memory/4/uint64(nodes), largestDefaultCache)), err
+}
+
+// tuneCollector lets garbage grow to about half the size of the caches, which lie outside the heap.
+// It has the collector work harder before the heap and the caches would fill the memory.
+func tuneCollector(cacheBytes int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(min(max(100*cacheBytes/2/typicalHeap, leastGCPercent), mostGCPercent)))
+	}
+	if memory, err := memoryBytes(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(int64(memory/8*7)-cacheBytes, int64(memory/4)))
+	}
 }

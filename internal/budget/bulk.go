@@ -13,7 +13,9 @@ import (
 const (
 	// maxBulkWaiting turns are about a quarter of a second's work for each slot.
 	maxBulkWaiting = 512
-	bulkRetryMs    = 100
+	// maxAsidePerSlot batches can wait for the disk, which is enough to keep it busy.
+	maxAsidePerSlot = 4
+	bulkRetryMs     = 100
 	// longBulkWait for a turn means that jobs are falling behind, so background work must give way.
 	longBulkWait = 10 * time.Millisecond
 )
@@ -28,8 +30,9 @@ type bulkGate struct {
 	yielder yielder
 
 	mu sync.Mutex
-	// Invariant: nothing waits unless every slot is busy.
-	busy, waiting int
+	// Invariant: nothing waits unless every slot is busy. Batches that return from Aside can make busy
+	// exceed the slots.
+	busy, waiting, aside int
 	// rota has each of queues once, in the order of their next turns. No queue is empty.
 	rota   []*bulkQueue
 	queues map[string]*bulkQueue
@@ -78,6 +81,24 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 	return work()
 }
 
+// Aside is for the work in Bulk. It lends that work's slot while it does something that mostly waits for the disk.
+func (b *Budget) Aside(wait func()) {
+	g := &b.bulk
+	g.mu.Lock()
+	lend := g.aside+g.busy < (1+maxAsidePerSlot)*g.slots
+	if lend {
+		g.aside++
+		g.handOn()
+	}
+	g.mu.Unlock()
+	wait()
+	if lend {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.aside, g.busy = g.aside-1, g.busy+1
+	}
+}
+
 // enter takes a slot and returns nil, or returns a turn to wait for.
 func (g *bulkGate) enter(caller string) chan error {
 	g.mu.Lock()
@@ -105,11 +126,15 @@ func (g *bulkGate) enter(caller string) chan error {
 	return turn
 }
 
-// leave hands a slot to the next caller in the rota.
 func (g *bulkGate) leave() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.rota) == 0 {
+	g.handOn()
+}
+
+// handOn gives a slot to the next caller in the rota.
+func (g *bulkGate) handOn() {
+	if len(g.rota) == 0 || g.busy > g.slots {
 		g.busy--
 		return
 	}

@@ -70,3 +70,26 @@ func TestAbandonedTurnsLoseNoSlot(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchesThatWaitForTheDiskLendTheirSlotsUpToABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, disk := New(1), make(chan struct{})
+		var waiting, done atomic.Int64
+		for range 20 {
+			go func() {
+				if b.Bulk(t.Context(), func() error { b.Aside(func() { waiting.Add(1); <-disk }); return nil }) == nil {
+					done.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		if n := waiting.Load(); n != 1+maxAsidePerSlot {
+			t.Errorf("%d batches wait for the disk", n)
+		}
+		close(disk)
+		synctest.Wait()
+		if g := &b.bulk; done.Load() != 20 || g.busy != 0 || g.aside != 0 {
+			t.Errorf("%d batches ended, and left %d slots busy and %d lent", done.Load(), g.busy, g.aside)
+		}
+	})
+}

@@ -169,7 +169,7 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 	size := 0
 	for i := 0; i < len(records) && size <= int(req.MaxBytes); i++ {
 		if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
-			r.Store().Prefetch(rest[:min(len(rest), store.PrefetchBatch)])
+			s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
 		}
 		stored, err := r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
 		if err != nil {
@@ -190,4 +190,12 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 		s.mark(r.ID(), read)
 	}
 	return read, nil
+}
+
+func (s *Records) prefetch(g *store.Group, keys []string, bulk bool) {
+	if uncached := g.Uncached(keys); bulk && len(uncached) > 0 {
+		s.budget.Aside(func() { g.PrefetchValues(uncached) })
+	} else {
+		g.PrefetchValues(uncached)
+	}
 }

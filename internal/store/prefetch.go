@@ -10,16 +10,24 @@ import (
 // each other out of the caches.
 const PrefetchBatch = 256
 
-// Prefetch gets ready to read some keys' newest values. A value that is not cached takes several
-// reads of the disk, each of which names the next. Prefetch takes each step for all the keys at
-// once, so that they wait together. It reports no error, since the reads will.
-func (g *Group) Prefetch(keys []string) { g.prefetch(keys, false) }
+// Prefetch gets ready to read some keys' newest values.
+func (g *Group) Prefetch(keys []string) { g.PrefetchValues(g.Uncached(keys)) }
 
 // PrefetchEdits is Prefetch for keys that are about to be written. That reads their links, even if
 // their values are cached.
-func (g *Group) PrefetchEdits(keys []string) { g.prefetch(keys, true) }
+func (g *Group) PrefetchEdits(keys []string) {
+	uncached, cached := g.sortHeads(keys, true)
+	g.prefetchChains(uncached, true)
+	g.prefetchChains(cached, false)
+}
 
-func (g *Group) prefetch(keys []string, allLinks bool) {
+// Uncached returns the heads of those keys whose newest values are not cached.
+func (g *Group) Uncached(keys []string) []hlc.Timestamp {
+	uncached, _ := g.sortHeads(keys, false)
+	return uncached
+}
+
+func (g *Group) sortHeads(keys []string, wantCached bool) (uncached, cached []hlc.Timestamp) {
 	hashes := make([]keyHash, 0, PrefetchBatch)
 	g.mu.RLock()
 	for _, key := range keys {
@@ -30,34 +38,32 @@ func (g *Group) prefetch(keys []string, allLinks bool) {
 	g.store.heads.preload(hashes)
 	g.store.values.preload(hashes)
 
-	var values, links []hlc.Timestamp
 	for i, key := range keys {
 		switch head, _ := g.head(key); {
 		case head == 0:
 		case !g.store.values.has(hashes[i], head, trusted):
-			values = append(values, head)
-		case allLinks:
-			links = append(links, head)
+			uncached = append(uncached, head)
+		case wantCached:
+			cached = append(cached, head)
 		}
 	}
-	g.prefetchChains(values, true)
-	g.prefetchChains(links, false)
+	return uncached, cached
 }
 
-// PrefetchValues is Prefetch for the values of some versions.
+// PrefetchValues gets ready to read some versions' values. Each takes several reads of the disk, and
+// each of those names the next. It takes a step for all the versions at once, so that they wait
+// together. It reports no error, since the reads will.
 func (g *Group) PrefetchValues(versions []hlc.Timestamp) {
 	g.prefetchChains(slices.Clone(versions), true)
 }
 
-// prefetchChains brings each version's links into the cache, and asks for the copy under them. It overwrites versions.
+// prefetchChains brings each version's links into the cache, and the copy under them into the system's. It overwrites versions.
 func (g *Group) prefetchChains(versions []hlc.Timestamp, withCopies bool) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	var copies []hlc.Timestamp
 	for len(versions) > 0 {
-		if len(versions) > 1 {
-			g.columns[dataColumn].Prefetch(versions)
-		}
+		g.columns[dataColumn].Prefetch(versions)
 		bases := versions[:0]
 		for _, version := range versions {
 			switch l, _ := r.link(version); l.form {
@@ -72,7 +78,8 @@ func (g *Group) prefetchChains(versions []hlc.Timestamp, withCopies bool) {
 		}
 		versions = bases
 	}
-	if withCopies {
+	if withCopies && len(copies) > 0 {
 		g.columns[copyColumn].Prefetch(copies)
+		r.spare, _ = g.record(r.spare[:0], copyColumn, copies[len(copies)-1]) // the others were asked for first
 	}
 }

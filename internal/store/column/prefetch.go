@@ -18,6 +18,9 @@ const (
 // Prefetch has the system start to read the blocks that hold some versions, all at once and
 // neighbours together. It sorts the versions. It reports no error, since Get will.
 func (c *Column) Prefetch(versions []hlc.Timestamp) {
+	if len(versions) < 2 {
+		return // Get does as well
+	}
 	slices.Sort(versions)
 	var run place
 	var next hlc.Timestamp

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/delta"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/jsondoc"
+)
+
+// coldDisk counts the times that a reader of segments would wait for the disk. A wait brings in the
+// page that was wanted, and all that were asked for before it.
+type coldDisk struct {
+	vfs.FS
+	asked, present map[coldPage]bool
+	waits          int
+}
+
+const pageBytes = 4 << 10
+
+type coldPage struct {
+	file   string
+	number int64
+}
+
+type coldFile struct {
+	vfs.File
+	name string
+	disk *coldDisk
+}
+
+func (d *coldDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, opts...)
+	if err != nil || !strings.HasSuffix(name, ".seg") {
+		return file, err
+	}
+	return coldFile{file, name, d}, nil
+}
+
+func (f coldFile) Prefetch(offset, length int64) error {
+	for number := offset / pageBytes; number <= (offset+length-1)/pageBytes; number++ {
+		if page := (coldPage{f.name, number}); !f.disk.present[page] {
+			f.disk.asked[page] = true
+		}
+	}
+	return nil
+}
+
+func (f coldFile) ReadAt(p []byte, offset int64) (int, error) {
+	for number := offset / pageBytes; number <= (offset+int64(len(p))-1)/pageBytes; number++ {
+		if !f.disk.present[coldPage{f.name, number}] {
+			_ = f.Prefetch(offset, int64(len(p))) // it cannot fail
+			maps.Copy(f.disk.present, f.disk.asked)
+			f.disk.waits++
+		}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
+	const keys, edits = 1000, 3
+	d, disk := newDice(1), &coldDisk{FS: vfs.NewMem(), asked: map[coldPage]bool{}, present: map[coldPage]bool{}}
+	opts := Options{CacheBytes: 64 << 20}
+	g := openStore(t, disk, opts).Group(testGroups[0])
+	w, values := g.NewWriter(), map[string][]byte{}
+	w.Begin(1)
+	for n := range keys * (1 + edits) {
+		key := fmt.Sprint(n % keys)
+		content := Content{Value: fmt.Appendf(nil, `{"a":"%x"}`, d.text(2000))}
+		if old := values[key]; old != nil {
+			content.Delta = jsondoc.Patch(nil, old, fmt.Appendf(nil, `{"b":"%x"}`, d.text(100)))
+			content.Value = must(delta.Apply(nil, old, content.Delta))(t)
+		}
+		check(t, w.Append(&change.Change{Key: key, Op: change.Put, Actor: "job"}, content))
+		values[key] = content.Value
+	}
+	flush(t, w)
+	check(t, errors.Join(g.store.Checkpoint(), g.store.Close()))
+	g = openStore(t, disk, opts).Group(g.id)
+	waitsOf := func(read func()) int {
+		clear(disk.asked)
+		clear(disk.present)
+		disk.waits = 0
+		read()
+		return disk.waits
+	}
+
+	var batch []string
+	for n := 0; n < keys; n += 25 {
+		batch = append(batch, fmt.Sprint(n))
+	}
+	same(t, "the waits for two links and a copy", waitsOf(func() {
+		g.Prefetch(batch)
+		for _, key := range batch {
+			same(t, "the value", must(g.Record(key, hlc.Max))(t).Value, values[key])
+		}
+	}), 3)
+	same(t, "what is left uncached", len(g.Uncached(batch)), 0)
+
+	waits := waitsOf(func() {
+		for copies := g.columns[copyColumn].Scan(0); copies.Next(); {
+		}
+	})
+	same(t, fmt.Sprint("a scan of some hundred blocks reads ahead; its waits: ", waits), waits < 50, true)
+}
+
+func TestApplyDoesNotWaitForTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, resume := newDice(2), make(chan struct{})
+		_, log := d.lead(t, newDisk(t), 60)
+		var stalling atomic.Bool
+		s := openStore(t, errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && stalling.Load() {
+				<-resume
+			}
+			return nil
+		})), tiny)
+		g := s.Group(testGroups[0])
+		synctest.Wait()
+		stalling.Store(true)
+		log.catchUp(t, g)
+		same(t, "the files", len(must(s.fs.List(g.dir))(t)), 0)
+		d.checkAll(t, g, log.last().after)
+		close(resume)
+		synctest.Wait()
+		same(t, "files are written before any checkpoint", len(must(s.fs.List(g.dir))(t)) > 0, true)
+		d.checkAll(t, g, log.last().after)
+	})
+}

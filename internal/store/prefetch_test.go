@@ -107,10 +107,13 @@ func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
 	}), 3)
 	same(t, "what is left uncached", len(g.Uncached(batch)), 0)
 
+	scanned := 0
 	waits := waitsOf(func() {
 		for copies := g.columns[copyColumn].Scan(0); copies.Next(); {
+			scanned++
 		}
 	})
+	same(t, "the copies", scanned, keys)
 	same(t, fmt.Sprint("a scan of some hundred blocks reads ahead; its waits: ", waits), waits < 50, true)
 }
 
@@ -120,7 +123,7 @@ func TestApplyDoesNotWaitForTheDisk(t *testing.T) {
 		_, log := d.lead(t, newDisk(t), 60)
 		var stalling atomic.Bool
 		s := openStore(t, errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && stalling.Load() {
+			if strings.HasSuffix(op.Path, ".seg") && stalling.Load() {
 				<-resume
 			}
 			return nil

@@ -38,3 +38,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - In a large cluster a job's batch passed for people's edits, as each node got only a few of its items. `client.TestSmallPartsOfBatchesShareRequestsAndStayBulk`.
 - Audits made every node call every other, so connections grew with the square of the cluster. `route.TestAnyNodeReachesAllOthersInTwoHopsThroughFewConnections`.
 - Of 48 founding nodes, a third led twelve shards and the rest ten. `cluster.TestLeadersHaveEvenSharesOfTheShards`.
+- A leader that could not receive sometimes took over 2 s to replace (1 of 16 runs of the short form). If the follower that it told to campaign was an entry behind, the other refused its vote and then waited for Raft's timer. A replica that refuses a vote now campaigns in turn. `sim.TestADeafLeaderIsReplacedQuicklyIfItsHeirIsBehind`.

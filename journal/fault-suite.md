@@ -56,7 +56,9 @@ answer, and it cured itself once the load stopped, so the final checks all passe
 because the suite waits for every replica to catch up after each fault, with the load still on.
 
 With that fixed, the same seeds ran 505 faults with one violation: a failover of 2.147 s, when a node
-stopped receiving just after another had come back on an old disk. Its cause is not known.
+stopped receiving just after another had come back on an old disk. The same fault later cost 2.107 s in 1 of 16 runs of the
+short form. A simulation with one follower a little behind then missed 1.4 s in 9 of 24 cuts, and in none of 80 once a replica that refuses
+a vote campaigns itself. The two real runs left no record of their votes, so that this was their cause is inferred from the timing.
 
 ## Resolves and membership
 

@@ -192,7 +192,7 @@ func (r *Replica) exchange() {
 // anywhere, this replica neither confirms an older leader nor acts as one.
 func (r *Replica) publish() {
 	status := r.raft.BasicStatus()
-	r.term.Store(status.GetTerm())
+	newTerm := r.term.Swap(status.GetTerm()) != status.GetTerm()
 	r.commit.Store(status.GetCommit())
 	if l := r.lead.Load(); l != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != l.term) {
 		r.endLeadership()
@@ -200,7 +200,9 @@ func (r *Replica) publish() {
 			r.giveUpOnFormer()
 		}
 	}
-	if status.Lead == raft.None && r.Leader() != 0 && status.RaftState == raft.StateFollower && !r.election.voted {
+	// A candidate that was refused for its shorter log may be unable to win, and would keep the rest waiting.
+	lost, refused := r.Leader() != 0 && !r.election.voted, newTerm && status.GetVote() == raft.None
+	if status.Lead == raft.None && status.RaftState == raft.StateFollower && (lost || refused) {
 		r.hurry()
 	}
 	r.election.voted = false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,34 @@ func TestWritesResumeWithinTwoSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A deaf leader cannot know which follower has more of its log. If it picks the other, that one is refused
+// its votes, and the group must not then wait for Raft's timers, which end 1.4 to 2.3 s after the cut.
+func TestADeafLeaderIsReplacedQuicklyIfItsHeirIsBehind(t *testing.T) {
+	const limit = 1400 * time.Millisecond
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		for round := range 8 {
+			time.Sleep(2*time.Second + time.Duration(round)*30*time.Millisecond) // leadership returns, and the ticks' phase shifts
+			leader, others := s.roles()
+			heal := both(s.network.Delay(leader.host, others[round%2].host, 40*time.Millisecond), s.cutOneWay(others, set(leader)))
+			var writers sync.WaitGroup
+			var resumed atomic.Bool
+			for began := time.Now(); time.Since(began) < limit; time.Sleep(10 * time.Millisecond) {
+				writers.Go(func() { _, _ = s.tryWrite(leader) }) // these keep one follower ahead
+				writers.Go(func() {
+					if _, err := s.tryWrite(others[0]); err == nil {
+						resumed.Store(true)
+					}
+				})
+			}
+			if !resumed.Load() {
+				t.Errorf("in round %d, no write got through in %v", round, limit)
+			}
+			heal()
+			writers.Wait()
+		}
+	})
 }
 
 // The others see their connections break and elect at once, while the old leader's own timer has yet to run out.

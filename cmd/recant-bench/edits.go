@@ -46,6 +46,21 @@ var styles = map[string]style{
 type editsRun struct {
 	name    string
 	editors int
+	// uniform draws all keys evenly. Otherwise half are drawn so, and half from Zipf 0.99.
+	uniform bool
+}
+
+func parseRuns(list string) (runs []editsRun, _ error) {
+	for item := range strings.SplitSeq(list, ",") {
+		rest, uniform := strings.CutSuffix(item, ":uniform")
+		name, count, _ := strings.Cut(rest, ":")
+		editors, err := strconv.Atoi(count)
+		if _, known := styles[name]; !known || err != nil || editors < 1 {
+			return nil, fmt.Errorf("%q is not a run such as shared:48", item)
+		}
+		runs = append(runs, editsRun{name, editors, uniform})
+	}
+	return runs, nil
 }
 
 // edit is an acknowledged save, with the value that it was built on.
@@ -58,33 +73,24 @@ type edit struct {
 // edits is the workload: read one record, change a field or two, and save it whole if nobody else has.
 type edits struct {
 	*cluster
-	seed      uint64
-	zipfShare float64
-	ranks     zipf
-	loaded    []client.Version
-	turns     []sync.Mutex
-	log       []edit
+	seed   uint64
+	ranks  zipf
+	loaded []client.Version
+	turns  []sync.Mutex
+	log    []edit
 }
 
 func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writer) error {
 	records := positive(flags, "records", 1_000_000, "the `number` of records")
-	zipfShare := flags.Float64("zipf-share", 0.5, "the `share` of edits whose keys are Zipf 0.99; the rest are uniform")
 	duration := flags.Duration("duration", 10*time.Second, "the length of each run")
-	runs := []editsRun{{"separate", 48}, {"shared", 48}, {"shared-queued", 64}, {"chained", 1024}}
-	flags.Func("runs", "a `list` of STYLE:EDITORS, where a style is separate, shared, either with -queued, or chained", func(list string) error {
-		runs = nil
-		for item := range strings.SplitSeq(list, ",") {
-			name, count, _ := strings.Cut(item, ":")
-			editors, err := strconv.Atoi(count)
-			if _, known := styles[name]; !known || err != nil || editors < 1 {
-				return fmt.Errorf("%q is not a run such as shared:48", item)
-			}
-			runs = append(runs, editsRun{name, editors})
+	list := flags.String("runs", "separate:48,shared:48,chained:1024",
+		"a `list` of STYLE:EDITORS[:uniform], where a style is separate, shared, either with -queued, or chained")
+	return func(ctx context.Context, c *cluster, out io.Writer) error {
+		runs, err := parseRuns(*list)
+		if err != nil {
+			return err
 		}
-		return nil
-	})
-	return func(ctx context.Context, c *cluster, out io.Writer) (err error) {
-		e := &edits{cluster: c, seed: rand.Uint64(), zipfShare: *zipfShare, ranks: newZipf(*records), turns: make([]sync.Mutex, *records)}
+		e := &edits{cluster: c, seed: rand.Uint64(), ranks: newZipf(*records), turns: make([]sync.Mutex, *records)}
 		e.loaded, err = c.load(ctx, *records, func(i int) client.Write {
 			return client.Write{Op: client.OpPut, Key: quoteKey(i), Value: newQuote(e.seed, i)}
 		})
@@ -92,12 +98,12 @@ func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writ
 			return err
 		}
 		for _, run := range runs {
-			t, lost, err := e.time(ctx, styles[run.name], run.editors, *duration)
+			t, lost, err := e.time(ctx, run, *duration)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(out, "recant %s editors=%d: %.0f edits/s p50=%.2fms p99=%.2fms lost/edit=%.2f cpu=%.0fus/edit\n",
-				run.name, run.editors, t.rate(), t.waitMillis(0.5), t.waitMillis(0.99), float64(lost)/float64(t.items), t.cpuMicros())
+			fmt.Fprintf(out, "recant %s editors=%d uniform=%v: %.0f edits/s p50=%.2fms p99=%.2fms lost/edit=%.2f cpu=%.0fus/edit\n",
+				run.name, run.editors, run.uniform, t.rate(), t.waitMillis(0.5), t.waitMillis(0.99), float64(lost)/float64(t.items), t.cpuMicros())
 		}
 		if err := e.check(ctx); err != nil {
 			return err
@@ -127,8 +133,8 @@ type editor struct {
 	lost   int
 }
 
-func (e *edits) time(ctx context.Context, s style, count int, d time.Duration) (t timing, lost int, err error) {
-	editors := make([]editor, count)
+func (e *edits) time(ctx context.Context, run editsRun, d time.Duration) (t timing, lost int, err error) {
+	s, editors := styles[run.name], make([]editor, run.editors)
 	for i := range editors {
 		editors[i] = editor{client: editors[0].client, rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 		if i == 0 || !s.shared {
@@ -138,10 +144,10 @@ func (e *edits) time(ctx context.Context, s style, count int, d time.Duration) (
 			defer editors[i].client.Close()
 		}
 	}
-	t, err = e.measure(ctx, count, d, func(ctx context.Context, i int) (int, error) {
+	t, err = e.measure(ctx, run.editors, d, func(ctx context.Context, i int) (int, error) {
 		who := &editors[i]
 		key := who.rand.IntN(len(e.ranks))
-		if who.rand.Float64() < e.zipfShare {
+		if !run.uniform && who.rand.IntN(2) == 0 {
 			key = e.ranks.draw(who.rand)
 		}
 		if s.queued {

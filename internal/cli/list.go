@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -84,12 +86,7 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 	}[chosen]
 
 	cursor, printed := o.cursor, uint64(0)
-	for more := true; more; more = cursor != "" && (o.limit == 0 || printed < o.limit) {
-		limit := uint64(listPageRows)
-		if o.limit > 0 {
-			limit = min(limit, o.limit-printed)
-		}
-		p, err := l.fetch(cursor, uint32(limit))
+	for p, err := range l.pages(o) {
 		if err != nil {
 			return err
 		}
@@ -114,6 +111,30 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 		a.notef("No %s.", l.name)
 	}
 	return nil
+}
+
+// pages yields a list's pages, and fetches each while the one before it is being printed.
+func (l list[Row]) pages(o *listOptions) iter.Seq2[page[Row], error] {
+	type fetched struct {
+		page[Row]
+		err error
+	}
+	next, left := make(chan fetched, 1), cmp.Or(o.limit, math.MaxUint64)
+	fetch := func(cursor string, limit uint64) {
+		p, err := l.fetch(cursor, uint32(min(limit, listPageRows)))
+		next <- fetched{p, err}
+	}
+	return func(yield func(page[Row], error) bool) {
+		fetch(o.cursor, left)
+		for more := true; more; {
+			f := <-next
+			left -= min(left, uint64(len(f.rows)))
+			if more = f.err == nil && f.cursor != "" && left > 0; more {
+				go fetch(f.cursor, left) // If nobody takes it, closing the client ends it.
+			}
+			more = yield(f.page, f.err) && more
+		}
+	}
 }
 
 func (a *app) noteCursor(cursor string) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"sync"
 	"testing"
@@ -265,8 +264,17 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 	default:
 		results := &recantpb.WriteResponse{}
 		for i, w := range writes {
-			if w.IfPrevious { // No key is at version 2^64-1, so a write after a failed one mismatches.
-				w.IfVersion = cmp.Or(f.repeats[string(writes[i-1].IdempotencyKey)], math.MaxUint64)
+			if w.IfPrevious {
+				previous := f.repeats[string(writes[i-1].IdempotencyKey)]
+				if previous == 0 { // It shares that one's failure if the node could not reach the shard.
+					e := results.Results[i-1].Error
+					if e.Code != client.CodeOutcomeUnknown && e.Code != client.CodeUnavailable {
+						e = recantpb.Errorf(client.CodeVersionMismatch, "the write before was not applied")
+					}
+					results.Results = append(results.Results, &recantpb.WriteResult{Error: e})
+					continue
+				}
+				w.IfVersion = cmp.Or(w.IfVersion, previous)
 			}
 			results.Results = append(results.Results, n.write(w))
 		}

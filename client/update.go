@@ -156,19 +156,12 @@ func (u *update) ask(ctx context.Context, value []byte) *Write {
 // the one before it.
 func (c *Client) writeChain(base Version, chain []Write) []Result {
 	b, wave := c.newBatch(interactive, chain, ""), make([]int, len(chain))
-	for i := range chain {
-		if wave[i] = i; i == 0 {
-			b.items[i].message.IfVersion = uint64(base)
-		} else {
-			b.items[i].message.IfPrevious = true
-		}
+	for i := range wave {
+		wave[i] = i
+	}
+	if b.chained = true; len(chain) > 0 {
+		b.items[0].message.IfVersion = uint64(base)
 	}
 	b.applyWave(c.ctx, wave)
-	// A lost attempt that may yet apply one write may apply the next, whatever a later attempt said.
-	for i := 1; i < len(chain); i++ {
-		if it := &b.items[i]; it.unsure && b.results[i].Err != nil && CodeOf(b.results[i-1].Err) == CodeOutcomeUnknown {
-			b.results[i].Err = stillUnknown(errChainBroken)
-		}
-	}
 	return b.results
 }

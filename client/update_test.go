@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -53,6 +55,16 @@ func TestUpdatesApplyOnceEachThroughFailures(t *testing.T) {
 			}
 		})
 	}
+	var logged []client.Result // of a job that writes rising numbers to one key, many to a batch
+	callers.Go(func() {
+		for running.Err() == nil {
+			writes := make([]client.Write, 200)
+			for i := range writes {
+				writes[i] = overwrite("log", strconv.Itoa(len(logged)+i))
+			}
+			logged = append(logged, first.Write(t.Context(), writes)...)
+		}
+	})
 	progress := func() {
 		for goal := saved.Load() + 100; saved.Load() < goal && !t.Failed(); {
 			time.Sleep(time.Millisecond)
@@ -68,6 +80,12 @@ func TestUpdatesApplyOnceEachThroughFailures(t *testing.T) {
 	stop()
 	callers.Wait()
 
+	log := history(t, first, "log")
+	for i, result := range logged {
+		if len(log) != len(logged) || result.Err != nil || log[i].Version != uint64(result.Version) || string(log[i].Value) != strconv.Itoa(i) {
+			t.Fatalf("write %d of %d got %v, and history has %d", i, len(logged), result, len(log))
+		}
+	}
 	total := 0
 	for _, key := range []string{"counter/0", "counter/1"} {
 		for n, change := range history(t, first, key) {
@@ -118,11 +136,49 @@ func TestIfPrevious(t *testing.T) {
 	}
 
 	both := put("c", "3", true)
-	both.Overwrite = true
-	want := []client.Code{client.CodeInvalid, 0, client.CodeInvalid, client.CodeInvalid, client.CodeVersionMismatch, 0, client.CodeInvalid}
+	both.IfVersion = results[0].Version
+	want := []client.Code{client.CodeInvalid, 0, client.CodeInvalid, client.CodeInvalid, client.CodeVersionMismatch, 0, client.CodeVersionMismatch}
 	for i, result := range send(put("a", "1", true), put("a", "2", false), put("b", "1", true), put("c", "{", false), put("c", "1", true), put("c", "2", false), both) {
 		if result.Error.GetCode() != want[i] {
 			t.Errorf("item %d got %v, not %v", i, result, want[i])
+		}
+	}
+}
+
+// Whatever mix of writes a batch has for a few keys, it gives what sending them one at a time does.
+func TestRunsOfWritesToOneKeyMatchSingleWrites(t *testing.T) {
+	t.Parallel()
+	_, c := startReal(t)
+	seed := rand.Uint64()
+	random := rand.New(rand.NewPCG(seed, 0))
+	kinds := []client.Write{
+		{Op: client.OpPut}, {Op: client.OpPut, IfVersion: 1}, {Op: client.OpDelete, Overwrite: true}, {Op: client.OpPatch},
+		{Op: client.OpPut, Overwrite: true, IfChanged: true}, {Op: client.OpPut, Overwrite: true}, {Op: client.OpPatch, Unconditional: true},
+	}
+	writes := make([]client.Write, 500)
+	for i := range writes {
+		w := &writes[i]
+		if *w = kinds[5+random.IntN(2)]; i >= 300 {
+			*w = kinds[random.IntN(len(kinds))]
+		}
+		if w.Key = fmt.Sprint(random.IntN(2)); w.Op != client.OpDelete {
+			w.Value = fmt.Appendf(nil, `{"f%d":%d}`, random.IntN(2), random.IntN(2))
+		}
+	}
+	for i, result := range c.Write(t.Context(), writes) {
+		key := writes[i].Key
+		writes[i].Key = "single/" + key
+		single := c.Write(t.Context(), writes[i:i+1])[0]
+		if client.CodeOf(result.Err) != client.CodeOf(single.Err) {
+			t.Fatalf("seed %d: write %d got %v in the batch, and %v alone", seed, i, result.Err, single.Err)
+		}
+	}
+	for _, key := range []string{"0", "1"} {
+		same := func(a, b *recantpb.Change) bool {
+			return a.Op == b.Op && string(a.Value) == string(b.Value) && len(a.Reads) == len(b.Reads)
+		}
+		if !slices.EqualFunc(history(t, c, key), history(t, c, "single/"+key), same) {
+			t.Errorf("seed %d: the histories of %s differ", seed, key)
 		}
 	}
 }
@@ -168,7 +224,7 @@ func TestAChainAtBadMoments(t *testing.T) {
 		"a caller panics":          {changes{addOne, func([]byte) ([]byte, error) { panic("bug") }, addOne}, nil, []client.Code{0, 0, 0}, "[1 2]", "[]"},
 		"a real value is declined": {changes{addOne, decline}, nil, []client.Code{0, client.CodeForbidden}, "[1]", "[1]"},
 		"a refusal does not settle the rest": {
-			changes{addOne, addOne}, []step{{false, unknown}, {false, unknown}, {false, suspended}}, []client.Code{unknown, unknown}, "[]", "[]",
+			changes{addOne, addOne}, []step{{false, unknown}, {false, suspended}}, []client.Code{unknown, unknown}, "[]", "[]",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

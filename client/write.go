@@ -14,6 +14,8 @@ const (
 	// sliceBytes bounds how much of a batch is in flight at once. It is well under the protocol's
 	// limit, so that one caller's batch does not hold up the others on its connection.
 	sliceBytes = 8 << 20
+	// maxRunWrites to one key travel together. Each failure among them has the rest sent again.
+	maxRunWrites = 128
 )
 
 // Put creates or replaces a record, and returns its new version.
@@ -36,28 +38,33 @@ func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) 
 }
 
 // Write applies any number of writes, each on its own, and returns their results in order.
-// Writes to one key are applied in the order given, a round trip apart, though any may fail.
+// Writes to one key are applied in the order given, though any may fail.
 func (c *Client) Write(ctx context.Context, writes []Write) []Result {
 	b := c.newBatch(laneFor(len(writes)), writes, actorOf(ctx))
-	for _, wave := range wavesOf(writes) {
+	for _, wave := range b.wavesOf(writes) {
 		b.applyWave(ctx, wave)
 	}
 	return b.results
 }
 
-// wavesOf returns the indexes of each key's first write, then those of each key's second, and so on.
-// Two writes to one key never travel together: if the reply were lost with only the second
-// applied, the retry would put the first after it.
-func wavesOf(writes []Write) [][]int {
-	waves := [][]int{make([]int, 0, len(writes))}
-	earlier := make(map[string]int, len(writes))
+// wavesOf returns the indexes of each key's first run of writes, then those of each key's second,
+// and so on. A run's writes are next to each other.
+func (b *batch) wavesOf(writes []Write) [][]int {
+	type run struct{ wave, writes int }
+	waves, runs := [][]int{make([]int, 0, len(writes))}, make(map[string]run, len(writes))
 	for i := range writes {
-		wave := earlier[writes[i].Key]
-		earlier[writes[i].Key] = wave + 1
-		if wave == len(waves) {
+		r := runs[writes[i].Key]
+		// With if_previous, a write that has no condition of its own would gain one.
+		if w := &writes[i]; r.writes == maxRunWrites || r.writes > 0 && w.IfVersion == 0 && !w.Overwrite && !w.Unconditional {
+			r = run{wave: r.wave + 1}
+		}
+		if runs[writes[i].Key] = (run{r.wave, r.writes + 1}); r.wave == len(waves) {
 			waves = append(waves, nil)
 		}
-		waves[wave] = append(waves[wave], i)
+		waves[r.wave] = append(waves[r.wave], i)
+	}
+	for i := 0; len(runs) < len(writes) && i < len(waves); i++ {
+		b.inRuns(waves[i])
 	}
 	return waves
 }
@@ -107,6 +114,12 @@ type batch struct {
 	retry   retrier
 	// unsureKeys have a write that may yet be applied, which a later one must not overtake.
 	unsureKeys map[string]bool
+	// A write that travels behind another to its key has if_previous. Otherwise, if the reply were lost
+	// with only the second applied, the retry would put the first after it. If the first is not known
+	// to be applied, the second is held until the first has its result.
+	held []int
+	// chained says that each item is built on the one before it.
+	chained bool
 }
 
 func (c *Client) newBatch(which lane, writes []Write, actor string) batch {
@@ -122,14 +135,25 @@ func (b *batch) applyWave(ctx context.Context, wave []int) {
 		if b.apply(ctx, slice) {
 			b.retry = b.client.newRetrier()
 		}
+		if len(b.held) > 0 {
+			wave, b.held = b.inRuns(append(b.held, wave...)), nil
+		}
 	}
+}
+
+// inRuns sorts writes by key, and each key's in the order given.
+func (b *batch) inRuns(wave []int) []int {
+	slices.SortFunc(wave, func(i, j int) int {
+		return cmp.Or(cmp.Compare(b.items[i].message.Key, b.items[j].message.Key), i-j)
+	})
+	return wave
 }
 
 // nextSlice takes from a wave as much as may be in flight at once. It reuses the wave's memory.
 func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
 	slice, bytes := wave[:0], 0
 	for n, i := range wave {
-		if e := b.refuse(&b.items[i]); e != nil {
+		if e := b.refuse(i); e != nil {
 			b.fail(ctx, i, e)
 			continue
 		}
@@ -143,12 +167,16 @@ func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
 }
 
 // refuse returns the reason, if any, not to send an item at all.
-func (b *batch) refuse(it *item) *Error {
+func (b *batch) refuse(i int) *Error {
+	it := &b.items[i]
 	if it.bytes > recantpb.MaxBatchBytes {
 		return recantpb.Errorf(CodeTooLarge, "the write has %d bytes; a value may have %d", it.bytes, recantpb.MaxValueBytes)
 	}
 	if b.unsureKeys[it.message.Key] {
 		return recantpb.Errorf(CodeUnavailable, "not sent, because an earlier write to %q has an unknown outcome", it.message.Key)
+	}
+	if b.chained && i > 0 && b.results[i-1].Err != nil {
+		return errChainBroken
 	}
 	return nil
 }
@@ -169,10 +197,11 @@ func (b *batch) apply(ctx context.Context, todo []int) bool {
 // attempt sends the items once, and returns those to send again. It reuses todo's memory.
 func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 	split := b.client.newSplitter(len(todo))
-	for _, i := range todo {
+	for n, i := range todo {
 		it := &b.items[i]
-		if it.message.IfPrevious && !b.relink(ctx, i) {
-			continue
+		it.message.IfPrevious = n > 0 && b.items[todo[n-1]].message.Key == it.message.Key
+		if b.chained && i > 0 {
+			it.message.IfVersion = uint64(b.results[i-1].Version) // zero if that one is sent with it
 		}
 		p := split.add(i, it.message.Key)
 		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
@@ -189,30 +218,21 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 				b.results[i].Version = Version(a.results[j].Version)
 				continue
 			}
+			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown
+			if it.message.IfPrevious && b.items[a.part.index[j-1]].last != nil {
+				b.held = append(b.held, i)
+				continue
+			}
 			if !transient(it.last) {
 				b.fail(ctx, i, it.last)
 				continue
 			}
 			again = append(again, i)
-			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown
 			b.retry.note(it.last)
 			b.client.blame(ctx, it.message.Key, a.part.node, it.last)
 		}
 	})
 	return again
-}
-
-// relink is for a write that depends on the one before it. Once that one has its result it is not
-// sent again, so this one names its version, or shares its failure and is not to be sent.
-func (b *batch) relink(ctx context.Context, i int) (send bool) {
-	switch previous, m := b.results[i-1], &b.items[i].message; {
-	case previous.Err != nil:
-		b.fail(ctx, i, errChainBroken)
-		return false
-	case previous.Version != 0:
-		m.IfPrevious, m.IfVersion = false, uint64(previous.Version)
-	}
-	return true
 }
 
 func (b *batch) fail(ctx context.Context, i int, e *Error) {

@@ -1027,8 +1027,8 @@ type Write struct {
 	IdempotencyKey []byte `protobuf:"bytes,11,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Add no version if the value would stay the same. This is judged before the other conditions.
 	IfChanged bool `protobuf:"varint,20,opt,name=if_changed,json=ifChanged,proto3" json:"if_changed,omitempty"`
-	// In place of if_version: the version that the item just before this one makes. That item must be
-	// for the same key. If it is not applied, neither is this one.
+	// Only if the item just before this one, which must be for the same key, is applied. With no
+	// other condition, the version that item makes takes the place of if_version.
 	IfPrevious    bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

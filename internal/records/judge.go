@@ -44,10 +44,7 @@ func (j *judge) release() {
 
 // write returns the write's version, or why it is rejected. An error ends the transaction.
 func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
-	if write.IfPrevious {
-		if j.previous == 0 {
-			return 0, ErrPreviousFailed, nil
-		}
+	if write.IfPrevious && write.IfVersion == 0 && !write.Overwrite && !write.Unconditional {
 		// From here on it is a plain conditional write, so it may be repeated in either form.
 		write = proto.CloneOf(write)
 		write.IfVersion = j.previous

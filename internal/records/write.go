@@ -22,7 +22,7 @@ const (
 )
 
 // ErrPreviousFailed rejects a write with if_previous.
-var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the write before this one, which it was built on, was not applied")
+var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the write before this one was not applied")
 
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
 // A write with if_previous must come just after another of its key.
@@ -132,6 +132,9 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
 				judge = j.writeFollowed
 			}
+			if req.Writes[i].IfPrevious && j.previous == 0 {
+				judge = rejectAfterFailure
+			}
 			version, rejection, err := judge(req.Writes[i], req.RequestIds[i])
 			if err != nil {
 				return err
@@ -142,6 +145,11 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		return nil
 	})
 	return resp, err
+}
+
+// rejectAfterFailure is not remembered, as the caller may send the write again on its own.
+func rejectAfterFailure(*recantpb.Write, uint64) (hlc.Timestamp, *recantpb.Error, error) {
+	return 0, ErrPreviousFailed, nil
 }
 
 // actorAndVia returns who a write is recorded under.

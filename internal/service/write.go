@@ -101,10 +101,7 @@ func (c Caller) prepare(w *recantpb.Write) error {
 // checkOp checks that a write has the content and the condition that its op calls for.
 func checkOp(w *recantpb.Write) error {
 	conditional, hasValue := w.IfVersion != 0 || w.IfPrevious, len(w.Value) > 0
-	if w.IfPrevious && (w.IfVersion != 0 || w.Overwrite || w.Unconditional) {
-		return recantpb.Invalidf("if_previous cannot go with if_version, overwrite or unconditional")
-	}
-	if conditional && (w.Overwrite || w.Unconditional) {
+	if w.IfVersion != 0 && (w.Overwrite || w.Unconditional) {
 		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
 	}
 	switch w.Op {

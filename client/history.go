@@ -41,21 +41,6 @@ func paged[Row any](first string, limit uint32, fetch func(cursor string, limit 
 	}
 }
 
-// AuditPage returns one page of changes, in history's order.
-func (c *Client) AuditPage(ctx context.Context, q *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
-	return c.service.Audit(ctx, q)
-}
-
-// Audit yields every matching change up to one cut, in history's order. q.Limit is the page size.
-func (c *Client) Audit(ctx context.Context, q *recantpb.AuditRequest) iter.Seq2[*recantpb.Change, error] {
-	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]*recantpb.Change, string, error) {
-		req := proto.CloneOf(q)
-		req.Cursor, req.Limit = cursor, limit
-		page, err := c.AuditPage(ctx, req)
-		return page.GetChanges(), page.GetCursor(), err
-	})
-}
-
 // CreateRollback fixes a rollback's targets and, unless it is a dry run, starts it.
 func (c *Client) CreateRollback(ctx context.Context, req *recantpb.CreateRollbackRequest) (*recantpb.Rollback, error) {
 	return c.service.CreateRollback(ctx, req)

@@ -1995,8 +1995,10 @@ type AuditRequest struct {
 	Limit    uint32                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	Cursor   string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Whether each change comes with `before`, and with `fields`.
-	Before        bool `protobuf:"varint,20,opt,name=before,proto3" json:"before,omitempty"`
-	Fields        bool `protobuf:"varint,21,opt,name=fields,proto3" json:"fields,omitempty"`
+	Before bool `protobuf:"varint,20,opt,name=before,proto3" json:"before,omitempty"`
+	Fields bool `protobuf:"varint,21,opt,name=fields,proto3" json:"fields,omitempty"`
+	// Asks an audit for `ahead`, so that the next pages can be fetched at once.
+	LookAhead     bool `protobuf:"varint,22,opt,name=look_ahead,json=lookAhead,proto3" json:"look_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2115,11 +2117,22 @@ func (x *AuditRequest) GetFields() bool {
 	return false
 }
 
+func (x *AuditRequest) GetLookAhead() bool {
+	if x != nil {
+		return x.LookAhead
+	}
+	return false
+}
+
 type AuditResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Changes       []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AsOf    uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Changes []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Cursor  string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Up to 16 more cursors. Exactly `ahead_rows` changes lie between each and the one before, the first
+	// of which is `cursor`. There are none if the audit is nearly over, or if finding them takes too long.
+	Ahead         []string `protobuf:"bytes,4,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	AheadRows     uint32   `protobuf:"varint,5,opt,name=ahead_rows,json=aheadRows,proto3" json:"ahead_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2173,6 +2186,20 @@ func (x *AuditResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *AuditResponse) GetAhead() []string {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *AuditResponse) GetAheadRows() uint32 {
+	if x != nil {
+		return x.AheadRows
+	}
+	return 0
 }
 
 type FeedRequest struct {
@@ -7710,7 +7737,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\vFieldChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after\"\x94\x02\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"\xb3\x02\n" +
 	"\fAuditRequest\x12\x16\n" +
 	"\x06actors\x18\x01 \x03(\tR\x06actors\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -7724,11 +7751,16 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06before\x18\x14 \x01(\bR\x06before\x12\x16\n" +
-	"\x06fields\x18\x15 \x01(\bR\x06fields\"i\n" +
+	"\x06fields\x18\x15 \x01(\bR\x06fields\x12\x1d\n" +
+	"\n" +
+	"look_ahead\x18\x16 \x01(\bR\tlookAhead\"\x9e\x01\n" +
 	"\rAuditResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"p\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05ahead\x18\x04 \x03(\tR\x05ahead\x12\x1d\n" +
+	"\n" +
+	"ahead_rows\x18\x05 \x01(\rR\taheadRows\"p\n" +
 	"\vFeedRequest\x12-\n" +
 	"\x05audit\x18\x01 \x01(\v2\x17.recant.v1.AuditRequestR\x05audit\x12\x19\n" +
 	"\bfrom_now\x18\x02 \x01(\bR\afromNow\x12\x17\n" +

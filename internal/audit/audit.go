@@ -22,17 +22,23 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// batchTime is when a group that is finding few matches reports how far it has come.
-const batchTime = 2 * time.Second
+const (
+	// batchTime is when a group that is finding few matches reports how far it has come.
+	batchTime = 2 * time.Second
+	// A look ahead finds where some more pages begin, if it can do so in lookTime.
+	pagesAhead   = 16
+	maxRowsAhead = 4 * recantpb.MaxPageRows
+	lookTime     = time.Second
+)
 
 // Audits serves audits.
 type Audits struct {
 	router *route.Router
 	budget *budget.Budget
 	// A method asks a second replica when it is slower than usual, so each class has its own.
-	find [budget.Export + 1]*route.Method[*wire.AuditPart, *wire.AuditMatches]
-	read [budget.Export + 1]*route.Method[*wire.AuditWants, *wire.AuditRows]
-	count  *route.Method[*wire.SummaryPart, *recantpb.Summary]
+	find  [budget.Export + 1]*route.Method[*wire.AuditPart, *wire.AuditMatches]
+	read  [budget.Export + 1]*route.Method[*wire.AuditWants, *wire.AuditRows]
+	count *route.Method[*wire.SummaryPart, *recantpb.Summary]
 }
 
 // New registers the audit methods with a router.
@@ -73,8 +79,25 @@ func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.Audi
 		return nil, err
 	}
 	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes}
-	if more {
-		resp.Cursor = cursor.Encode(positionAfter(changes, position.AsOf), queryBytes)
+	if !more {
+		return resp, nil
+	}
+	position = positionAfter(changes, position.AsOf)
+	resp.Cursor = cursor.Encode(position, queryBytes)
+	if !req.LookAhead {
+		return resp, nil
+	}
+	stride := len(changes)
+	if stride < int(req.Limit) {
+		stride -= stride / 4 // the page was full of bytes, and the next rows may be larger
+	}
+	brief, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	// A failure costs only the cursors. If it lasts, the next page reports it.
+	matches, _, _ := a.merge(brief, by.Subject, req, groups, position, min(pagesAhead*stride, maxRowsAhead)+1)
+	for i := stride - 1; i < len(matches)-1; i += stride {
+		at := cursor.Cursor{AsOf: position.AsOf, Version: hlc.Timestamp(matches[i].version), Key: matches[i].key}
+		resp.Ahead, resp.AheadRows = append(resp.Ahead, cursor.Encode(at, queryBytes)), uint32(stride)
 	}
 	return resp, nil
 }
@@ -96,16 +119,27 @@ func inHistoryOrder(a, b match) int {
 }
 
 // search returns a page of the matches after a position and up to its cut, and whether more follow.
-// A merge has to fetch more than it keeps, and something from every group, so it does without values.
 func (a *Audits) search(
 	ctx context.Context, caller string, req *recantpb.AuditRequest, groups []cluster.GroupID, position cursor.Cursor,
 ) (changes []*recantpb.Change, more bool, err error) {
+	matches, more, err := a.merge(ctx, caller, req, groups, position, int(req.Limit))
+	if err != nil {
+		return nil, false, err
+	}
+	changes, err = a.fill(ctx, caller, req, matches)
+	return changes, more || len(changes) < len(matches), err
+}
+
+// merge is search without the values, as it has to fetch more than it keeps, and something from every group.
+func (a *Audits) merge(
+	ctx context.Context, caller string, req *recantpb.AuditRequest, groups []cluster.GroupID, position cursor.Cursor, limit int,
+) (matches []match, more bool, err error) {
 	// Another group may have a change at the cursor's own version, so that version is searched again.
 	last := match{version: uint64(position.Version), key: position.Key}
 	start, class := max(req.From, last.version, 1)-1, budget.ClassOfPage(req.Limit)
 
 	queries, covered := queriesByGroup(a.router.Layout(), req, groups), map[cluster.GroupID]uint64{}
-	matches, more, err := route.Merge[match]{
+	return route.Merge[match]{
 		Compare: inHistoryOrder,
 		Size:    func(m match) int { return len(m.key) },
 		Fetch: func(ctx context.Context, sources []*route.Source[match]) error {
@@ -129,12 +163,7 @@ func (a *Audits) search(
 			}
 			return err
 		},
-	}.Page(ctx, groups, int(req.Limit))
-	if err != nil {
-		return nil, false, err
-	}
-	changes, err = a.fill(ctx, caller, req, matches)
-	return changes, more || len(changes) < len(matches), err
+	}.Page(ctx, groups, limit)
 }
 
 // start returns the cursor's position or, for a first page, fixes the cut.

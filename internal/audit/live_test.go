@@ -196,6 +196,35 @@ func TestTheFeedStartsWhereItIsToldAndWaits(t *testing.T) {
 	}
 }
 
+// Later rows are larger than the look ahead takes them to be, so some of its parts need several pages.
+func TestFetchingAheadLosesAndRepeatsNothing(t *testing.T) {
+	c := nodetest.Start(t, 3).Dial()
+	var writes []client.Write
+	for i := range 1000 {
+		writes = append(writes, put(fmt.Sprint("k", i), "1"))
+	}
+	write(t, c, writes[:500]...)
+	for i := range 25 {
+		write(t, c, put(fmt.Sprint("large", i), fmt.Sprintf(`"%0900000d"`, i)))
+	}
+	write(t, c, writes[500:]...)
+	var want []*pb.Change
+	for query := (&pb.AuditRequest{Limit: 100, LookAhead: true}); len(want) == 0 || query.Cursor != ""; {
+		page, err := c.AuditPage(t.Context(), query)
+		check(t, err)
+		if len(want) == 0 && len(page.Ahead) > 0 && (len(page.Ahead) != 9 || page.AheadRows != 100) {
+			t.Errorf("%d cursors ahead, %d rows apart", len(page.Ahead), page.AheadRows)
+		}
+		want, query.Cursor = append(want, page.Changes...), page.Cursor
+	}
+	for _, limit := range []uint32{1, 7, 25, 205, 1025} {
+		got := audit(t, c, &pb.AuditRequest{Limit: limit})
+		if len(got) != 1025 || !slices.EqualFunc(got, want, func(a, b *pb.Change) bool { return a.Key == b.Key && a.Version == b.Version }) {
+			t.Errorf("in pages of %d, the %d changes are not history's %d", limit, len(got), len(want))
+		}
+	}
+}
+
 // Pages are sized by guesses from the rows before, so here the sizes change abruptly both ways.
 func TestAPageEndsWithTheRowThatPassesItsBytes(t *testing.T) {
 	c := nodetest.Start(t, 3).Dial()

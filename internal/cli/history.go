@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -107,11 +108,24 @@ The table shows which fields each change touched. The other formats have the who
 		if *follow {
 			return a.followChanges(ctx, c, req, changes, q.listOptions, &feed)
 		}
+		if q.limit == 0 { // every page will be wanted, in order, so the client may fetch ahead
+			req.Cursor, req.Limit = q.cursor, listPageRows
+			next, stop := iter.Pull2(c.AuditPages(ctx, req))
+			defer stop()
+			changes.fetch = func(string, uint32) (page[*recantpb.Change], error) {
+				reply, err, _ := next()
+				return changePage(reply), err
+			}
+		}
 		if flags.Changed("keys-file") && q.limit == 0 && q.cursor == "" {
 			return a.printListedChanges(req.Keys, changes, q.listOptions)
 		}
 		return printList(a, q.listOptions, changes)
 	})
+}
+
+func changePage(reply *recantpb.AuditResponse) page[*recantpb.Change] {
+	return page[*recantpb.Change]{reply.GetAsOf(), reply.GetChanges(), reply.GetCursor()}
 }
 
 // changeList lists an audit. For a table, it makes req ask for the values before.
@@ -131,7 +145,7 @@ func (a *app) changeList(ctx context.Context, c *client.Client, req *recantpb.Au
 		fetch: func(cursor string, limit uint32) (page[*recantpb.Change], error) {
 			req.Cursor, req.Limit = cursor, limit
 			reply, err := c.AuditPage(ctx, req)
-			return page[*recantpb.Change]{reply.GetAsOf(), reply.GetChanges(), reply.GetCursor()}, err
+			return changePage(reply), err
 		},
 		columns: columns,
 		cells: func(change *recantpb.Change) []string {

@@ -126,6 +126,9 @@ func (s *Service) Audit(ctx context.Context, c Caller, req *recantpb.AuditReques
 		}
 		c.hideReads(resp.Changes)
 		s.seal(&resp.Cursor)
+		for i := range resp.Ahead {
+			s.seal(&resp.Ahead[i])
+		}
 		return resp, nil
 	})
 }

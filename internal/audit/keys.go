@@ -55,7 +55,10 @@ func changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []
 			}
 			return nil
 		}
-		for _, key := range keys {
+		for i, key := range keys {
+			if i%store.PrefetchBatch == 0 && job.Step(ctx) == nil {
+				g.PrefetchLinks(keys[i:min(i+store.PrefetchBatch, len(keys))])
+			}
 			if err := enqueue(&keyHistory{key: key, rest: span}); err != nil {
 				yield(nil, err)
 				return

@@ -112,7 +112,8 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 	if req.Bulk {
 		priority, ctx = replica.Bulk, budget.ForCaller(ctx, req.Subject)
 	} else {
-		r.Store().PrefetchEdits(keys)
+		r.Store().Prefetch(keys)
+		r.Store().PrefetchLinks(keys)
 	}
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}

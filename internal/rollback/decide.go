@@ -173,12 +173,12 @@ func (w *worker) prejudge(ctx context.Context) error {
 	for i, c := range w.cases {
 		keys[i] = c.Key
 	}
-	if err := cmp.Or(w.job.Step(ctx), g.LoadHeads(keys)); err != nil {
-		return err
-	}
-	for _, c := range w.cases {
+	for i, c := range w.cases {
 		if err := w.job.Step(ctx); err != nil {
 			return err
+		}
+		if i == 0 {
+			g.PrefetchLinks(keys)
 		}
 		head, err := g.VersionAt(c.Key, hlc.Max)
 		if err != nil {

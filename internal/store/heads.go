@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -31,6 +32,51 @@ func (g *Group) head(key string) (hlc.Timestamp, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return cache.fill(hash, versionOf(row), phase), nil
+}
+
+// headsOf is head for many keys, at far less cost than a look-up for each. It is only for prefetching:
+// it gives zero for an error, and after a copy the hashes may be out of date.
+func (g *Group) headsOf(keys []string, hashes []keyHash) []hlc.Timestamp {
+	type miss struct {
+		i     int
+		phase uint64
+	}
+	var misses []miss
+	cache, heads := g.store.heads, make([]hlc.Timestamp, len(keys))
+	cache.preload(hashes)
+	for i, hash := range hashes {
+		version, known, phase := cache.get(hash)
+		if heads[i] = version; !known {
+			misses = append(misses, miss{i, phase})
+		}
+	}
+	if len(misses) == 0 {
+		return heads
+	}
+	slices.SortFunc(misses, func(a, b miss) int { return strings.Compare(keys[a.i], keys[b.i]) })
+	rows := make([]string, len(misses))
+	for n, m := range misses {
+		rows[n] = headPrefix + keys[m.i]
+	}
+	rows, err := g.store.db.GetMany(g.space(), rows)
+	if err != nil || g.dropped.Load() {
+		return heads
+	}
+	for n, m := range misses {
+		heads[m.i] = cache.fill(hashes[m.i], versionOf(rows[n]), m.phase)
+	}
+	return heads
+}
+
+func (g *Group) hashKeys(keys []string) []keyHash {
+	g.mu.RLock()
+	seeds := g.headSeeds
+	g.mu.RUnlock()
+	hashes := make([]keyHash, len(keys))
+	for i, key := range keys {
+		hashes[i] = seeds.hash(key)
+	}
+	return hashes
 }
 
 // keyHash stands for a key in the cache. It has 128 bits under secret seeds, so that no caller can

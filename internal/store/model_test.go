@@ -236,9 +236,10 @@ func (d dice) checkAll(t testing.TB, g *Group, m model) {
 	}
 	sameChanges(t, must(collectChanges(g.Changes(Range{UpTo: hlc.Max})))(t), changes)
 	keys := []string{d.key(), d.key(), d.key(), d.key(), d.key(), "absent"}
-	check(t, g.LoadHeads(keys))
+	g.Prefetch(keys)
+	g.PrefetchLinks(keys)
 	for _, key := range keys {
-		same(t, "VersionAt after LoadHeads", must(g.VersionAt(key, hlc.Max))(t), m.record(key, hlc.Max).Version)
+		same(t, "VersionAt after a prefetch", must(g.VersionAt(key, hlc.Max))(t), m.record(key, hlc.Max).Version)
 	}
 	for range 10 {
 		d.checkPoints(t, g, m)

@@ -115,7 +115,7 @@ func (c *Client) serveRound(record Record, line []*update) (rest []*update) {
 	var chain []Write
 	// Update i was given the result of the chain's first builtOn[i] writes.
 	builtOn := []int{0}
-	for value, size := record.Value, 0; len(builtOn) <= len(line) && len(chain) < sharing[interactive].items && size < maxSharedBytes; {
+	for value, size := record.Value, 0; len(builtOn) <= len(line) && len(chain) < recantpb.MaxForegroundItems && size < maxSharedBytes; {
 		if w := line[len(builtOn)-1].ask(c.ctx, value); w != nil {
 			chain, value, size = append(chain, *w), w.Value, size+len(w.Value)
 		}

@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -170,7 +173,7 @@ func createFile(path string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(fill(file), file.Sync(), file.Close()); err != nil {
+	if err := cmp.Or(fill(file), file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path))); err != nil {
 		_ = os.Remove(path) // the first error is the one to tell
 		return err
 	}

@@ -140,19 +140,14 @@ func (a *app) aboutRollback(cmd *cobra.Command, fn clientFunc) *cobra.Command {
 		if args[0] != lastID {
 			return fn(ctx, c, args)
 		}
-		var newest *recantpb.Rollback
-		for status, err := range c.Rollbacks(ctx) {
-			if err != nil {
-				return err
-			}
-			if status.Cut >= newest.GetCut() {
-				newest = status
-			}
+		newest, err := c.Service().ListRollbacks(ctx, &recantpb.ListRollbacksRequest{Limit: 1})
+		if err != nil {
+			return err
 		}
-		if newest == nil {
+		if len(newest.Rollbacks) == 0 {
 			return recantpb.Errorf(client.CodeNotFound, "there has been no rollback")
 		}
-		return fn(ctx, c, slices.Concat([]string{newest.Id}, args[1:]))
+		return fn(ctx, c, slices.Concat([]string{newest.Rollbacks[0].Id}, args[1:]))
 	})
 }
 

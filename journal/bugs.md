@@ -39,3 +39,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Audits made every node call every other, so connections grew with the square of the cluster. `route.TestAnyNodeReachesAllOthersInTwoHopsThroughFewConnections`.
 - Of 48 founding nodes, a third led twelve shards and the rest ten. `cluster.TestLeadersHaveEvenSharesOfTheShards`.
 - A leader that could not receive sometimes took over 2 s to replace (1 of 16 runs of the short form). If the follower that it told to campaign was an entry behind, the other refused its vote and then waited for Raft's timer. A replica that refuses a vote now campaigns in turn. `sim.TestADeafLeaderIsReplacedQuicklyIfItsHeirIsBehind`.
+- A repeated write of a system record took its own first attempt for a rival. So a pause or a suspension could take effect twice, over a resume or a lift, and a creation could fail as `unavailable` with its rollback running. Found by reading. `rollback.TestARepeatedPutFindsItsFirstAttempt`.
+- A running rollback counted an edited key as `derived` too, until its trace had passed the decision. `rollback.TestNoKeyCountsAsDerivedOnItsWayToBeingEdited`.
+- A delivery of a few conflicts could leave out a span of a key that had left the list, so a later filter by actor could miss that key's edits. Found by reading; it needs a delivery in mid-run and a second rollback. No scenario sets it up; `trace.TestACopyHasTheSpansOfEveryKeyEverListed` covers only the whole deliveries.
+- From bd4ba27, for half an hour, the preview of a started rollback had no reverted keys: a saving had dropped them from the stored decisions, and only plans' previews were tested. `rollback.TestAFinishedRollbackPreviewsAsItsPlanDid`.

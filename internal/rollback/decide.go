@@ -211,7 +211,7 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		}
 		return sw.Change(version)
 	}
-	pass, decisions := w.req.GetPass(), &pb.Decisions{}
+	pass, decisions := w.req.GetPass(), &pb.Decisions{Reverted: make([]string, 0, len(w.cases))}
 	for _, c := range w.cases {
 		head, err := sw.VersionAt(c.Key, hlc.Max)
 		if err != nil {
@@ -224,9 +224,8 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		switch {
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_REVERTED:
 			tally.Reverted++
-			if pass.GetDry() {
-				decisions.Reverted = append(decisions.Reverted, c.Key)
-			} else if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
+			decisions.Reverted = append(decisions.Reverted, c.Key)
+			if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
 				return err
 			}
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
@@ -249,6 +248,9 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 }
 
 func (w *worker) revert(sw *store.Writer, key string, restores hlc.Timestamp) error {
+	if w.req.GetPass().GetDry() {
+		return nil
+	}
 	return sw.Append(&change.Change{
 		Key: key, Op: change.Revert, Restores: restores, Rollback: w.req.GetPass().GetId(),
 		Actor: w.req.GetAuthor().GetActor(), Via: w.req.GetAuthor().GetVia(), Reason: w.req.GetReason(),

@@ -85,14 +85,7 @@ func (h *home) takeFilter(ctx context.Context, job *budget.Job, p *pb.Pass, tall
 		return kept.(*keyFilter), nil
 	}
 	f := &keyFilter{seed: maphash.MakeSeed()}
-	g := h.replica.Store()
-	for c, err := range g.Changes(store.Range{After: hlc.Timestamp(tally.GetCursor()), UpTo: hlc.Timestamp(tally.GetDecidedAt())}, store.Term{Field: store.ByRollback, Name: p.GetId()}) {
-		if err := cmp.Or(err, job.Step(ctx)); err != nil {
-			return nil, err
-		}
-		f.add(c.Key)
-	}
-	for d, err := range decisionsAfter(g, p, 0) {
+	for d, err := range decisionsAfter(h.replica.Store(), p, 0) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err
 		}

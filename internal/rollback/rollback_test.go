@@ -227,3 +227,21 @@ func TestNoKeyCountsAsDerivedOnItsWayToBeingEdited(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinishedRollbackPreviewsAsItsPlanDid(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	plan := h.badDay("job", 100).request()
+	plan.DryRun = true
+	id := h.create(plan)
+	preview := func(state recantpb.RollbackState) string {
+		h.await(id, state)
+		p := call(h, api.PreviewRollback, &recantpb.PreviewRollbackRequest{Id: id})
+		return fmt.Sprint(p.GetSampled(), p.GetSamples(), p.GetTargetFields())
+	}
+	want := preview(planned)
+	h.control(id, start)
+	if got := preview(complete); got != want {
+		t.Errorf("got %s\nwant %s", got, want)
+	}
+}

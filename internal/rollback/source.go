@@ -183,6 +183,9 @@ func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (dec
 			return decisions, r.UpTo, err
 		}
 		maxBytes -= d.keys.SizeVT()
+		if !p.GetDry() {
+			d.keys.Reverted = nil // the reverts speak for themselves
+		}
 		if decisions = append(decisions, d); maxBytes <= 0 {
 			return decisions, d.stamp, nil
 		}

@@ -295,12 +295,11 @@ func (x *Tally) GetFirst() uint64 {
 
 // Decisions are the keys that got their outcomes at one stamp. The first two lists are the conflicts.
 type Decisions struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Edited    []string               `protobuf:"bytes,1,rep,name=edited,proto3" json:"edited,omitempty"`
-	Overtaken []string               `protobuf:"bytes,2,rep,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// Only in a dry pass. Real reverts speak for themselves.
-	Reverted      []string `protobuf:"bytes,3,rep,name=reverted,proto3" json:"reverted,omitempty"`
-	AlreadyUndone []string `protobuf:"bytes,4,rep,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edited        []string               `protobuf:"bytes,1,rep,name=edited,proto3" json:"edited,omitempty"`
+	Overtaken     []string               `protobuf:"bytes,2,rep,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Reverted      []string               `protobuf:"bytes,3,rep,name=reverted,proto3" json:"reverted,omitempty"`
+	AlreadyUndone []string               `protobuf:"bytes,4,rep,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -7,9 +7,10 @@ import (
 
 const hugePageBytes = 2 << 20
 
-// Log is cache memory that is filled from its start. A huge page's first touch takes from 0.1 ms to,
-// in some virtual machines, 10 ms, and the caches are written under locks. So the pages just ahead of
-// the writer are touched in the background.
+// Log is cache memory that is filled from its start. It has huge pages, since it is read at random and
+// a page-table walk costs more than the read. A huge page's first touch takes from 0.1 ms to, in some
+// virtual machines, 10 ms, and the caches are written under locks. So the pages just ahead of the
+// writer are touched in the background.
 type Log struct {
 	Bytes   []byte
 	touched atomic.Int64
@@ -19,6 +20,7 @@ type Log struct {
 func NewLog(size int) *Log {
 	l := new(Log)
 	l.Bytes = Make[byte](l, size)
+	adviseHugePages(l.Bytes)
 	return l
 }
 

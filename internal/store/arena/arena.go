@@ -1,6 +1,5 @@
 // Package arena hands out memory for caches. It lies outside Go's heap, so a large cache does not
-// raise the collector's target, and it is backed by huge pages, since a cache is read at random and
-// a page-table walk costs more than the read. Pages take no memory until they are touched.
+// raise the collector's target. Pages take no memory until they are touched.
 package arena
 
 import (
@@ -13,6 +12,8 @@ import (
 
 // Make returns n zero values of a type that has no pointers. They last as long as owner is
 // reachable, so code that uses them must use owner afterwards: unlocking its mutex will do.
+//
+// Its pages are small. A hash table's first few hundred keys would each wait for a huge one.
 func Make[T, Owner any](owner *Owner, n int) []T {
 	var zero T
 	size := n * int(unsafe.Sizeof(zero))
@@ -20,7 +21,6 @@ func Make[T, Owner any](owner *Owner, n int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("cannot reserve %d bytes for a cache: %v", size, err))
 	}
-	adviseHugePages(memory)
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }

@@ -105,6 +105,20 @@ func TestACrashAtAnyWriteOfAnImportLeavesTheOldStateOrTheCopy(t *testing.T) {
 	d.checkRecovery(t, disk.during(func() { check(t, to.Import(stream, 50)) }), 1, log, 15)
 }
 
+func TestACrashAtAnyWriteOfOpenLosesNothing(t *testing.T) {
+	t.Parallel()
+	d, disk := newDice(7), newCrashRecorder(t)
+	g, log := d.lead(t, disk, 10)
+	check(t, g.store.Close())
+	for range 40 { // each crash keeps a different part of what was not synced
+		for _, crashed := range disk.during(func() { check(t, openStore(t, disk, tiny).Close()) }) {
+			s := openStore(t, crashed, tiny)
+			same(t, "the position", s.Group(g.id).Applied(), Position{10, 1, log.last().stamp})
+			check(t, s.Close())
+		}
+	}
+}
+
 func TestACrashInWipeLeavesNoHalfStore(t *testing.T) {
 	t.Parallel()
 	d, disk := newDice(3), newCrashRecorder(t)

@@ -102,7 +102,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.EnsureDefaults()
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
-	opts.FS = pacedFS{opts.FS, db}
+	opts.FS = pacedFS{manifestFS{opts.FS}, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {
 		return nil, err

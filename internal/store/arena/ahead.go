@@ -20,7 +20,9 @@ type Log struct {
 func NewLog(size int) *Log {
 	l := new(Log)
 	l.Bytes = Make[byte](l, size)
-	adviseHugePages(l.Bytes)
+	if size >= hugePageBytes { // advice keeps neighbouring mappings apart, and a process may have only so many
+		adviseHugePages(l.Bytes)
+	}
 	return l
 }
 

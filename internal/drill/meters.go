@@ -12,6 +12,9 @@ import (
 // meters count the work and time the waits.
 type meters struct {
 	staffSaves, staffReads, chunks, audits waits
+	// lag is how late a person wakes to save. The cluster has no part in it, so it shows what the
+	// drill's own timers, collector and busy cores add to a wait.
+	lag waits
 	// In changes, warm-up included.
 	offered, saved, dropped atomic.Int64
 	exported                atomic.Int64 // rows
@@ -27,7 +30,7 @@ func newMeters(start time.Time) *meters {
 }
 
 func (m *meters) allWaits() []*waits {
-	return []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits}
+	return []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits, &m.lag}
 }
 
 // phase is what the operator is doing.

@@ -141,7 +141,10 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 		}
 	}
 	saveDue := due.Add(thinkTime)
-	time.Sleep(time.Until(saveDue))
+	if think := time.Until(saveDue); think > 0 {
+		time.Sleep(think)
+		m.meters.lag.add(saveDue)
+	}
 	if err := m.staff.saveAll(ctx, author{actor: m.anyStaff(r)}, []edit{e}); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ func (r *Report) Print(out io.Writer) {
 			thousands(r.OfferedPerS), thousands(r.Dropped), thousands(r.RefusedRequests), thousands(r.RefusedItems))
 	}
 	line("  staff saves\tmedian %.1f ms; p99 %.1f ms in rollbacks, %.1f ms outside", r.StaffP50MS, r.InRollbacks.P99MS, r.Outside.P99MS)
+	line("  the drill's own lag\tp99 %.1f ms in the worst 10 s, which the waits include", r.LagP99MS)
 	line("  undo\t%.2f s: %s reverted, %s edited, %s derived", r.UndoS, thousands(r.Reverted), thousands(r.Conflict), thousands(r.Derived))
 	if len(r.Rollbacks) > 1 {
 		line("  rollbacks\t%d, filling %.0f%% of the run", len(r.Rollbacks), 100*r.UndoFilled)

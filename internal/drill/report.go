@@ -31,6 +31,8 @@ type Report struct {
 	StaffP50MS     float64 `json:"staff_p50_ms"`
 	StaffP99MS     float64 `json:"staff_p99_ms"`
 	StaffReadP99MS float64 `json:"staff_read_p99_ms"`
+	// LagP99MS is how late the drill itself was in sending the staff's saves. Their waits include it.
+	LagP99MS       float64 `json:"drill_lag_p99_ms"`
 	ChunkP99MS     float64 `json:"job_chunk_p99_ms"`
 	AuditP99MS     float64 `json:"audit_p99_ms"`
 	ExportRowsPerS float64 `json:"export_rows_per_s"`
@@ -143,6 +145,7 @@ func (r *Report) concludeWaits(m *meters, series []counters) {
 	saves, reads := &m.staffSaves, &m.staffReads
 	r.StaffP50MS, r.StaffP99MS, r.StaffReadP99MS = saves.all().quantileMS(0.5), saves.worstP99MS(), reads.worstP99MS()
 	r.ChunkP99MS, r.AuditP99MS = m.chunks.all().quantileMS(0.99), m.audits.all().quantileMS(0.99)
+	r.LagP99MS = m.lag.worstP99MS()
 	in := func(p phase) StaffWaits { return staffWaits(&saves.Phases[p], &reads.Phases[p]) }
 	r.InRollbacks, r.InMerge, r.Outside = in(rollingBack), in(merging), in(idle)
 	for i, counts := range series {

@@ -63,3 +63,37 @@ I ran the mix, without auditors, from 8 cores against a throwaway server on 4 ot
 I first took the slow runs for a bottleneck in the client. They were other processes on the same cores, so figures from a
 shared machine say little. With a fixed 512 MB ballast the collector ran every 0.7 s; the ballast now grows with the rate. I did not
 get a quiet run with the fixed ballast, so the gain from that change is reasoned and not measured.
+
+Later I repeated this with auditors and an export of 25,000 rows a second, on cores kept for the purpose, though the host was busy. The staff had a
+throwaway server to themselves: with one server for everybody on 2 cores, its own queue made the p99 6 ms at 75,000 and 11 ms at 150,000, which I first
+blamed on the drill. Each run measured 20 s. The saves' p99 is an upper bound on what the drill adds, since it includes that server and the kernel.
+
+| Offered a second | The drill's cores | Staff saves, worst p99, ms | Its own lag, p99, ms | CPU a change, µs |
+| --- | --- | --- | --- | --- |
+| 75,000 | 6 | 2.7; 2.5; 5.6 | 0.6; 0.6; 2.3 | 44; 43; 42 |
+| 150,000 | 6 | 36.4; 14.9; 2.7 | 8.1; 5.8; 1.1 | 25; 27; 26 |
+| 75,000 | 4 | 3.0 | 1.9 | 34 |
+| 120,000 | 4 | 7.9 | 3.8 | 25 |
+| 75,000, `GOMAXPROCS=16` | 4 | 3.3 | 1.4 | 36 |
+| 120,000, `GOMAXPROCS=16` | 4 | 9.8 | 3.8 | 27 |
+
+The median save took 0.3 to 0.6 ms in all of them. The collector ran every 3 s, marked for 4 to 12 ms and stopped the world for under 1 ms. What grows
+with the rate is the wait for a core, and more threads than cores did not help. The profile is flat: system calls 18%, copying 11%, futexes 10%, hashing
+the values 7%. I found nothing cheap to cut. The lag rose in each bad run, so every report now gives it.
+
+## Several client machines
+
+One process cannot offer 300,000 changes a second on 8 cores with waits worth reading. The alternatives below were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who judges | Each part, its own keys. Ticks stay exact, since a key has one process | One judge for all logs: about 25 GB at 100 million records, and no order between machines' ticks |
+| Lists that span parts | Part 1 reads a rollback's lists whole and deals them out | Each part asks for its prefix: the undo's time would be that of eight parallel readers. Each reads everything: eight times the load |
+| An auditor's "one actor" | Each person and job belongs to one part, so the query needs no prefix | A prefix on every audit, which is not the auditor's question |
+| The protocol | One call, in which every part sends a value to every part. Barriers and broadcasts are cases of it | A coordinator that gives orders, which needs a message for each step |
+
+The price is that no change reads another part's record, so causality between two clients is not tested here, and that each part has its own rate tables.
+
+With 3 million bad records among 100 million, arithmetic said that the staff's quota would take five minutes to fill, and that in a quarter of sixteen parts no
+job's cursor would start among the bad records. So the mix is steered to meet bad records as often as it does in `standard`, where the steering is nil. A steered
+job takes one turn there and goes back. Moving its cursor for good would have gathered the jobs on 4% of the records, and flattered the cache.

@@ -16,6 +16,8 @@ import (
 const (
 	// bulkRecords is about 6 MB, which even among 50 nodes gives each a batch worth a message.
 	bulkRecords = 2000
+	// maxBulkCalls keeps what one part has in flight under half a gigabyte.
+	maxBulkCalls = 64
 	// historySlices keeps every session busy until the end, although the load's slices are much denser.
 	historySlices = 256
 )
@@ -23,7 +25,7 @@ const (
 // inBulk calls work for each number from 0 up to n, as many at a time as jobs may run, and shows its progress.
 func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx context.Context, i int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(d.JobSessions)
+	group.SetLimit(min(d.JobSessions, maxBulkCalls))
 	var done atomic.Int64
 	for i := 0; i < n && groupCtx.Err() == nil; i++ {
 		group.Go(func() error {

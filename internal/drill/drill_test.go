@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -112,7 +111,7 @@ func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 	}
 
 	// The same seed again, among the first run's records and history, and from three processes.
-	args := small + " --profile standard --resolve --exports 2 --dir " + cluster.Dir + " --lead " + freeAddress(t) + " --part "
+	args := small + " --profile standard --resolve --exports 2 --dir " + cluster.Dir + " --lead " + drill.FreeAddress(t) + " --part "
 	for _, part := range []string{"2/3", "3/3"} {
 		cmd := recant(t, args+part+" --seed 2") // part 1's seed is the one that counts
 		var story strings.Builder
@@ -135,16 +134,6 @@ func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 	if saves := r.InRollbacks.Saves + r.InMerge.Saves + r.Outside.Saves; r.InRollbacks.Saves == 0 || r.Outside.Saves == 0 || saves < r.Changes/40 {
 		t.Errorf("%d changes had the staff's waits %+v, %+v and %+v", r.Changes, r.InRollbacks, r.InMerge, r.Outside)
 	}
-}
-
-func freeAddress(t *testing.T) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 // interrupter interrupts a command once its output has the cue.

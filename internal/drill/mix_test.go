@@ -3,7 +3,9 @@ package drill
 import (
 	"io"
 	"math"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/drill/check"
@@ -77,6 +79,53 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 	near(t, "rate tables read a change", tableReads/changes, 0.15, 0.02)
 	near(t, "bad records rewritten", conflicts, 0.2*bad, 0)
 	near(t, "derived records", float64(len(tainted)-bad), 0.1*bad, 0.15)
+}
+
+// With few bad records, the jobs' cursors may never reach them by themselves.
+func TestTheDamageSpreadsWhereFewRecordsAreBad(t *testing.T) {
+	const records, bad = 4_000_000, 20_000
+	m := newTestMix(records, bad)
+	for job := range m.cursors {
+		m.cursors[job] /= 2
+	}
+	m.startBadJob(keyRange(records-bad, bad))
+	r := m.random()
+	for range 300 {
+		by, keys := m.nextChunk(r)
+		if by.actor == badJob {
+			m.badDone.Add(int64(len(keys)))
+		}
+		for _, k := range keys {
+			m.sources(k, r, m.anyKey)
+		}
+	}
+	near(t, "bad records rewritten", float64(m.spread.jobs.used.Load()), jobsShare*bad, 0)
+	near(t, "derived records", float64(m.spread.derived.used.Load()), derivedShare*bad, 0)
+	if farthest := slices.Max(m.cursors[:]); farthest >= records-bad {
+		t.Errorf("a job stayed among the bad records, at %d", farthest)
+	}
+}
+
+func TestMergedWaitsKeepTheirSecondAndPhase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		one, other := newMeters(start), newMeters(start)
+		time.Sleep(time.Second)
+		leave := other.enter(rollingBack)
+		one.staffSaves.add(start)
+		other.staffSaves.add(start) // due before the rollback, though it ends in it
+		due := time.Now()
+		time.Sleep(50 * time.Millisecond)
+		leave()
+		other.staffSaves.add(due)
+
+		w := &one.staffSaves
+		w.merge(&other.staffSaves)
+		near(t, "waits outside", float64(w.Phases[idle].over(0)), 2, 0)
+		near(t, "the p99 in the rollback", w.Phases[rollingBack].quantileMS(0.99), 50, 0.01)
+		near(t, "the p99 of the second second", w.between(1, 2).quantileMS(0.99), 50, 0.01)
+		near(t, "waits over 100 ms", float64(w.all().over(100*time.Millisecond)), 2, 0)
+	})
 }
 
 func TestWorstTenSecondsAreNotAveragedAway(t *testing.T) {

@@ -39,10 +39,7 @@ const (
 	operatorName = "on-call"
 )
 
-const (
-	keyDigits = 8
-	partWidth = len("01/")
-)
+const keyDigits = 8
 
 // names turns the checker's numbers into keys and actors, and back.
 type names struct {
@@ -52,7 +49,7 @@ type names struct {
 	// Every key of the drill begins with runPrefix, and every key of this part with prefix. Among
 	// several parts, the two differ by the part's number.
 	runPrefix, prefix string
-	part, parts       int
+	prefixes          []string // by part, which is also their order as text
 
 	actors       []string
 	actorNumbers map[string]check.Actor
@@ -62,12 +59,16 @@ type names struct {
 }
 
 func newNames(runPrefix string, o *Options) *names {
-	prefix, records := runPrefix, o.Records
+	prefixes, records := []string{runPrefix}, o.Records
 	if o.Parts > 1 {
-		prefix += fmt.Sprintf("%02d/", o.Part)
+		prefixes = make([]string, o.Parts)
+		for part := range prefixes {
+			prefixes[part] = fmt.Sprintf("%s%02d/", runPrefix, part+1)
+		}
 	}
+	prefix := prefixes[o.Part-1]
 	n := &names{
-		runPrefix: runPrefix, prefix: prefix, part: o.Part - 1, parts: o.Parts,
+		runPrefix: runPrefix, prefix: prefix, prefixes: prefixes,
 		keyWidth: len(prefix) + len("policy/") + keyDigits, actorNumbers: map[string]check.Actor{},
 	}
 	var keys strings.Builder
@@ -109,13 +110,10 @@ func (n *names) keys(ks []check.Key) []string {
 
 // locate returns a key's part, and its number in that part. It fails for a key that the drill never used.
 func (n *names) locate(key string) (part int, _ check.Key, _ error) {
-	if len(key) == n.keyWidth && strings.HasPrefix(key, n.runPrefix) {
+	if len(key) == n.keyWidth {
+		part, found := slices.BinarySearch(n.prefixes, key[:len(n.prefix)])
 		k, err := strconv.Atoi(key[n.keyWidth-keyDigits:])
-		if n.parts > 1 {
-			part, _ = strconv.Atoi(strings.TrimSuffix(key[len(n.runPrefix):][:partWidth], "/"))
-			part-- // below zero if there was no number
-		}
-		if err == nil && part >= 0 && part < n.parts && k >= 0 && k < n.keyCount() && n.key(check.Key(k))[len(n.prefix):] == key[len(n.prefix):] {
+		if found && err == nil && k >= 0 && k < n.keyCount() && n.key(check.Key(k))[len(n.prefix):] == key[len(n.prefix):] {
 			return part, check.Key(k), nil
 		}
 	}

@@ -172,10 +172,12 @@ func (d *drill) readReport(ctx context.Context, u *undo) (err error) {
 	if err := d.listConflicts(ctx, u); err != nil {
 		return err
 	}
-	status, err := d.cluster.operator.Rollback(ctx, u.id)
-	if err != nil {
-		return fmt.Errorf("reading the status of rollback %s: %w", u.id, err)
-	}
-	u.AtRest = countsOf(status)
-	return nil
+	u.AtRest, err = told(ctx, d.team, func() (check.Counts, error) {
+		status, err := d.cluster.operator.Rollback(ctx, u.id)
+		if err != nil {
+			return check.Counts{}, fmt.Errorf("reading the status of rollback %s: %w", u.id, err)
+		}
+		return countsOf(status), nil
+	})
+	return err
 }

@@ -253,6 +253,19 @@ func TestObjections(t *testing.T) {
 	}
 }
 
+func TestCountsAreCheckedOverAllParts(t *testing.T) {
+	for _, extra := range []int{0, 1} {
+		var first, second Tally
+		first.Reported.AtCompletion.Reverted, first.Reported.AtRest.Open, first.Reported.Merge.Changed = 5, 7, 9
+		first.Found.AtCompletion.Reverted, first.Found.AtRest.Open, first.Found.Merge.Changed = 2, 3, 4
+		second.Found.AtCompletion.Reverted, second.Found.AtRest.Open, second.Found.Merge.Changed = 3, 4+extra, 5
+		v := Sum(Finding{Tallies: []Tally{first}}, Finding{Verdict{Counts: map[Violation]int{LostWrite: 2}}, []Tally{second}})
+		if v.Counts[WrongCount] != extra || v.Counts[LostWrite] != 2 {
+			t.Errorf("with %d more open conflicts than reported: %v", extra, v.Counts)
+		}
+	}
+}
+
 // BenchmarkJudge times a log of the size that a fast standard run leaves: 15 million changes, each
 // with two reads and an audit row.
 func BenchmarkJudge(b *testing.B) {

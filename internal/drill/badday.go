@@ -101,7 +101,11 @@ func (d *drill) undoUntilFilled(ctx context.Context) error {
 			return fmt.Errorf("each of %d rollbacks was over before the kill landed: ask for more bad changes", maxKillTries)
 		}
 
-		elapsed := u.To // the lead's, so that all parts decide alike
+		// All parts go by the lead's clock, so that they decide alike.
+		elapsed, err := told(ctx, d.team, func() (time.Duration, error) { return time.Since(d.start), nil })
+		if err != nil {
+			return err
+		}
 		owed := time.Duration(d.UndoShare*float64(max(d.Duration, elapsed))) - filled
 		if owed <= 0 && of == nil && !d.faultIsDue() {
 			return nil

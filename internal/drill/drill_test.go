@@ -79,13 +79,26 @@ func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
 	}
 }
 
-func TestBulkMergeAfterRepeatedUndo(t *testing.T) {
-	r := runDrill(t, small+" --profile standard --resolve")
+func TestBulkMergeAfterRepeatedUndoInThreeParts(t *testing.T) {
+	args := small + " --profile standard --resolve --exports 2 --dir " + givenCluster(t).Dir + " --lead " + drill.FreeAddress(t) + " --part "
+	for _, part := range []string{"2/3", "3/3"} {
+		cmd := recant(t, args+part+" --seed 2") // part 1's seed is the one that counts
+		var story strings.Builder
+		cmd.Stderr = &story
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() {
+			if out, err := cmd.Output(); err != nil || len(out) > 0 {
+				t.Errorf("part %s: %v: %s%s", part, err, out, &story)
+			}
+		})
+	}
+	r := runDrill(t, args+"1/3")
 	if m := r.Merge; m == nil || m.Resolved < r.BadChanges/100 || m.NotMergeable == 0 {
 		t.Errorf("the merge was %+v", m)
 	}
-	if r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
-		t.Errorf("%d rollbacks filled %v of the run", len(r.Rollbacks), r.UndoFilled)
+	if saves := r.InRollbacks.Saves + r.InMerge.Saves + r.Outside.Saves; r.InRollbacks.Saves == 0 || r.Outside.Saves == 0 || saves < r.Changes/40 {
+		t.Errorf("%d changes had the staff's waits %+v, %+v and %+v", r.Changes, r.InRollbacks, r.InMerge, r.Outside)
 	}
 }
 
@@ -109,30 +122,9 @@ func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 	if r := runDrill(t, small+" --dir "+cluster.Dir); len(r.Faults) != 0 {
 		t.Errorf("it killed nodes unasked: %+v", r.Faults)
 	}
-
-	// The same seed again, among the first run's records and history, and from three processes.
-	args := small + " --profile standard --resolve --exports 2 --dir " + cluster.Dir + " --lead " + drill.FreeAddress(t) + " --part "
-	for _, part := range []string{"2/3", "3/3"} {
-		cmd := recant(t, args+part+" --seed 2") // part 1's seed is the one that counts
-		var story strings.Builder
-		cmd.Stderr = &story
-		var running sync.WaitGroup
-		defer running.Wait()
-		running.Go(func() {
-			if out, err := cmd.Output(); err != nil || len(out) > 0 {
-				t.Errorf("part %s: %v: %s%s", part, err, out, &story)
-			}
-		})
-	}
-	r := runDrill(t, args+"1/3")
-	if r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
+	// The same seed again, among the first run's records and history.
+	if r := runDrill(t, small+" --profile standard --dir "+cluster.Dir); r.UndoFilled < 0.24 || len(r.Rollbacks)%2 != 1 {
 		t.Errorf("%d rollbacks filled %v of the run", len(r.Rollbacks), r.UndoFilled)
-	}
-	if m := r.Merge; m == nil || m.Resolved < r.BadChanges/100 || m.NotMergeable == 0 {
-		t.Errorf("the merge was %+v", m)
-	}
-	if saves := r.InRollbacks.Saves + r.InMerge.Saves + r.Outside.Saves; r.InRollbacks.Saves == 0 || r.Outside.Saves == 0 || saves < r.Changes/40 {
-		t.Errorf("%d changes had the staff's waits %+v, %+v and %+v", r.Changes, r.InRollbacks, r.InMerge, r.Outside)
 	}
 }
 

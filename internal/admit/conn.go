@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Conn is a connection behind a Gate. The methods that handlers call do nothing on a nil one.
@@ -19,7 +20,14 @@ type Conn struct {
 	// They are estimates: framing is allowed for generously, so a busy connection's drift toward zero.
 	unread, unsent int64
 	closed         bool
+	// forgiven is the part of unsent that was there at forgivenAt.
+	forgiven   int64
+	forgivenAt time.Time
 }
+
+// forgiveEvery ends the charge for replies to calls that were cancelled. gRPC drops those without a
+// word, so they look like replies that wait, and would otherwise use up a share for good.
+const forgiveEvery = 10 * time.Second
 
 // localAddr carries a Conn to its handlers, past TLS and either server.
 type localAddr struct {
@@ -100,13 +108,17 @@ func (c *Conn) add(counter *int64, n int64) {
 	}
 }
 
+// owed returns the unsent bytes that count in a caller's share.
 func (c *Conn) owed() int64 {
 	if c == nil {
 		return 0
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.unsent
+	if c.forgiven = min(c.forgiven, c.unsent); time.Since(c.forgivenAt) > forgiveEvery {
+		c.forgiven, c.forgivenAt = c.unsent, time.Now()
+	}
+	return c.unsent - c.forgiven
 }
 
 func (c *Conn) waiting() int64 {

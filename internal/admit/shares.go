@@ -81,7 +81,10 @@ func (t *Ticket) Hold(size int64) error {
 	if more == (holding{}) {
 		return nil
 	}
-	s, unsent := t.shares, t.Conn.owed()
+	s, unsent := t.shares, int64(0)
+	if more.bytes > 0 {
+		unsent = t.Conn.owed()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	has := s.callers[t.caller]

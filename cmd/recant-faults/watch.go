@@ -23,9 +23,9 @@ import (
 
 type watch struct {
 	workload.Config
-	addrs       []string
-	ca, windows string
-	duration    time.Duration
+	addrs             []string
+	ca, windows, logs string
+	duration          time.Duration
 }
 
 func watchCommand() *cobra.Command {
@@ -41,7 +41,7 @@ History is never deleted, so use a test cluster. The cluster must be healed by t
   {"kind": "failover", "from": "2027-03-01T10:00:00Z", "to": "2027-03-01T10:00:05Z", "nodes": ["n2"], "label": "power loss"}
 whose kinds are "failover", "minority", "calm", "clean stop", "bad clock" and "no true time".
 The promises about availability are checked only inside such windows.`,
-		Example: "  RECANT_TOKEN=... recant-faults watch --addr node0:7401 --ca ca.pem --duration 5m",
+		Example: "  RECANT_TOKEN=... recant-faults watch --addr db1.example.com:7401 --ca ca.pem --duration 5m",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return w.run(cmd.Context()) },
 	}
@@ -53,6 +53,8 @@ The promises about availability are checked only inside such windows.`,
 	f.DurationVar(&w.Patience, "patience", suite.Patience, "how long the healed cluster may take over each final step")
 	f.DurationVar(&w.ClockTolerance, "clock-tolerance", suite.ClockTolerance, "how far a version may be from this machine's clock; 0 skips the checks of time")
 	f.StringVar(&w.windows, "windows", "", "a file that says when each fault was in force")
+	f.StringVar(&w.logs, "logs", ".", "the folder for failures.log and rollbacks.log")
+	f.IntVar(&w.Mix.StoryKeys, "rollback-keys", w.Mix.StoryKeys, "records that each bad job works on; more make rollbacks longer")
 	f.IntVar(&w.Mix.Jobs, "jobs", w.Mix.Jobs, "batch jobs, at about 1,000 changes a second each")
 	f.Uint64Var(&w.Seed, "seed", 1, "the workload's seed")
 	return cmd
@@ -79,7 +81,7 @@ func (w *watch) run(ctx context.Context) error {
 	report := check.All(h)
 	total := summary{changes: len(h.Ledger), rollbacks: len(h.Listed)}
 	total.addReport(report)
-	return errors.Join(err, total.print(), report.Err())
+	return errors.Join(err, h.WriteLogs(w.logs), total.print(), report.Err())
 }
 
 func (w *watch) findNodes(ctx context.Context) error {

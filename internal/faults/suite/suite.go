@@ -35,7 +35,7 @@ const (
 
 // Options describes one round: a new cluster, a stretch with no fault, and then episodes of faults.
 type Options struct {
-	// Dir is a new folder for the cluster, its logs, faults.log and failures.log.
+	// Dir is a new folder for the cluster, its logs, faults.log and the history's logs.
 	Dir string
 	// Binary is the program that nodes run. Empty means this one.
 	Binary          string
@@ -144,7 +144,7 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 		return nil, err
 	}
 	r.result.Report, r.result.Changes, r.result.Rollbacks = check.All(h), len(h.Ledger), len(h.Listed)
-	return r.result, os.WriteFile(filepath.Join(o.Dir, "failures.log"), describeFailures(h), 0o600)
+	return r.result, h.WriteLogs(o.Dir)
 }
 
 func (o Options) usableFaults() ([]fault, error) {
@@ -293,15 +293,6 @@ func (r *round) watchStalls() (stop func() (worst time.Duration)) {
 		result <- worst
 	}()
 	return func() time.Duration { cancel(); return <-result }
-}
-
-func describeFailures(h *history.History) (text []byte) {
-	for _, f := range h.Failures {
-		if !f.Future {
-			text = fmt.Appendf(text, "%s (%v): %.300s\n", f.What, f.Call, f.Err.Error())
-		}
-	}
-	return text
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -8,7 +8,10 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/spf13/cobra"
+
 	"github.com/harbor-mutual/recant/internal/cli"
+	"github.com/harbor-mutual/recant/internal/faults/workload"
 )
 
 func main() {
@@ -29,4 +32,10 @@ func run() error {
 	root.AddCommand(roundCommand(), watchCommand())
 	root.SilenceErrors, root.SilenceUsage, root.CompletionOptions.DisableDefaultCmd = true, true, true
 	return root.ExecuteContext(ctx)
+}
+
+func addMixFlags(cmd *cobra.Command, mix *workload.Mix) {
+	f := cmd.Flags()
+	f.IntVar(&mix.StoryKeys, "rollback-keys", mix.StoryKeys, "records that each bad job works on; more make rollbacks longer")
+	f.IntVar(&mix.Jobs, "jobs", mix.Jobs, "batch jobs, at about 1,000 changes a second each")
 }

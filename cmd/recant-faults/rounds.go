@@ -26,13 +26,14 @@ const portsPerCluster = 100
 type longForm struct {
 	faults, perRound, parallel, basePort int
 	seed                                 uint64
+	mix                                  workload.Mix
 	dir, binary                          string
 	only                                 []string
 	privileged, keep                     bool
 }
 
 func longFormCommand() *cobra.Command {
-	var l longForm
+	l := longForm{mix: workload.Heavy()}
 	cmd := &cobra.Command{
 		Use:   "recant-faults",
 		Short: "Run clusters of real processes through faults under load, and check every promise",
@@ -52,6 +53,7 @@ A round that fails keeps its logs.`,
 	f.Uint64Var(&l.seed, "seed", 1, "the first round's seed")
 	f.StringArrayVar(&l.only, "only", nil, "draw only this fault; may be repeated")
 	f.BoolVar(&l.privileged, "privileged", false, "add packet loss, duplicates and full disks, in namespaces of each round's own; needs root, unshare, ip and nft")
+	addMixFlags(cmd, &l.mix)
 	f.StringVar(&l.dir, "dir", "", "a folder for the clusters (default a new temporary one)")
 	f.StringVar(&l.binary, "binary", "", "the recant program to test (default the one built into this)")
 	f.IntVar(&l.basePort, "base-port", 24000, "the first port; each cluster takes 100")
@@ -69,7 +71,7 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 	}
 	return suite.Options{
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
-		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: workload.Heavy(), Faults: l.perRound, Only: l.only,
+		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: l.perRound, Only: l.only,
 		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving, Moving: moving,
 	}
 }

@@ -54,8 +54,7 @@ The promises about availability are checked only inside such windows.`,
 	f.DurationVar(&w.ClockTolerance, "clock-tolerance", suite.ClockTolerance, "how far a version may be from this machine's clock; 0 skips the checks of time")
 	f.StringVar(&w.windows, "windows", "", "a file that says when each fault was in force")
 	f.StringVar(&w.logs, "logs", ".", "the folder for failures.log and rollbacks.log")
-	f.IntVar(&w.Mix.StoryKeys, "rollback-keys", w.Mix.StoryKeys, "records that each bad job works on; more make rollbacks longer")
-	f.IntVar(&w.Mix.Jobs, "jobs", w.Mix.Jobs, "batch jobs, at about 1,000 changes a second each")
+	addMixFlags(cmd, &w.Mix)
 	f.Uint64Var(&w.Seed, "seed", 1, "the workload's seed")
 	return cmd
 }

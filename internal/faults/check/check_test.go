@@ -22,7 +22,9 @@ func TestRightHistoriesPass(t *testing.T) {
 		"a stale read that overlaps the write": func(s *scene) {
 			s.read.Begin, s.read.Rows[0] = s.writes[s.xBad].Attempts[0].Begin, row(s.xGood)
 		},
-		"an audit left unfinished": func(s *scene) { s.audit.Rows, s.audit.Partial = s.audit.Rows[:1], true },
+		"an update":                  func(s *scene) { s.update(s.zEdit.Value, false) },
+		"an update that is declined": func(s *scene) { s.update(s.zEdit.Value, true) },
+		"an audit left unfinished":   func(s *scene) { s.audit.Rows, s.audit.Partial = s.audit.Rows[:1], true },
 		"a patch": func(s *scene) {
 			c := s.put("w", "ann", s.w)
 			req := s.writes[c].Request
@@ -92,6 +94,8 @@ func writeSpoilers() []spoiler {
 		{"linearizable-keys", "a read of wrong bytes", func(s *scene) { s.read.Rows[0].Sum++ }},
 		{"linearizable-keys", "a false mismatch", func(s *scene) { s.refused.Request.IfVersion = s.xBad.Version }},
 		{"linearizable-keys", "a lost update", func(s *scene) { s.writes[s.put("z", "ann", s.zEdit)].Request.IfVersion = s.zBad.Version }},
+		{"linearizable-keys", "an update built on an older value", func(s *scene) { s.update(s.zBad.Value, false) }},
+		{"linearizable-keys", "an update that declines an older value", func(s *scene) { s.update(s.zBad.Value, true) }},
 		{"history-never-deleted", "a hole in a key's history", func(s *scene) { s.Ledger = without(s.Ledger, s.zBad) }},
 		{"history-never-deleted", "a version that was shown and is gone", func(s *scene) { s.read.Rows[0].Version++ }},
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
@@ -116,6 +117,13 @@ func firstMisfit(model porcupine.Model, ops []porcupine.Operation) string {
 
 func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int64, s step)) {
 	req := w.Request
+	meets := func(r register) bool { return len(refusals(req, r)) == 0 }
+	refusedWith := func(r register, code pb.Code) bool { return slices.Contains(refusals(req, r), code) }
+	if u := w.Update; u != nil {
+		meets = func(r register) bool { return bytes.Equal(c.value(req.Key, r.version), u.Given) }
+		// One that was outrun until it gave up says nothing of the key.
+		refusedWith = func(r register, _ pb.Code) bool { return !u.Declined || meets(r) }
+	}
 	var made uint64
 	end := int64(never)
 	if a, ok := firstAck(w); ok {
@@ -129,7 +137,7 @@ func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int
 			func(r register) (bool, register) {
 				// Holding the write to its recorded place keeps the search nearly linear.
 				inPlace := e == nil || e.Prev == r.version
-				return inPlace && made > r.version && len(refusals(req, r)) == 0, register{made, req.Op != pb.Op_OP_DELETE}
+				return inPlace && made > r.version && meets(r), register{made, req.Op != pb.Op_OP_DELETE}
 			},
 			func() string { return fmt.Sprintf("the write %s as %v (%v)", req.Reason, version(made), call) },
 		})
@@ -141,7 +149,7 @@ func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int
 		add(req.Key, a.Begin.Seq, a.End.Seq, step{
 			func(r register) (bool, register) {
 				// Once the write has been applied, a repeat must get that result instead.
-				return slices.Contains(refusals(req, r), a.Err.Code) && (made == 0 || r.version < made), r
+				return refusedWith(r, a.Err.Code) && (made == 0 || r.version < made), r
 			},
 			func() string { return fmt.Sprintf("the refusal of %s (%v: %v)", req.Reason, a.Call, a.Err) },
 		})

@@ -138,3 +138,14 @@ func (s *scene) restamp(c *pb.Change, version uint64) {
 	a := &s.writes[c].Attempts[0]
 	c.Version, a.Version, a.Token = version, version, version
 }
+
+// update adds an update of z, whose function was given a value.
+func (s *scene) update(given []byte, declined bool) {
+	c := s.put("z", "ann", s.zEdit)
+	w := s.writes[c]
+	w.Request.IfVersion, w.Update = 0, &history.Update{Given: given, Declined: declined}
+	if declined {
+		s.Ledger = without(s.Ledger, c)
+		w.Attempts[0].Version, w.Attempts[0].Err = 0, &pb.Error{Code: pb.Code_CODE_VERSION_MISMATCH}
+	}
+}

@@ -82,6 +82,16 @@ type Write struct {
 	Request *pb.Write
 	// Only a write with an idempotency key has more than one attempt.
 	Attempts []Attempt
+	// Update is set for a put by the Go client's Update, whose condition is a value and not a version.
+	Update *Update
+}
+
+// Update is the last call of the function that an update was given.
+type Update struct {
+	// Given is the value that it was to change.
+	Given []byte
+	// Declined means that the function failed, and that the update returned that error.
+	Declined bool
 }
 
 // Attempt is one sending of a write. It has a Version or an Err.

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/faults/check"
 	"github.com/harbor-mutual/recant/internal/faults/history"
 	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/wait"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -34,6 +35,8 @@ type episode struct {
 	sequel func() error
 	// down has the nodes that it has stopped, and mayStop those that have a right to stop themselves.
 	down, mayStop map[string]bool
+	// measured says that its one fault strikes a whole cluster, so that the promises of availability apply.
+	measured bool
 	// minority has nodes that it has left with no majority of any shard.
 	minority                           []string
 	badClock, restartsAll, lostForGood bool
@@ -60,7 +63,7 @@ func (e *episode) repeat(pause time.Duration, act func(i int) error) {
 		var err error
 		for i := 0; err == nil && ctx.Err() == nil; i++ {
 			err = act(i)
-			sleep(ctx, pause)
+			wait.Sleep(ctx, pause)
 		}
 		done <- err
 	}()
@@ -84,10 +87,10 @@ func (e *episode) start(name string) error {
 // episode was not waited out; it returns the same for the next.
 func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.StatusResponse, error) {
 	faults := e.accompany(main, alone)
-	measured := len(faults) == 1 && status != nil
+	e.measured = len(faults) == 1 && status != nil
 	hold := 200*time.Millisecond + e.upTo(2500*time.Millisecond)
-	if measured {
-		sleep(e.ctx, reconnectTime)
+	if e.measured {
+		wait.Sleep(e.ctx, reconnectTime)
 		hold = max(hold, 1500*time.Millisecond)
 		if slices.Contains(main.alone, history.Failover) {
 			hold = check.FailoverLimit + 200*time.Millisecond + e.upTo(time.Second)
@@ -106,9 +109,9 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 		err = errors.Join(err, e.inject(f, target, aim))
 		hurry = hurry && !f.family.needsWhole()
 	}
-	measured = measured && Total(e.result.Faults) > injected
+	e.measured = e.measured && Total(e.result.Faults) > injected
 	window := history.Window{From: time.Now(), Nodes: []string{victim}, Label: main.name}
-	sleep(e.ctx, hold)
+	wait.Sleep(e.ctx, hold)
 	window.To = time.Now()
 	if len(e.minority) > 0 {
 		e.windows = append(e.windows, history.Window{Kind: history.Minority, From: window.From, To: window.To, Nodes: e.minority, Label: main.name})
@@ -123,14 +126,14 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 		status, err = e.recover(false)
 	}
 	if noTrueTime {
-		sleep(e.ctx, timeRecovery)
+		wait.Sleep(e.ctx, timeRecovery)
 		e.windows = append(e.windows, history.Window{Kind: history.NoTrueTime, From: began, To: time.Now(), Label: main.name})
 	}
 	for _, window.Kind = range main.alone {
 		if window.Kind == history.CleanStop { // the stop itself, and the return too
 			window.From, window.To = began, time.Now()
 		}
-		if measured {
+		if e.measured {
 			e.windows = append(e.windows, window)
 		}
 	}
@@ -171,7 +174,7 @@ func (e *episode) aim(status *pb.StatusResponse) (victim, how string) {
 	if step.Rollback != "" {
 		victim, how = status.Groups[e.layout.GroupOf("_rollback/"+step.Rollback)].Leader, "the driver"
 	}
-	sleep(e.ctx, lag)
+	wait.Sleep(e.ctx, lag)
 	return victim, how + " at " + name
 }
 

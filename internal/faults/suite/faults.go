@@ -2,12 +2,14 @@ package suite
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/faults/history"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const year = 365 * 24 * time.Hour
@@ -55,6 +57,7 @@ func allFaults() []fault {
 		{"power loss of all", processFamily, nil, killing(everyNode, true), nil},
 		{"kill during recovery", processFamily, nil, (*episode).killRepeatedly, nil},
 		{"clean stop", processFamily, []history.WindowKind{history.CleanStop}, (*episode).stopCleanly, nil},
+		{"rolling restart", processFamily, nil, (*episode).restartInTurn, fixed},
 		{"pause", processFamily, failover, (*episode).pause, nil},
 		{"slow node", processFamily, failover, (*episode).stutter, nil},
 
@@ -148,6 +151,30 @@ func (e *episode) killRepeatedly(victim string) error {
 func (e *episode) stopCleanly(victim string) error {
 	e.down[victim] = true
 	return e.Stop(e.ctx, victim)
+}
+
+// restartInTurn follows the manual: it goes on to the next node once the cluster is whole. Callers of
+// a node are excused only during its own turn.
+func (e *episode) restartInTurn(victim string) error {
+	if !e.measured {
+		return fmt.Errorf("%w: a rolling restart is for a sound cluster", errNothingToDo)
+	}
+	stopping := func(from time.Time, nodes ...string) {
+		e.windows = append(e.windows, history.Window{Kind: history.CleanStop, From: from, To: time.Now(), Nodes: nodes, Label: "rolling restart"})
+	}
+	defer stopping(time.Now(), e.names...) // for the Go client's calls that span two turns
+	for _, name := range e.victims(victim, everyNode) {
+		began := time.Now()
+		if err := errors.Join(e.stopCleanly(name), e.start(name)); err != nil {
+			return err
+		}
+		if _, err := e.recover(false); err != nil {
+			return err
+		}
+		wait.Sleep(e.ctx, reconnectTime)
+		stopping(began, name)
+	}
+	return nil
 }
 
 func (e *episode) pause(victim string) error {

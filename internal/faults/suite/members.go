@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/wait"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -41,7 +42,7 @@ func (r *round) await(what string, try func(ctx context.Context, via string) err
 		if why == nil || ctx.Err() == nil {
 			why = err
 		}
-		sleep(ctx, 50*time.Millisecond)
+		wait.Sleep(ctx, 50*time.Millisecond)
 	}
 	return fmt.Errorf("%s did not happen within %v: %w", what, Patience, why)
 }

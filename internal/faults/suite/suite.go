@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/faults/check"
 	"github.com/harbor-mutual/recant/internal/faults/history"
 	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/wait"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -169,7 +170,7 @@ func (r *round) playAll(ctx context.Context) []history.Window {
 	began := time.Now()
 	stopWatching := r.watchStalls()
 	defer func() { r.result.WorstStall, r.result.Took = stopWatching(), time.Since(began) }()
-	sleep(ctx, calmTime)
+	wait.Sleep(ctx, calmTime)
 	r.windows = append(r.windows, history.Window{Kind: history.Calm, From: began, To: time.Now(), Label: "no fault"})
 
 	random := rand.New(rand.NewPCG(r.options.Seed, 0))
@@ -293,11 +294,4 @@ func (r *round) watchStalls() (stop func() (worst time.Duration)) {
 		result <- worst
 	}()
 	return func() time.Duration { cancel(); return <-result }
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 // TestShortForm is one round of the main faults that need no privileges, under a load that suits two cores.
 func TestShortForm(t *testing.T) {
 	play(t, suite.Options{Script: []string{
-		"clean stop", "kill", "pause", "isolation", "one-way cut, inward", "clock steps", "power loss",
+		"clean stop", "rolling restart", "kill", "pause", "isolation", "one-way cut, inward", "clock steps", "power loss",
 		"old disk that could outvote", "damaged log", "emptied disk", "power loss of all", "damaged history",
 	}})
 }

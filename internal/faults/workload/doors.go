@@ -20,6 +20,7 @@ type api interface {
 	Read(context.Context, *pb.ReadRequest, ...grpc.CallOption) (*pb.ReadResponse, error)
 	Scan(context.Context, *pb.ScanRequest, ...grpc.CallOption) (*pb.ScanResponse, error)
 	Audit(context.Context, *pb.AuditRequest, ...grpc.CallOption) (*pb.AuditResponse, error)
+	Feed(context.Context, *pb.FeedRequest, ...grpc.CallOption) (*pb.AuditResponse, error)
 	CreateRollback(context.Context, *pb.CreateRollbackRequest, ...grpc.CallOption) (*pb.Rollback, error)
 	ControlRollback(context.Context, *pb.ControlRollbackRequest, ...grpc.CallOption) (*pb.Rollback, error)
 	GetRollback(context.Context, *pb.GetRollbackRequest, ...grpc.CallOption) (*pb.Rollback, error)

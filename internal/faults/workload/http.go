@@ -111,6 +111,10 @@ func (a *httpAPI) Audit(ctx context.Context, req *pb.AuditRequest, _ ...grpc.Cal
 	return do(ctx, a, http.MethodPost, "audit", toJSON(req), new(pb.AuditResponse))
 }
 
+func (a *httpAPI) Feed(ctx context.Context, req *pb.FeedRequest, _ ...grpc.CallOption) (*pb.AuditResponse, error) {
+	return do(ctx, a, http.MethodPost, "audit/feed", toJSON(req.Audit), new(pb.AuditResponse))
+}
+
 func (a *httpAPI) CreateRollback(ctx context.Context, req *pb.CreateRollbackRequest, _ ...grpc.CallOption) (*pb.Rollback, error) {
 	return do(ctx, a, http.MethodPost, "rollbacks", toJSON(req), new(pb.Rollback))
 }

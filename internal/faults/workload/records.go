@@ -212,6 +212,8 @@ func (c *caller) actAsStaff(ctx context.Context) {
 		c.get(ctx, []string{key}, 0)
 	case n < 45:
 		c.get(ctx, []string{key}, c.past(3*time.Second))
+	case n < 60 && c.door.client != nil:
+		c.updateTogether(ctx, key)
 	case n < 80:
 		c.editAll(ctx, []string{key}, actor, "", 16)
 	default:

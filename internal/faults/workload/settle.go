@@ -13,7 +13,7 @@ const ledgerPageRows = 5000
 
 // settle requires of the healed cluster that it takes writes through every node and finishes every
 // rollback. It then reads the run's whole history, through every node.
-func (c *caller) settle(ctx context.Context) error {
+func (c *caller) settle(ctx context.Context, following *feed) error {
 	c.OnStep, c.carriesToken = nil, true
 	patiently := func(step func(ctx context.Context) error) error {
 		ctx, cancel := context.WithTimeout(ctx, c.Patience)
@@ -39,8 +39,12 @@ func (c *caller) settle(ctx context.Context) error {
 		}
 	}
 
-	// The token puts the ledger at or after everything that anyone was shown.
-	c.door, c.token = byNode[0], c.highest.Load()
+	// The token puts the feed's end, and the ledger, at or after everything that anyone was shown.
+	c.token = c.highest.Load()
+	if err := patiently(func(ctx context.Context) error { return c.drain(ctx, following) }); err != nil {
+		return fmt.Errorf("following the feed: %w", err)
+	}
+	c.door = byNode[0]
 	var ledger []*pb.Change
 	var pages history.Pages
 	if err := patiently(func(ctx context.Context) (err error) {

@@ -182,6 +182,11 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
 	repeat(m.Jobs, m.JobPause, (*caller).actAsJob)
 	repeat(min(m.StoryKeys, 1), m.StoryPause, (*caller).tellStory)
+	var following feed
+	repeat(1, m.AuditorPause, func(c *caller, ctx context.Context) {
+		c.next.hasty = c.chance(70)
+		_ = c.follow(ctx, &following, c.pageSize()) // a failure is in the history, and the cursor stays
+	})
 	repeat(1, 250*time.Millisecond, (*caller).noteTerms)
 	if m.ProbeEvery > 0 {
 		callers.Go(func() { r.probeOften(traffic) })
@@ -195,7 +200,7 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	callers.Wait()
 
 	r.h.Windows = windows
-	if err := errors.Join(unreachable, r.newCaller(r.doors.Load().byNode[0]).settle(ctx)); err != nil {
+	if err := errors.Join(unreachable, r.newCaller(r.doors.Load().byNode[0]).settle(ctx, &following)); err != nil {
 		r.h.Unsettled = err.Error()
 	}
 	return r.h, nil

@@ -16,7 +16,6 @@ const writebackBytes = 512 << 10
 // Batch is a table that is being written, in order of space and then key. It must be closed.
 type Batch struct {
 	db     *DB
-	pacer  *pacer
 	path   string
 	writer *sstable.Writer // nil once finished
 	key    []byte
@@ -34,10 +33,9 @@ func (db *DB) NewBatch() (*Batch, error) {
 		db.users.Done()
 		return nil, err
 	}
-	pacer := db.newPacer()
-	file = vfs.NewSyncingFile(pacedFile{file, pacer}, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	file = vfs.NewSyncingFile(pacedFile{file, db.newPacer()}, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	opts := db.opts.MakeWriterOptions(0, db.pebble.TableFormat())
-	return &Batch{db: db, pacer: pacer, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
+	return &Batch{db: db, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
 }
 
 // Set adds one key.
@@ -54,7 +52,7 @@ func (b *Batch) AddLayer(space Space, layer *Layer) error {
 			return err
 		}
 	}
-	for key, value := range layer.all(b.pacer.pace) {
+	for key, value := range layer.all(b.db.newPacer().pace) {
 		if err := b.Set(space, key, value); err != nil {
 			return err
 		}

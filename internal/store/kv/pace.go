@@ -30,6 +30,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
+// A pacer is for one goroutine, and Pebble writes a table in one of its own.
 type pacer struct {
 	db    *DB
 	began time.Time

@@ -10,19 +10,28 @@ import (
 // applier is the state that only Apply uses.
 type applier struct {
 	chain hashChain
-	// indexed is the terms that have an index row for the meta block that starts at block.
+	// lastNames are indexed already for the meta block that starts at block.
 	block     hlc.Timestamp
-	indexed   map[Term]bool
 	lastNames [fieldCount]string
 
-	steps   []step
-	hashes  []keyHash // of the steps that are changes
-	rowKey  []byte
-	derived []derivedRow
+	steps     []step
+	hashes    []keyHash // of the steps that are changes
+	rowKey    []byte
+	chainRows []chainRow
+	terms     []blockTerm
 }
 
-// derivedRow is an index or chain row that an entry gives rise to.
-type derivedRow struct{ key, value string }
+// chainRow is the hash chain before a block that an entry starts.
+type chainRow struct {
+	block  hlc.Timestamp
+	before Hash
+}
+
+// blockTerm is a term that an entry adds to a block.
+type blockTerm struct {
+	Term
+	block hlc.Timestamp
+}
 
 // Apply appends a log entry: any number of fragments, concatenated. An entry that is malformed or
 // out of order changes nothing. After any other error the store accepts no more writes.
@@ -49,7 +58,8 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	}
 	g.publish(steps, Position{index, term, stamp})
 	clear(steps)
-	g.steps, g.derived = steps, g.derived[:0]
+	clear(g.terms)
+	g.steps, g.chainRows, g.terms = steps, g.chainRows[:0], g.terms[:0]
 	return g.countUnwritten(len(entry))
 }
 
@@ -88,25 +98,16 @@ func (g *Group) appendChange(s *step) error {
 		}
 	}
 	if block == s.version {
-		g.derived = append(g.derived, derivedRow{chainPrefix + versionText(block), string(g.chain.sum[:])})
+		g.chainRows = append(g.chainRows, chainRow{block, g.chain.sum})
 	}
 	g.chain.extend(s.version, &s.records)
 
 	if block != g.block {
-		if g.indexed == nil {
-			g.indexed = map[Term]bool{}
-		}
-		clear(g.indexed)
 		g.block, g.lastNames = block, [fieldCount]string{}
 	}
 	for field, name := range indexedNames(s.records[metaColumn]) {
-		if name == "" || name == g.lastNames[field] {
-			continue
-		}
-		g.lastNames[field] = name
-		if term := (Term{Field(field), name}); !g.indexed[term] {
-			g.indexed[term] = true
-			g.derived = append(g.derived, derivedRow{term.indexPrefix() + versionText(block), "\x01"})
+		if name != "" && name != g.lastNames[field] {
+			g.lastNames[field], g.terms = name, append(g.terms, blockTerm{Term{Field(field), name}, block})
 		}
 	}
 	return nil
@@ -141,8 +142,11 @@ func (g *Group) publish(steps []step, at Position) {
 			}
 		}
 	}
-	for _, row := range g.derived {
-		g.dirty.Set(row.key, row.value)
+	for _, row := range g.chainRows {
+		g.dirty.Set(chainPrefix+versionText(row.block), string(row.before[:]))
+	}
+	for _, t := range g.terms {
+		g.addToIndex(t.Term, t.block)
 	}
 	if at.Term != g.applied.Term {
 		g.trusted = 0

@@ -4,14 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"slices"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
-	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
 // Field is an indexed field of a change. The numbers are stored.
@@ -30,10 +26,6 @@ const (
 type Term struct {
 	Field Field
 	Name  string
-}
-
-func (t Term) indexPrefix() string {
-	return string(codec.AppendBytes(append([]byte(indexPrefix), byte(t.Field)), t.Name))
 }
 
 // indexedNames returns a meta record's indexed fields, which alias it.
@@ -126,69 +118,4 @@ func (s *changeScan) matches(record []byte) bool {
 		}
 	}
 	return false
-}
-
-// posting is the next block in which the index has one term.
-type posting struct {
-	prefix string
-	block  hlc.Timestamp
-}
-
-// postings merges the index entries of several terms, through one cursor.
-type postings struct {
-	rows  *kv.Cursor
-	upTo  hlc.Timestamp
-	queue []posting // by descending block
-}
-
-// add queues a term's first block at or above from, if there is one in range.
-func (p *postings) add(prefix string, from hlc.Timestamp) {
-	if !p.rows.Seek(prefix+versionText(from)) || !strings.HasPrefix(p.rows.Key, prefix) {
-		return
-	}
-	if block := versionOf(p.rows.Key[len(prefix):]); block >= from && block <= p.upTo {
-		i, _ := slices.BinarySearchFunc(p.queue, block, func(q posting, b hlc.Timestamp) int { return cmp.Compare(b, q.block) })
-		p.queue = slices.Insert(p.queue, i, posting{prefix, block})
-	}
-}
-
-// next returns the lowest block that has not been returned, or zero at the end or on an error.
-func (p *postings) next() hlc.Timestamp {
-	if len(p.queue) == 0 || p.rows.Err() != nil {
-		return 0
-	}
-	block := p.queue[len(p.queue)-1].block
-	for n := len(p.queue); n > 0 && p.queue[n-1].block == block; n = len(p.queue) {
-		prefix := p.queue[n-1].prefix
-		p.queue = p.queue[:n-1]
-		p.add(prefix, block+1)
-	}
-	return block
-}
-
-func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
-	first, err := g.columns[metaColumn].BlockOf(scan.span.After + 1)
-	if err != nil {
-		return err
-	}
-	rows, err := g.view()
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	blocks := postings{rows: rows, upTo: scan.span.UpTo}
-	scan.terms = make(map[Term]bool, len(anyOf))
-	for _, term := range anyOf {
-		if term.Name != "" && !scan.terms[term] {
-			scan.terms[term], scan.fields[term.Field] = true, true
-			blocks.add(term.indexPrefix(), first)
-		}
-	}
-	for block := blocks.next(); block != 0; block = blocks.next() {
-		scan.meta.Seek(max(block, scan.span.After+1))
-		if !scan.nextBlock() {
-			return nil
-		}
-	}
-	return rows.Err()
 }

@@ -101,7 +101,7 @@ func (s *Store) storeChangedGroups() error {
 	}
 	for _, f := range frozen {
 		f.group.mu.Lock()
-		f.group.frozen, f.group.durable = nil, f.state.position
+		f.group.frozen, f.group.frozenIndex, f.group.durable = nil, nil, f.state.position
 		f.group.mu.Unlock()
 	}
 	return s.writeReceipt()
@@ -118,6 +118,7 @@ func (g *Group) freeze() *frozenGroup {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.frozen, g.dirty = g.dirty, kv.NewLayer()
+	g.frozenIndex, g.dirtyIndex = g.dirtyIndex, newRecentIndex()
 	return f
 }
 

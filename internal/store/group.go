@@ -52,12 +52,13 @@ type Group struct {
 	pins []*Pin // those that wait for their stamp
 
 	// A change's records are in the columns before mu is taken to publish it. The fields below are
-	// changed with both locks held, except frozen and durable, which need syncMu and mu.
-	mu               sync.RWMutex
-	applied, durable Position
-	members          []byte
-	dirty            *kv.Layer // rows since the last freeze
-	frozen           *kv.Layer // rows that a running checkpoint is writing, or nil
+	// changed with both locks held, except the frozen ones and durable, which need syncMu and mu.
+	mu                      sync.RWMutex
+	applied, durable        Position
+	members                 []byte
+	dirty                   *kv.Layer    // rows since the last freeze
+	frozen                  *kv.Layer    // rows that a running checkpoint is writing, or nil
+	dirtyIndex, frozenIndex *recentIndex // of those layers
 	// No key of the Retries table is above lastRetry. Every transaction looks there, mostly in vain.
 	lastRetry string
 	// suspensions is that whole table, which every write consults.
@@ -118,7 +119,7 @@ func (g *Group) adopt(state *groupState) error {
 	g.applied, g.durable, g.members = state.position, state.position, state.members
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
-	g.trusted = 0
+	g.dirtyIndex, g.frozenIndex, g.trusted = newRecentIndex(), nil, 0
 
 	var err error
 	if g.lastRetry, err = g.store.db.LastKey(g.space(), Retries.prefix(), (Retries + 1).prefix()); err != nil {

@@ -100,7 +100,8 @@ func (g *Group) Row(t Table, key string) ([]byte, error) {
 	return []byte(value), err
 }
 
-// view returns a cursor over all the group's rows as of one entry. Its heads' values may be old.
+// view returns a cursor over the group's rows as of one entry. Its heads' values may be old, and it
+// may lack the newest index rows.
 func (g *Group) view() (*kv.Cursor, error) {
 	// The lock keeps the next freeze out, so the DB holds nothing newer than the layers.
 	g.mu.Lock()

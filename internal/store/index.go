@@ -1,0 +1,154 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+)
+
+// appendPrefix appends the start of the keys of the term's index rows.
+func (t Term) appendPrefix(dst []byte) []byte {
+	return codec.AppendBytes(append(append(dst, indexPrefix...), byte(t.Field)), t.Name)
+}
+
+// recentIndex answers for the index rows that one layer has deferred. Queries name their terms
+// exactly, so it needs no order, and it has no pointers. A nil one is empty.
+type recentIndex struct {
+	// newest maps the hash of a term's prefix to one more than the place of its last block.
+	newest map[keyHash]uint32
+	blocks []recentBlock
+}
+
+type recentBlock struct {
+	first hlc.Timestamp
+	older uint32 // as in newest, or zero
+}
+
+func newRecentIndex() *recentIndex { return &recentIndex{newest: map[keyHash]uint32{}} }
+
+// add notes that the newest block has a term, and reports whether that is news.
+func (x *recentIndex) add(term keyHash, block hlc.Timestamp) bool {
+	older := x.newest[term]
+	if older != 0 && x.blocks[older-1].first == block {
+		return false
+	}
+	x.blocks = append(x.blocks, recentBlock{block, older})
+	x.newest[term] = uint32(len(x.blocks))
+	return true
+}
+
+// appendBlocks appends a term's blocks within a range.
+func (x *recentIndex) appendBlocks(dst []hlc.Timestamp, term keyHash, from, upTo hlc.Timestamp) []hlc.Timestamp {
+	if x == nil {
+		return dst
+	}
+	for at := x.newest[term]; at != 0 && x.blocks[at-1].first >= from; at = x.blocks[at-1].older {
+		if block := x.blocks[at-1].first; block <= upTo {
+			dst = append(dst, block)
+		}
+	}
+	return dst
+}
+
+// addToIndex runs with the group locked.
+func (g *Group) addToIndex(term Term, block hlc.Timestamp) {
+	g.rowKey = term.appendPrefix(g.rowKey[:0])
+	if g.dirtyIndex.add(g.headSeeds.hash(viewString(g.rowKey)), block) {
+		g.rowKey = append(g.rowKey, versionText(block)...)
+		g.dirty.Defer(viewString(g.rowKey), "\x01")
+	}
+}
+
+// posting is the next block in which the index has one term.
+type posting struct {
+	prefix string
+	block  hlc.Timestamp
+}
+
+// postings merges the index entries of several terms: the stored ones, through one cursor, and the recent.
+type postings struct {
+	rows   *kv.Cursor
+	upTo   hlc.Timestamp
+	queue  []posting       // by descending block
+	recent []hlc.Timestamp // ascending
+}
+
+// add queues a term's first block at or above from, if there is one in range.
+func (p *postings) add(prefix string, from hlc.Timestamp) {
+	if !p.rows.Seek(prefix+versionText(from)) || !strings.HasPrefix(p.rows.Key, prefix) {
+		return
+	}
+	if block := versionOf(p.rows.Key[len(prefix):]); block >= from && block <= p.upTo {
+		i, _ := slices.BinarySearchFunc(p.queue, block, func(q posting, b hlc.Timestamp) int { return cmp.Compare(b, q.block) })
+		p.queue = slices.Insert(p.queue, i, posting{prefix, block})
+	}
+}
+
+// next returns the lowest block that has not been returned, or zero at the end or on an error.
+func (p *postings) next() hlc.Timestamp {
+	if len(p.queue)+len(p.recent) == 0 || p.rows.Err() != nil {
+		return 0
+	}
+	block := hlc.Max
+	if n := len(p.queue); n > 0 {
+		block = p.queue[n-1].block
+	}
+	if len(p.recent) > 0 && p.recent[0] <= block {
+		block, p.recent = p.recent[0], p.recent[1:]
+	}
+	for n := len(p.queue); n > 0 && p.queue[n-1].block == block; n = len(p.queue) {
+		prefix := p.queue[n-1].prefix
+		p.queue = p.queue[:n-1]
+		p.add(prefix, block+1)
+	}
+	return block
+}
+
+// recentBlocks returns, in order, the blocks in a range that have any of some terms and may not be in the stored index.
+func (g *Group) recentBlocks(prefixes []string, from, upTo hlc.Timestamp) (blocks []hlc.Timestamp) {
+	for _, prefix := range prefixes {
+		g.mu.RLock()
+		term := g.headSeeds.hash(prefix)
+		blocks = g.frozenIndex.appendBlocks(g.dirtyIndex.appendBlocks(blocks, term, from, upTo), term, from, upTo)
+		g.mu.RUnlock()
+	}
+	slices.Sort(blocks)
+	return slices.Compact(blocks)
+}
+
+func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
+	first, err := g.columns[metaColumn].BlockOf(scan.span.After + 1)
+	if err != nil {
+		return err
+	}
+	var prefixes []string
+	scan.terms = make(map[Term]bool, len(anyOf))
+	for _, term := range anyOf {
+		if term.Name != "" && !scan.terms[term] {
+			scan.terms[term], scan.fields[term.Field] = true, true
+			prefixes = append(prefixes, string(term.appendPrefix(nil)))
+		}
+	}
+	blocks := postings{upTo: scan.span.UpTo, recent: g.recentBlocks(prefixes, first, scan.span.UpTo)}
+	// A block leaves the recent ones only once it is stored, so the cursor must be the younger.
+	rows, err := g.cursor()
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	blocks.rows = rows
+	for _, prefix := range prefixes {
+		blocks.add(prefix, first)
+	}
+	for block := blocks.next(); block != 0; block = blocks.next() {
+		scan.meta.Seek(max(block, scan.span.After+1))
+		if !scan.nextBlock() {
+			return nil
+		}
+	}
+	return rows.Err()
+}

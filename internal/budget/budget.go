@@ -103,7 +103,7 @@ type Job struct {
 	granted chan struct{}
 	began   time.Time // zero between slices
 	steps   uint
-	yielder yielder
+	yielded time.Duration // into the slice
 }
 
 // Start returns a job. It takes no time from the budget until its first Step.
@@ -118,8 +118,10 @@ func (j *Job) Step(ctx context.Context) error {
 		if j.steps%stepsBetweenLooks != 0 {
 			return nil
 		}
-		if now := time.Now(); now.Sub(j.began) < sliceLength {
-			j.began = j.began.Add(j.yielder.offer(now))
+		if used := time.Since(j.began); used < sliceLength {
+			if used > j.yielded+yieldEvery {
+				j.began, j.yielded = j.began.Add(giveWay()), used
+			}
 			return nil
 		}
 	}
@@ -131,7 +133,7 @@ func (j *Job) Step(ctx context.Context) error {
 	select {
 	case <-j.granted:
 		runtime.Gosched() // whatever became runnable during the last slice goes first
-		j.began = time.Now()
+		j.began, j.yielded = time.Now(), 0
 		return nil
 	case <-ctx.Done():
 		j.budget.withdraw(j)

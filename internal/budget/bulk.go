@@ -2,7 +2,6 @@ package budget
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +25,8 @@ const (
 //
 // Callers take turns, so a job that sends more waits longer for it, and others do not.
 type bulkGate struct {
-	slots   int
-	yielder yielder
+	slots int
+	pace  pace
 
 	mu sync.Mutex
 	// Invariant: nothing waits unless every slot is busy. Batches that return from Aside can make busy
@@ -76,9 +75,7 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 		}
 	}
 	defer g.leave()
-	runtime.Gosched() // a turn that is handed over would otherwise run ahead of all that is waiting
-	g.yielder.offer(time.Now())
-	return work()
+	return g.pace.run(work)
 }
 
 // Aside is for the work in Bulk. It lends that work's slot while it does something that mostly waits for the disk.

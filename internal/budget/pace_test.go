@@ -1,0 +1,27 @@
+package budget
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBatchesRestOnlyWhileTheCoresHaveQueues(t *testing.T) {
+	const worked = 500 * time.Microsecond
+	var p pace
+	restAfterMany := func(waited time.Duration) (rest time.Duration) {
+		for range 100 {
+			rest = p.restAfter(worked, waited)
+		}
+		return rest
+	}
+	if rest := p.restAfter(worked, time.Minute); rest > 0 {
+		t.Errorf("one long pause brings a rest of %v", rest)
+	}
+	slight, long := restAfterMany(calmWait+waitPerRest), restAfterMany(time.Second)
+	if slight < worked/2 || slight > worked || long != mostRest*worked {
+		t.Errorf("after %v of work, the rest is %v with short queues and %v with long ones", worked, slight, long)
+	}
+	if rest := restAfterMany(calmWait / 2); rest > 0 {
+		t.Errorf("with the queues gone, the rest is still %v", rest)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wait"
@@ -30,7 +31,7 @@ const (
 //
 // It is the trace's trace.Rows, which is how it learns which keys have new spans.
 type courier struct {
-	rowSpace
+	table.Space
 	home  *home
 	pass  *pb.Pass
 	woken chan struct{}
@@ -71,12 +72,12 @@ func (t *touched) join(other touched) {
 }
 
 func newCourier(h *home, p *pb.Pass) (*courier, error) {
-	c := &courier{rowSpace: rowSpace{h.replica, traceRows(p)}, home: h, pass: p, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})}}
-	checkpoint, err := trace.Checkpoint(c.rowSpace)
+	c := &courier{Space: table.SpaceOf(h.replica, table.TraceRows(p)), home: h, pass: p, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})}}
+	checkpoint, err := trace.Checkpoint(c.Space)
 	if err != nil {
 		return nil, err
 	}
-	c.filed, err = readVersion(h.replica.Store(), filedRow(p))
+	c.filed, err = table.ReadVersion(h.replica.Store(), table.FiledRow(p))
 	if c.saved = max(c.filed, checkpoint.Through); c.saved > c.filed {
 		c.waiting = touched{wrote: true, unknown: true}
 		c.offer()
@@ -93,7 +94,7 @@ func (c *courier) Save(ctx context.Context, rows []store.Row) error {
 			c.saving.add(key)
 		}
 	}
-	return c.rowSpace.Save(ctx, rows)
+	return c.Space.Save(ctx, rows)
 }
 
 // advance tells the courier, between saves, how far the trace's rows can be read.
@@ -179,7 +180,7 @@ func (c *courier) deliver(ctx context.Context, span store.Range, t touched) erro
 	if err := send(); err != nil {
 		return err
 	}
-	return rowSpace{c.replica, ""}.Save(ctx, []store.Row{{Key: filedRow(c.pass), Value: binary.BigEndian.AppendUint64(nil, uint64(span.UpTo))}})
+	return table.SpaceOf(c.home.replica, "").Save(ctx, []store.Row{{Key: table.FiledRow(c.pass), Value: binary.BigEndian.AppendUint64(nil, uint64(span.UpTo))}})
 }
 
 func enclose(req *pb.FileRequest, h *trace.History, rows []store.Row) {
@@ -195,11 +196,11 @@ func enclose(req *pb.FileRequest, h *trace.History, rows []store.Row) {
 
 func (c *courier) histories(t touched, asOf hlc.Timestamp) iter.Seq2[*trace.History, error] {
 	if t.unknown {
-		return trace.Histories(c.rowSpace, "", "", asOf)
+		return trace.Histories(c.Space, "", "", asOf)
 	}
 	return func(yield func(*trace.History, error) bool) {
 		for _, key := range slices.Sorted(maps.Keys(t.keys)) {
-			if !yield(trace.HistoryOf(c.rowSpace, key, asOf)) {
+			if !yield(trace.HistoryOf(c.Space, key, asOf)) {
 				return
 			}
 		}

@@ -1,15 +1,21 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/marks"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -47,7 +53,7 @@ func (s *Rollbacks) handleFile(ctx context.Context, r *replica.Replica, req *pb.
 	for i := range rows {
 		rows[i] = store.Row{Key: string(req.GetRowKeys()[i]), Value: req.GetRowValues()[i]}
 	}
-	docket := rowSpace{r, docketRows(p)}
+	docket := table.SpaceOf(r, table.DocketRows(p))
 	if req.GetLarge() {
 		if rows, err = trace.PackCopies(docket, store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: through}, rows); err != nil {
 			return nil, err
@@ -57,21 +63,60 @@ func (s *Rollbacks) handleFile(ctx context.Context, r *replica.Replica, req *pb.
 		return &pb.Stamp{}, docket.Save(ctx, rows)
 	}
 	select {
-	case <-h.marks.loaded:
+	case <-h.marksLoaded:
 	case <-h.ctx.Done():
 		return nil, replica.ErrNotLeader
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if err := obey(ctx, r, docketIndex+p.GetId(), through, func(*store.Writer) {}); err != nil {
+	if err := table.Obey(ctx, r, table.DocketIndex+p.GetId(), through, func(*store.Writer) {}); err != nil {
 		return nil, err
 	}
 	if err := docket.Save(ctx, rows); err != nil {
 		return nil, err
 	}
-	h.marks.set(p.GetId(), through, filedOpen, req.GetOpen()...)
-	h.marks.set(p.GetId(), through, filedClosed, req.GetClosed()...)
+	h.marks.Set(p.GetId(), through, marks.FiledOpen, req.GetOpen()...)
+	h.marks.Set(p.GetId(), through, marks.FiledClosed, req.GetClosed()...)
 	return &pb.Stamp{}, nil
+}
+
+// markConflicts fills in OpenConflicts for records that were just read from a group that this node leads.
+func (s *Rollbacks) markConflicts(g cluster.GroupID, records []*recantpb.Record) {
+	if h, ok := s.homes.Load(g); ok {
+		h.(*home).marks.Annotate(records)
+	}
+}
+
+// loadMarks reads every docket, and the resolves made since each was last added to.
+func (h *home) loadMarks() error {
+	job := h.budget.Start(budget.Export, "")
+	defer job.Pause()
+	for row, err := range table.SpaceOf(h.replica, table.DocketIndex).Scan("", "") {
+		if err != nil {
+			return err
+		}
+		id, filed := row.Key, hlc.Timestamp(binary.BigEndian.Uint64(row.Value))
+		g := h.replica.Store()
+		for c, err := range g.Changes(store.Range{After: filed, UpTo: max(filed, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
+			if err := cmp.Or(err, job.Step(h.ctx)); err != nil {
+				return err
+			}
+			if c.Op == change.Resolve {
+				h.marks.Set(id, c.Version, marks.SettledHere, c.Key)
+			}
+		}
+		for history, err := range trace.Histories(table.SpaceOf(h.replica, table.DocketRows(&pb.Pass{Id: id})), "", "", filed) {
+			if err := cmp.Or(err, job.Step(h.ctx)); err != nil {
+				return err
+			}
+			if history.Open(filed) {
+				// The last delivery may have been cut short, so any other news overrides this.
+				h.marks.Set(id, 0, marks.FiledOpen, history.Key)
+			}
+		}
+	}
+	close(h.marksLoaded)
+	return nil
 }
 
 // docket reads a group's own conflicts within a scope, on its leader, for the length of one call.
@@ -105,7 +150,7 @@ func (s *Rollbacks) openDocket(ctx context.Context, r *replica.Replica, scope *p
 // keys yields, in order, the keys that have been listed and have the filter's prefix.
 func (d *docket) keys(from string) iter.Seq2[*trace.History, error] {
 	return func(yield func(*trace.History, error) bool) {
-		for h, err := range trace.Histories(rowSpace{d.home.replica, docketRows(d.pass)}, d.filter.GetPrefix(), from, d.asOf) {
+		for h, err := range trace.Histories(table.SpaceOf(d.home.replica, table.DocketRows(d.pass)), d.filter.GetPrefix(), from, d.asOf) {
 			if err == nil {
 				err = d.job.Step(d.ctx)
 			}

@@ -6,10 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wait"
 )
 
@@ -83,6 +87,40 @@ func (h *home) finish(ctx context.Context, rec *record) error {
 func (h *home) decideAll(ctx context.Context, rec *record) []*pb.Tally {
 	req := &pb.DecideRequest{Pass: rec.pass(), Targets: rec.targets(), Order: uint64(rec.version), Author: rec.starter(), Reason: rec.Reason}
 	return untilDone(ctx, h, rec.key(), h.targetGroups(req.GetTargets()), h.decide, req)
+}
+
+// handleDecide works for a short while, and replies with the group's progress.
+func (s *Rollbacks) handleDecide(ctx context.Context, r *replica.Replica, req *pb.DecideRequest) (*pb.Tally, error) {
+	tally, err := table.ReadTally(r.Store(), req.GetPass())
+	if err != nil || tally.GetDone() {
+		return tally, err
+	}
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetTargets().GetCut())); err != nil {
+		return nil, err
+	}
+	h, err := s.homeOf(r)
+	if err != nil {
+		return nil, err
+	}
+	s.decidedAt.Store(time.Now().UnixNano())
+	return h.deciding.Work(ctx, s.budget.Start(budget.Rollback, req.GetPass().GetId()), r, s.heldBy(r), req, tally, callWork)
+}
+
+func (s *Rollbacks) heldBy(r *replica.Replica) func(key string) bool {
+	return func(key string) bool { return s.rt.Layout().GroupOf(key) == r.ID() }
+}
+
+func (s *Rollbacks) handleTally(ctx context.Context, r *replica.Replica, req *pb.TallyRequest) (*pb.Tally, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	if h, err := s.homeOf(r); err == nil && req.GetFence() != 0 {
+		h.deciding.Forget(req.GetPass())
+	}
+	if err := table.Obey(ctx, r, table.FenceRow(req.GetPass().GetId()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+		return nil, err
+	}
+	return table.ReadTally(r.Store(), req.GetPass())
 }
 
 // progressReport is a group's reply after a spell of work.

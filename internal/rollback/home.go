@@ -9,8 +9,11 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/marks"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/wait"
 )
 
@@ -30,10 +33,12 @@ type home struct {
 	woken   chan struct{}
 	tasks   map[string]task // by key; only for the goroutine in lead
 
-	marks    *marks
-	profiles review.Cache
-	heads    review.Heads
-	filters  sync.Map // a pass's rows' prefix to its *keyFilter, between two calls that decide
+	marks marks.Marks
+	// marksLoaded is closed once the dockets have been read. Deliveries wait for that.
+	marksLoaded chan struct{}
+	profiles    review.Cache
+	heads       review.Heads
+	deciding    decide.Group
 
 	mu      sync.Mutex
 	tracers map[string]*tracer // by their rows' prefix; nil once the term is over
@@ -48,7 +53,7 @@ type task struct {
 func (s *Rollbacks) lead(ctx context.Context, r *replica.Replica) {
 	h := &home{
 		Rollbacks: s, ctx: ctx, replica: r, woken: make(chan struct{}, 1),
-		tasks: map[string]task{}, tracers: map[string]*tracer{}, marks: newMarks(),
+		tasks: map[string]task{}, tracers: map[string]*tracer{}, marksLoaded: make(chan struct{}),
 	}
 	// Only after this does the store hold all that earlier leaders wrote.
 	if !s.persist(ctx, "taking over rollbacks", func() error { _, err := r.Confirm(ctx); return err }) {
@@ -152,7 +157,7 @@ func (h *home) tracerOf(p *pb.Pass) (*tracer, error) {
 	if h.tracers == nil {
 		return nil, replica.ErrNotLeader
 	}
-	if t := h.tracers[traceRows(p)]; t != nil {
+	if t := h.tracers[table.TraceRows(p)]; t != nil {
 		return t, nil
 	}
 	stored, err := h.replica.Store().Record(recordPrefix+p.GetId(), hlc.Max)
@@ -170,7 +175,7 @@ func (h *home) tracerOf(p *pb.Pass) (*tracer, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.tracers[traceRows(p)] = t
+	h.tracers[table.TraceRows(p)] = t
 	h.wg.Go(t.run)
 	h.wg.Go(t.courier.run)
 	return t, nil

@@ -15,8 +15,10 @@ import (
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -99,6 +101,13 @@ func (s *Rollbacks) sampleTargets(ctx context.Context, l *list, caller string, p
 	return err
 }
 
+var outcomeOf = map[trace.Kind]recantpb.Outcome{
+	trace.Conflict:      recantpb.Outcome_OUTCOME_CONFLICT,
+	trace.Overtaken:     recantpb.Outcome_OUTCOME_CONFLICT,
+	trace.Revertible:    recantpb.Outcome_OUTCOME_REVERTED,
+	trace.AlreadyUndone: recantpb.Outcome_OUTCOME_ALREADY_UNDONE,
+}
+
 // handleSample shows the first keys of each outcome, and counts the fields of one key in a stride.
 func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *pb.SampleRequest) (*pb.SampleResponse, error) {
 	if _, err := r.Confirm(ctx); err != nil {
@@ -115,11 +124,11 @@ func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *p
 	}
 	resp, began, cut := &pb.SampleResponse{Fields: map[string]uint64{}}, time.Now(), hlc.Timestamp(req.GetTargets().GetCut())
 	firstKeys := map[recantpb.Outcome][]string{}
-	for d, err := range decisionsAfter(r.Store(), req.GetPass(), after) {
+	for d, err := range decide.DecisionsAfter(r.Store(), req.GetPass(), after) {
 		if err := cmp.Or(err, e.job.Step(ctx)); err != nil {
 			return nil, err
 		}
-		for kind, key := range d.all() {
+		for kind, key := range d.All() {
 			keys := firstKeys[outcomeOf[kind]]
 			if i, _ := slices.BinarySearch(keys, key); i < samplesPerOutcome {
 				firstKeys[outcomeOf[kind]] = slices.Insert(keys[:min(len(keys), samplesPerOutcome-1)], i, key)
@@ -132,7 +141,7 @@ func (s *Rollbacks) handleSample(ctx context.Context, r *replica.Replica, req *p
 			}
 		}
 		if time.Since(began) > callWork {
-			resp.Next = d.stamp.String()
+			resp.Next = d.Stamp.String()
 			break
 		}
 	}

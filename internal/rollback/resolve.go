@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/marks"
 	"github.com/harbor-mutual/recant/internal/rollback/review"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -113,7 +114,7 @@ func (s *Rollbacks) handleResolve(ctx context.Context, r *replica.Replica, req *
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
-	h.marks.set(asked.GetId(), version, settledHere, asked.GetKey())
+	h.marks.Set(asked.GetId(), version, marks.SettledHere, asked.GetKey())
 	return &pb.Stamp{Stamp: uint64(version)}, nil
 }
 

@@ -2,10 +2,22 @@
 // them, resolves those conflicts, and suspends actors.
 //
 // A rollback is a system record. The leader of that record's group, its home, drives it and keeps
-// nothing that it cannot read back. Each group decides its own keys in small chunks; a chunk's
-// reverts, outcomes and cursor commit together, so repeating one after any crash does nothing. The
-// trace (package trace) runs at the home and never holds up a write. A courier copies its
-// conflicts to a docket in each key's own group, where they are filtered, counted and resolved in bulk.
+// nothing that it cannot read back. Each group decides its own keys in small chunks. The trace runs
+// at the home and never holds up a write. A courier copies its conflicts to a docket in each key's
+// own group, where they are filtered, counted and resolved in bulk.
+//
+// The packages below this one hold the rules, and know nothing of other nodes: target (what is aimed
+// at, and a key's outcome), decide (a group's reverts), trace (taint), review (a conflict's actors,
+// fields and merge), marks (the warning on reads) and table (the stored rows). This one has the calls:
+//
+//	Requests     create, control, status, operators, suspend
+//	Records      record, system
+//	Driving      home, drive
+//	Tracing      tracer, events
+//	Lists        list, conflicts, outcomes, path
+//	Dockets      courier, docket
+//	Reviewing    survey, preview, examine
+//	Resolving    resolve (one key), resolution (a job), settle (a group's part of it)
 package rollback
 
 import (

@@ -12,13 +12,15 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/marks"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// settleChunkBytes of values keep the write lock for about as long as chunkKeys small ones do.
+// settleChunkBytes of values keep the write lock for about as long as table.ChunkKeys small ones do.
 const settleChunkBytes = 512 << 10
 
 // settler carries out one group's part of a bulk resolution, on its leader, for the length of one
@@ -46,7 +48,7 @@ func (s *Rollbacks) handleSettle(ctx context.Context, r *replica.Replica, req *p
 		return settled, err
 	}
 	w := &settler{docket: d, req: req, settled: settled, unmergeable: map[string]bool{}}
-	if err := w.run(); !errors.Is(err, errSuperseded) {
+	if err := w.run(); !errors.Is(err, table.ErrSuperseded) {
 		return w.settled, err
 	}
 	// An empty update returns once the other call's chunk has been applied.
@@ -63,7 +65,7 @@ func (w *settler) run() error {
 			return err
 		}
 		late := looked && time.Since(began) > callWork
-		if late || len(w.resolves) == chunkKeys || w.bytes > settleChunkBytes {
+		if late || len(w.resolves) == table.ChunkKeys || w.bytes > settleChunkBytes {
 			if err := w.commit(h.Key); err != nil || late {
 				return err
 			}
@@ -110,13 +112,13 @@ func (w *settler) commit(next string) error {
 			return err
 		}
 		settled.Next, settled.Done, settled.SettledAt = next, next == "", uint64(sw.Tick())
-		return setMessage(sw, settledRow(w.req.GetJob()), settled)
+		return table.SetMessage(sw, table.SettledRow(w.req.GetJob()), settled)
 	})
 	if err != nil {
 		return err
 	}
 	// No edit can come between a resolve and the stamp that ends its fragment.
-	w.home.marks.set(w.pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), settledHere, resolved...)
+	w.home.marks.Set(w.pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), marks.SettledHere, resolved...)
 	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
 	clear(w.unmergeable)
 	return nil
@@ -124,14 +126,14 @@ func (w *settler) commit(next string) error {
 
 // recheck returns the stored progress if the chunk is still wanted and still the next one.
 func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
-	fenceErr := passFence(sw, w.req.GetJob(), hlc.Timestamp(w.req.GetOrder()))
+	fenceErr := table.PassFence(sw, w.req.GetJob(), hlc.Timestamp(w.req.GetOrder()))
 	stored, storedErr := readSettled(sw, w.req.GetJob())
 	suspended, err := records.CheckSuspension(sw, w.req.GetAuthor().GetActor(), w.req.GetAuthor().GetVia())
 	switch err := cmp.Or(fenceErr, storedErr, err); {
 	case err != nil:
 		return nil, err
 	case stored.GetDone() || stored.GetNext() != w.settled.GetNext():
-		return nil, errSuperseded
+		return nil, table.ErrSuperseded
 	case suspended != nil && !w.req.GetDry():
 		return nil, suspended
 	}
@@ -163,13 +165,13 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 		}
 	}
 	if n := len(skips.GetKeys()); n > 0 {
-		err = setMessage(sw, skipRows(w.req.GetJob())+skips.GetKeys()[n-1].GetKey(), skips)
+		err = table.SetMessage(sw, table.SkipRows(w.req.GetJob())+skips.GetKeys()[n-1].GetKey(), skips)
 	}
 	return resolved, err
 }
 
-func readSettled(rows rowReader, job string) (*pb.Settled, error) {
-	value, err := rows.Row(store.Rollbacks, settledRow(job))
+func readSettled(rows table.Reader, job string) (*pb.Settled, error) {
+	value, err := rows.Row(store.Rollbacks, table.SettledRow(job))
 	settled := &pb.Settled{}
 	return settled, cmp.Or(err, settled.UnmarshalVT(value))
 }
@@ -178,7 +180,7 @@ func handleSettled(ctx context.Context, r *replica.Replica, req *pb.SettledReque
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if err := obey(ctx, r, fenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+	if err := table.Obey(ctx, r, table.FenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
 		return nil, err
 	}
 	return readSettled(r.Store(), req.GetJob())
@@ -213,7 +215,7 @@ func (s *Rollbacks) handleSkips(ctx context.Context, r *replica.Replica, req *pb
 	job := s.budget.Start(budget.ClassOfPage(req.GetLimit()), req.GetJob())
 	defer job.Pause()
 	resp := &pb.SkipsResponse{}
-	for row, err := range (rowSpace{r, skipRows(req.GetJob())}).Scan("", req.GetFrom()) {
+	for row, err := range table.SpaceOf(r, table.SkipRows(req.GetJob())).Scan("", req.GetFrom()) {
 		skips := &pb.Skips{}
 		if err := cmp.Or(err, job.Step(ctx), skips.UnmarshalVT(row.Value)); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -91,7 +92,7 @@ func handleSuspend(ctx context.Context, r *replica.Replica, req *recantpb.Suspen
 	if req.GetSuspended() {
 		value[0] = 1
 	}
-	return &pb.Stamp{}, obey(ctx, r, suspensionRow(req.GetActor()), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
+	return &pb.Stamp{}, table.Obey(ctx, r, table.SuspensionRow(req.GetActor()), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
 		w.SetRow(store.Suspensions, req.GetActor(), value)
 	})
 }

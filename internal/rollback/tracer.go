@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/wait"
@@ -30,7 +31,7 @@ const (
 // sweep outlives the request that began it, and all who wait share it.
 type tracer struct {
 	home    *home
-	rows    rowSpace
+	rows    table.Space
 	courier *courier
 	woken   chan struct{}
 	// Only for run:
@@ -58,7 +59,7 @@ func (n *news) tell(err error) *news {
 }
 
 func newTracer(h *home, p *pb.Pass, targets *pb.Targets) (*tracer, error) {
-	t := &tracer{home: h, rows: rowSpace{h.replica, traceRows(p)}, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})}}
+	t := &tracer{home: h, rows: table.SpaceOf(h.replica, table.TraceRows(p)), woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})}}
 	var err error
 	if t.courier, err = newCourier(h, p); err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package rollback
+package marks
 
 import (
 	"fmt"
@@ -11,22 +11,22 @@ import (
 )
 
 func TestMarksIgnoreOlderNews(t *testing.T) {
-	m := newMarks()
+	m := new(Marks)
 	for i, step := range []struct {
 		asOf hlc.Timestamp
-		kind markKind
+		kind Kind
 		want bool
 	}{
-		{10, filedOpen, true},
-		{9, filedClosed, true},
-		{20, settledHere, false},
-		{15, filedOpen, false}, // a delivery that began before the resolve
-		{25, filedOpen, true},
-		{30, filedClosed, false},
+		{10, FiledOpen, true},
+		{9, FiledClosed, true},
+		{20, SettledHere, false},
+		{15, FiledOpen, false}, // a delivery that began before the resolve
+		{25, FiledOpen, true},
+		{30, FiledClosed, false},
 	} {
-		m.set("rb", step.asOf, step.kind, "k")
+		m.Set("rb", step.asOf, step.kind, "k")
 		records := []*recantpb.Record{{Key: "k"}, {Key: "other"}}
-		if m.annotate(records); (len(records[0].OpenConflicts) == 1) != step.want || records[1].OpenConflicts != nil {
+		if m.Annotate(records); (len(records[0].OpenConflicts) == 1) != step.want || records[1].OpenConflicts != nil {
 			t.Errorf("after step %d the records are %v", i, records)
 		}
 	}
@@ -36,13 +36,13 @@ func TestMarksIgnoreOlderNews(t *testing.T) {
 }
 
 func TestAKeyIsMarkedWithEachRollbackInWhichItIsOpen(t *testing.T) {
-	m, rng, ids := newMarks(), rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c"}
+	m, rng, ids := new(Marks), rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c"}
 	const keys = 500
 	var isOpen [keys][3]bool
 	for step := range 20_000 {
-		k, id, kind := rng.IntN(keys), rng.IntN(len(ids)), markKind(rng.IntN(3))
-		m.set(ids[id], hlc.Timestamp(step), kind, fmt.Sprint(k))
-		isOpen[k][id] = kind == filedOpen
+		k, id, kind := rng.IntN(keys), rng.IntN(len(ids)), Kind(rng.IntN(3))
+		m.Set(ids[id], hlc.Timestamp(step), kind, fmt.Sprint(k))
+		isOpen[k][id] = kind == FiledOpen
 
 		k = rng.IntN(keys)
 		var want []string
@@ -52,7 +52,7 @@ func TestAKeyIsMarkedWithEachRollbackInWhichItIsOpen(t *testing.T) {
 			}
 		}
 		records := []*recantpb.Record{{Key: fmt.Sprint(k)}}
-		if m.annotate(records); !slices.Equal(records[0].OpenConflicts, want) {
+		if m.Annotate(records); !slices.Equal(records[0].OpenConflicts, want) {
 			t.Fatalf("after step %d, got %v, want %v", step, records[0], want)
 		}
 	}
@@ -62,15 +62,15 @@ func TestAKeyIsMarkedWithEachRollbackInWhichItIsOpen(t *testing.T) {
 func BenchmarkUnmarkedRead(b *testing.B) {
 	for _, marked := range []int{0, 1_000_000} {
 		b.Run(fmt.Sprint(marked), func(b *testing.B) {
-			m, records := newMarks(), make([]*recantpb.Record, 1<<16)
+			m, records := new(Marks), make([]*recantpb.Record, 1<<16)
 			for i := range marked {
-				m.set("rb", 1, filedOpen, fmt.Sprint("policy/", i))
+				m.Set("rb", 1, FiledOpen, fmt.Sprint("policy/", i))
 			}
 			for i := range records {
 				records[i] = &recantpb.Record{Key: fmt.Sprint("claim/", i)}
 			}
 			for i := 0; b.Loop(); i = (i + 1) % len(records) {
-				m.annotate(records[i : i+1])
+				m.Annotate(records[i : i+1])
 			}
 		})
 	}

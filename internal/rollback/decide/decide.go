@@ -1,10 +1,14 @@
-package rollback
+// Package decide is one group's part in a rollback: it gives each of the group's targeted keys its
+// outcome, and writes the reverts. A chunk's reverts, outcomes and cursor commit together, so
+// repeating one after any crash does nothing.
+package decide
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -12,24 +16,54 @@ import (
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// chunkKeys keeps the group's write lock for about a millisecond.
-	chunkKeys = 200
 	// chunkCandidates moves the cursor on even through a stretch of history with no new key to decide.
 	chunkCandidates = 50_000
 	// lockedSteps is how many racing changes a chunk's first attempt will read under the lock.
 	lockedSteps = 256
 )
 
-var (
-	errSuperseded = errors.New("another call has decided this chunk")
-	errOutrun     = errors.New("too many racing changes to judge under the lock")
-)
+var errOutrun = errors.New("too many racing changes to judge under the lock")
+
+// Group is what a group's leader keeps between calls, for one term. The zero Group is ready for use.
+type Group struct {
+	filters sync.Map // a pass's rows' prefix to its *keyFilter
+}
+
+// Work goes on from a stored tally for about a spell, or until the pass is done, and returns the
+// new one. The replica must have reached the cut, and holds says which keys are its own.
+func (g *Group) Work(ctx context.Context, job *budget.Job, r *replica.Replica, holds func(key string) bool, req *pb.DecideRequest, tally *pb.Tally, spell time.Duration) (*pb.Tally, error) {
+	w := &worker{
+		replica: r, req: req, set: target.NewSet(req.GetTargets().GetSelect(), hlc.Timestamp(req.GetTargets().GetCut())), job: job,
+		tally: tally, first: hlc.Timestamp(tally.GetFirst()), keys: map[string]bool{},
+	}
+	defer job.Pause()
+	var err error
+	if w.met, err = g.takeFilter(ctx, job, r.Store(), req.GetPass(), tally); err != nil {
+		return nil, err
+	}
+	err = w.run(ctx, w.set.Candidates(ctx, job, r.Store(), holds, hlc.Timestamp(tally.GetCursor())), spell)
+	if err == nil && !w.tally.GetDone() {
+		g.keepFilter(req.GetPass(), w.met, w.tally)
+	}
+	if !errors.Is(err, table.ErrSuperseded) {
+		return w.tally, err
+	}
+	// The other call's chunk may still be in flight. Until it is applied, each new call would repeat this one.
+	if err := r.Update(ctx, replica.Bulk, func(*store.Writer) error { return nil }); err != nil {
+		return nil, err
+	}
+	return table.ReadTally(r.Store(), req.GetPass())
+}
+
+// Forget frees what is kept for a pass that has been stopped.
+func (g *Group) Forget(p *pb.Pass) { g.filters.Delete(table.PassRows(p)) }
 
 // worker decides one group's keys, on its leader, for the length of one call. It judges a key when
 // it meets the key's first target.
@@ -48,47 +82,7 @@ type worker struct {
 	targets uint64
 }
 
-// handleDecide works for a short while, and replies with the group's progress.
-func (s *Rollbacks) handleDecide(ctx context.Context, r *replica.Replica, req *pb.DecideRequest) (*pb.Tally, error) {
-	tally, err := readTally(r.Store(), req.GetPass())
-	if err != nil || tally.GetDone() {
-		return tally, err
-	}
-	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetTargets().GetCut())); err != nil {
-		return nil, err
-	}
-	w := &worker{
-		replica: r, req: req, set: targetSet(req.GetTargets()), job: s.budget.Start(budget.Rollback, req.GetPass().GetId()),
-		tally: tally, first: hlc.Timestamp(tally.GetFirst()), keys: map[string]bool{},
-	}
-	defer w.job.Pause()
-	h, err := s.homeOf(r)
-	if err != nil {
-		return nil, err
-	}
-	if w.met, err = h.takeFilter(ctx, w.job, req.GetPass(), tally); err != nil {
-		return nil, err
-	}
-	s.decidedAt.Store(time.Now().UnixNano())
-	err = w.run(ctx, w.set.Candidates(ctx, w.job, r.Store(), s.heldBy(r), hlc.Timestamp(tally.GetCursor())))
-	if err == nil && !w.tally.GetDone() {
-		h.keepFilter(req.GetPass(), w.met, w.tally)
-	}
-	if !errors.Is(err, errSuperseded) {
-		return w.tally, err
-	}
-	// The other call's chunk may still be in flight. Until it is applied, each new call would repeat this one.
-	if err := r.Update(ctx, replica.Bulk, func(*store.Writer) error { return nil }); err != nil {
-		return nil, err
-	}
-	return readTally(r.Store(), req.GetPass())
-}
-
-func (s *Rollbacks) heldBy(r *replica.Replica) func(key string) bool {
-	return func(key string) bool { return s.rt.Layout().GroupOf(key) == r.ID() }
-}
-
-func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, error]) error {
+func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, error], spell time.Duration) error {
 	began, looked := time.Now(), 0
 	for c, err := range candidates {
 		if err != nil {
@@ -97,11 +91,11 @@ func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, e
 		if err := w.gather(ctx, c); err != nil {
 			return err
 		}
-		if looked++; len(w.cases) < chunkKeys && looked < chunkCandidates {
+		if looked++; len(w.cases) < table.ChunkKeys && looked < chunkCandidates {
 			continue
 		}
 		looked = 0
-		if err := w.commit(ctx, c.Version, false); err != nil || time.Since(began) > callWork {
+		if err := w.commit(ctx, c.Version, false); err != nil || time.Since(began) > spell {
 			return err
 		}
 	}
@@ -193,12 +187,12 @@ func (w *worker) prejudge(ctx context.Context) error {
 
 // recheck returns the stored tally if the chunk is still wanted and still the next one.
 func (w *worker) recheck(sw *store.Writer) (*pb.Tally, error) {
-	if err := passFence(sw, w.req.GetPass().GetId(), hlc.Timestamp(w.req.GetOrder())); err != nil {
+	if err := table.PassFence(sw, w.req.GetPass().GetId(), hlc.Timestamp(w.req.GetOrder())); err != nil {
 		return nil, err
 	}
-	stored, err := readTally(sw, w.req.GetPass())
+	stored, err := table.ReadTally(sw, w.req.GetPass())
 	if err == nil && (stored.GetDone() || stored.GetCursor() != w.tally.GetCursor()) {
-		err = errSuperseded
+		err = table.ErrSuperseded
 	}
 	return stored, err
 }
@@ -241,10 +235,10 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 	}
 	stamp := sw.Tick()
 	tally.DecidedAt = uint64(stamp)
-	if err := setMessage(sw, decisionRows(pass)+stamp.String(), decisions); err != nil {
+	if err := table.SetMessage(sw, table.DecisionRows(pass)+stamp.String(), decisions); err != nil {
 		return err
 	}
-	return setMessage(sw, tallyRow(pass), tally)
+	return table.SetMessage(sw, table.TallyRow(pass), tally)
 }
 
 func (w *worker) revert(sw *store.Writer, key string, restores hlc.Timestamp) error {
@@ -255,26 +249,4 @@ func (w *worker) revert(sw *store.Writer, key string, restores hlc.Timestamp) er
 		Key: key, Op: change.Revert, Restores: restores, Rollback: w.req.GetPass().GetId(),
 		Actor: w.req.GetAuthor().GetActor(), Via: w.req.GetAuthor().GetVia(), Reason: w.req.GetReason(),
 	}, store.Content{})
-}
-
-// setMessage writes a row, unless the message is empty.
-func setMessage(sw *store.Writer, row string, m interface{ MarshalVT() ([]byte, error) }) error {
-	value, err := m.MarshalVT()
-	if len(value) > 0 {
-		sw.SetRow(store.Rollbacks, row, value)
-	}
-	return err
-}
-
-func (s *Rollbacks) handleTally(ctx context.Context, r *replica.Replica, req *pb.TallyRequest) (*pb.Tally, error) {
-	if _, err := r.Confirm(ctx); err != nil {
-		return nil, err
-	}
-	if h, err := s.homeOf(r); err == nil && req.GetFence() != 0 {
-		h.filters.Delete(passRows(req.GetPass()))
-	}
-	if err := obey(ctx, r, fenceRow(req.GetPass().GetId()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
-		return nil, err
-	}
-	return readTally(r.Store(), req.GetPass())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -177,27 +178,27 @@ func kindOf(c *change.Change, set *target.Set, cut hlc.Timestamp, id string) tra
 
 // readDecisions returns a group's decisions from the start of r up to through, which is the end of
 // r unless they pass maxBytes.
-func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (decisions []decision, through hlc.Timestamp, err error) {
-	for d, err := range decisionsAfter(g, p, r.After) {
-		if err != nil || d.stamp > r.UpTo {
+func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (decisions []decide.Decision, through hlc.Timestamp, err error) {
+	for d, err := range decide.DecisionsAfter(g, p, r.After) {
+		if err != nil || d.Stamp > r.UpTo {
 			return decisions, r.UpTo, err
 		}
-		maxBytes -= d.keys.SizeVT()
+		maxBytes -= d.Keys.SizeVT()
 		if !p.GetDry() {
-			d.keys.Reverted = nil // the reverts speak for themselves
+			d.Keys.Reverted = nil // the reverts speak for themselves
 		}
 		if decisions = append(decisions, d); maxBytes <= 0 {
-			return decisions, d.stamp, nil
+			return decisions, d.Stamp, nil
 		}
 	}
 	return decisions, r.UpTo, nil
 }
 
 // encodeDecisions adds those at or below upTo, and returns the rest.
-func encodeDecisions(events *trace.Encoder, decisions []decision, upTo hlc.Timestamp) []decision {
-	for ; len(decisions) > 0 && decisions[0].stamp <= upTo; decisions = decisions[1:] {
-		for kind, key := range decisions[0].all() {
-			events.Add(kind, &change.Change{Key: key, Version: decisions[0].stamp})
+func encodeDecisions(events *trace.Encoder, decisions []decide.Decision, upTo hlc.Timestamp) []decide.Decision {
+	for ; len(decisions) > 0 && decisions[0].Stamp <= upTo; decisions = decisions[1:] {
+		for kind, key := range decisions[0].All() {
+			events.Add(kind, &change.Change{Key: key, Version: decisions[0].Stamp})
 		}
 	}
 	return decisions

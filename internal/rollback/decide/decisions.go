@@ -1,4 +1,4 @@
-package rollback
+package decide
 
 import (
 	"cmp"
@@ -9,30 +9,23 @@ import (
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// decision is one chunk's outcomes. A group stores one row for each chunk and none for each key;
+// Decision is one chunk's outcomes. A group stores one row for each chunk and none for each key;
 // the trace puts the outcomes in key order.
-type decision struct {
-	stamp hlc.Timestamp
-	keys  *pb.Decisions
+type Decision struct {
+	Stamp hlc.Timestamp
+	Keys  *pb.Decisions
 }
 
-var outcomeOf = map[trace.Kind]recantpb.Outcome{
-	trace.Conflict:      recantpb.Outcome_OUTCOME_CONFLICT,
-	trace.Overtaken:     recantpb.Outcome_OUTCOME_CONFLICT,
-	trace.Revertible:    recantpb.Outcome_OUTCOME_REVERTED,
-	trace.AlreadyUndone: recantpb.Outcome_OUTCOME_ALREADY_UNDONE,
-}
-
-// all yields each key, after the event that tells its outcome.
-func (d decision) all() iter.Seq2[trace.Kind, string] {
+// All yields each key, after the event that tells its outcome.
+func (d Decision) All() iter.Seq2[trace.Kind, string] {
 	lists := [...][]string{
-		trace.Conflict: d.keys.GetEdited(), trace.Overtaken: d.keys.GetOvertaken(),
-		trace.Revertible: d.keys.GetReverted(), trace.AlreadyUndone: d.keys.GetAlreadyUndone(),
+		trace.Conflict: d.Keys.GetEdited(), trace.Overtaken: d.Keys.GetOvertaken(),
+		trace.Revertible: d.Keys.GetReverted(), trace.AlreadyUndone: d.Keys.GetAlreadyUndone(),
 	}
 	return func(yield func(trace.Kind, string) bool) {
 		for kind, keys := range lists {
@@ -45,16 +38,16 @@ func (d decision) all() iter.Seq2[trace.Kind, string] {
 	}
 }
 
-// decisionsAfter yields a group's decisions above a stamp, ascending.
-func decisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[decision, error] {
-	prefix := decisionRows(p)
-	return func(yield func(decision, error) bool) {
+// DecisionsAfter yields a group's decisions above a stamp, ascending.
+func DecisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[Decision, error] {
+	prefix := table.DecisionRows(p)
+	return func(yield func(Decision, error) bool) {
 		for row, err := range g.Rows(store.Rollbacks, prefix, prefix+(after+1).String()) {
-			d := decision{keys: &pb.Decisions{}}
+			d := Decision{Keys: &pb.Decisions{}}
 			if err == nil {
-				d.stamp, err = hlc.Parse(row.Key[len(prefix):])
+				d.Stamp, err = hlc.Parse(row.Key[len(prefix):])
 			}
-			if !yield(d, cmp.Or(err, d.keys.UnmarshalVT(row.Value))) {
+			if !yield(d, cmp.Or(err, d.Keys.UnmarshalVT(row.Value))) {
 				return
 			}
 		}
@@ -80,23 +73,23 @@ func (f *keyFilter) add(key string) bool {
 }
 
 // takeFilter returns a filter, for the caller alone, that has every key which the tally counts.
-func (h *home) takeFilter(ctx context.Context, job *budget.Job, p *pb.Pass, tally *pb.Tally) (*keyFilter, error) {
-	if kept, ok := h.filters.LoadAndDelete(passRows(p)); ok && kept.(*keyFilter).cursor == tally.GetCursor() {
+func (g *Group) takeFilter(ctx context.Context, job *budget.Job, rows *store.Group, p *pb.Pass, tally *pb.Tally) (*keyFilter, error) {
+	if kept, ok := g.filters.LoadAndDelete(table.PassRows(p)); ok && kept.(*keyFilter).cursor == tally.GetCursor() {
 		return kept.(*keyFilter), nil
 	}
 	f := &keyFilter{seed: maphash.MakeSeed()}
-	for d, err := range decisionsAfter(h.replica.Store(), p, 0) {
+	for d, err := range DecisionsAfter(rows, p, 0) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err
 		}
-		for _, key := range d.all() {
+		for _, key := range d.All() {
 			f.add(key)
 		}
 	}
 	return f, nil
 }
 
-func (h *home) keepFilter(p *pb.Pass, f *keyFilter, tally *pb.Tally) {
+func (g *Group) keepFilter(p *pb.Pass, f *keyFilter, tally *pb.Tally) {
 	f.cursor = tally.GetCursor()
-	h.filters.Store(passRows(p), f)
+	g.filters.Store(table.PassRows(p), f)
 }

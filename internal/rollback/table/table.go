@@ -1,0 +1,183 @@
+// Package table is what rollbacks keep in store.Rollbacks: the names of the rows, which are stored,
+// the fence by which a group stops work, and ranges of rows for a trace.
+package table
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// PassRows begins all the rows of a pass.
+func PassRows(p *pb.Pass) string {
+	if p.GetDry() {
+		return p.GetId() + "/p"
+	}
+	return p.GetId() + "/r"
+}
+
+// TallyRow holds a pb.Tally, in each group with targets.
+func TallyRow(p *pb.Pass) string { return PassRows(p) + "t" }
+
+// DecisionRows holds pb.Decisions, by stamp.
+func DecisionRows(p *pb.Pass) string { return PassRows(p) + "d" }
+
+// TraceRows begins the trace's own rows, in the rollback's home.
+func TraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
+
+// FiledRow holds, in the rollback's home, the moment up to which all the dockets can be read.
+func FiledRow(p *pb.Pass) string { return PassRows(p) + "f" }
+
+// DocketRows begins a group's copy of the trace's rows, for those of its keys that have been listed.
+func DocketRows(p *pb.Pass) string { return PassRows(p) + "c" }
+
+// DocketIndex holds, by rollback, the moment of the last delivery to its real docket.
+const DocketIndex = "docket/"
+
+// SettledRow holds a resolution's pb.Settled, in each group.
+func SettledRow(job string) string { return job + "/t" }
+
+// SkipRows holds each chunk's pb.Skips, by the last key in them.
+func SkipRows(job string) string { return job + "/s" }
+
+// FenceRow holds the newest version of a rollback's or a resolution's record that the group has acted on.
+func FenceRow(id string) string { return id + "/f" }
+
+// SuspensionRow holds the version of the suspension's record that the group last obeyed.
+func SuspensionRow(actor string) string { return "suspension/" + actor }
+
+// Reader is a store.Group or a store.Writer.
+type Reader interface {
+	Row(t store.Table, key string) ([]byte, error)
+}
+
+// ReadTally returns an empty tally if the pass has not begun.
+func ReadTally(rows Reader, p *pb.Pass) (*pb.Tally, error) {
+	value, err := rows.Row(store.Rollbacks, TallyRow(p))
+	if err != nil {
+		return nil, err
+	}
+	tally := &pb.Tally{}
+	return tally, tally.UnmarshalVT(value)
+}
+
+// SetMessage writes a row, unless the message is empty.
+func SetMessage(sw *store.Writer, row string, m interface{ MarshalVT() ([]byte, error) }) error {
+	value, err := m.MarshalVT()
+	if len(value) > 0 {
+		sw.SetRow(store.Rollbacks, row, value)
+	}
+	return err
+}
+
+// ReadVersion returns zero if there is no such row.
+func ReadVersion(rows Reader, row string) (hlc.Timestamp, error) {
+	value, err := rows.Row(store.Rollbacks, row)
+	if value == nil {
+		return 0, err
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(value)), nil
+}
+
+// Obey makes a group follow an order that a version of a system record gave, unless it has followed
+// that version or a newer one: messages can be late or repeated. row remembers the version.
+func Obey(ctx context.Context, r *replica.Replica, row string, order hlc.Timestamp, also func(*store.Writer)) error {
+	if obeyed, err := ReadVersion(r.Store(), row); err != nil || obeyed >= order {
+		return err
+	}
+	return r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+		if obeyed, err := ReadVersion(w, row); err != nil || obeyed >= order {
+			return err
+		}
+		noteOrder(w, row, order)
+		also(w)
+		return nil
+	})
+}
+
+// ChunkKeys keeps the group's write lock for about a millisecond.
+const ChunkKeys = 200
+
+// ErrSuperseded says that a cursor had moved on by the time that a chunk was to be written.
+var ErrSuperseded = errors.New("another call has written this chunk")
+
+var errFenced = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the rollback has been paused or cancelled")
+
+// PassFence refuses work that a newer order has overtaken, and otherwise puts what follows in the
+// fragment above the order. Writing the row each time keeps it in memory, so that the next chunk
+// does not search the disk for it under the write lock.
+func PassFence(w *store.Writer, id string, order hlc.Timestamp) error {
+	if fence, err := ReadVersion(w, FenceRow(id)); err != nil || fence > order {
+		return cmp.Or[error](err, errFenced)
+	}
+	noteOrder(w, FenceRow(id), order)
+	return nil
+}
+
+func noteOrder(w *store.Writer, row string, order hlc.Timestamp) {
+	w.Raise(order)
+	w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(order)))
+}
+
+// Space is the rows under one prefix, as a trace.Rows.
+type Space struct {
+	replica *replica.Replica
+	prefix  string
+}
+
+// SpaceOf returns the rows under a prefix.
+func SpaceOf(r *replica.Replica, prefix string) Space { return Space{r, prefix} }
+
+// Scan implements trace.Rows.
+func (s Space) Scan(prefix, from string) iter.Seq2[store.Row, error] {
+	return func(yield func(store.Row, error) bool) {
+		for row, err := range s.replica.Store().Rows(store.Rollbacks, s.prefix+prefix, s.prefix+from) {
+			if err == nil {
+				row.Key = row.Key[len(s.prefix):]
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// A fragment of 1,024 rows or 128 KiB holds the group's write lock for well under a millisecond.
+const (
+	rowsPerFragment   = 1024
+	fragmentRowBytes  = 128 << 10
+	fragmentsInFlight = 4
+)
+
+// Save implements trace.Rows.
+func (s Space) Save(ctx context.Context, rows []store.Row) error {
+	updates, ctx := errgroup.WithContext(ctx)
+	updates.SetLimit(fragmentsInFlight)
+	for len(rows) > 0 {
+		n := 0
+		for size := 0; n < min(len(rows), rowsPerFragment) && size < fragmentRowBytes; n++ {
+			size += len(rows[n].Key) + len(rows[n].Value)
+		}
+		chunk := rows[:n]
+		rows = rows[n:]
+		updates.Go(func() error {
+			return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+				for _, row := range chunk {
+					w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
+				}
+				return nil
+			})
+		})
+	}
+	return updates.Wait()
+}

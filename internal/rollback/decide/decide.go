@@ -49,6 +49,9 @@ func (g *Group) Work(ctx context.Context, job *budget.Job, r *replica.Replica, h
 		return nil, err
 	}
 	err = w.run(ctx, w.set.Candidates(ctx, job, r.Store(), holds, hlc.Timestamp(tally.GetCursor())), spell)
+	if err == nil {
+		err = w.land(ctx)
+	}
 	if err == nil && !w.tally.GetDone() {
 		g.keepFilter(req.GetPass(), w.met, w.tally)
 	}
@@ -73,9 +76,11 @@ type worker struct {
 	set     *target.Set
 	job     *budget.Job
 
-	tally *pb.Tally     // as stored
-	first hlc.Timestamp // the group's oldest target, once met
-	met   *keyFilter    // every key with a target at or below the cursor, or in the chunk
+	// inFlight is the last chunk, which commits while the next is gathered. tally is as it will leave it.
+	inFlight *replica.Proposal
+	tally    *pb.Tally
+	first    hlc.Timestamp // the group's oldest target, once met
+	met      *keyFilter    // every key with a target at or below the cursor, or in the chunk
 	// The chunk being gathered:
 	cases   []*target.Case
 	keys    map[string]bool
@@ -140,9 +145,11 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 		if err := w.prejudge(ctx); err != nil {
 			return err
 		}
-		w.job.Pause()
+		if err := w.land(ctx); err != nil {
+			return err
+		}
 		var next *pb.Tally
-		err := w.replica.Update(ctx, replica.Bulk, func(sw *store.Writer) (err error) {
+		proposal, err := w.replica.Propose(ctx, replica.Bulk, func(sw *store.Writer) (err error) {
 			if next, err = w.recheck(sw); err != nil {
 				return err
 			}
@@ -151,13 +158,21 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 			return w.write(sw, next, steps)
 		})
 		if err == nil {
-			w.tally, w.cases, w.targets = next, w.cases[:0], 0
+			w.inFlight, w.tally, w.cases, w.targets = proposal, next, w.cases[:0], 0
 			clear(w.keys)
 		}
 		if !errors.Is(err, errOutrun) {
 			return err
 		}
 	}
+}
+
+// land ends the job's slice, and waits for the chunk in flight.
+func (w *worker) land(ctx context.Context) error {
+	if w.job.Pause(); w.inFlight == nil {
+		return nil
+	}
+	return w.inFlight.Wait(ctx)
 }
 
 // prejudge brings each case up to the key's applied head.

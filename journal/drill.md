@@ -97,3 +97,6 @@ The price is that no change reads another part's record, so causality between tw
 With 3 million bad records among 100 million, arithmetic said that the staff's quota would take five minutes to fill, and that in a quarter of sixteen parts no
 job's cursor would start among the bad records. So the mix is steered to meet bad records as often as it does in `standard`, where the steering is nil. A steered
 job takes one turn there and goes back. Moving its cursor for good would have gathered the jobs on 4% of the records, and flattered the cache.
+
+To see that a wrong answer reaches the report from any part, I ran three parts on two servers broken on purpose. One skipped the reverts of part 3's keys
+that end in 77: part 3 found 24 missed reverts. The other left such keys of part 2 out of unfiltered audits, which only part 1's export asks for: part 2 found 12 lost writes.

@@ -20,6 +20,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
 | **Audit and undo** | |
+| [audit-pages](audit-pages.md) | The cost of an exported row, and fetching pages ahead |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [tracing](tracing.md) | Finding what was built on a bad value |

@@ -51,11 +51,32 @@ but go stale with each edit. Neither was tried.
 The first version also read a hot key's whole line for each page of its detail. Now only the first page
 does, and only 200,000 changes of it.
 
+## At the peak
+
+Those figures were for small records beside light traffic. In the standard drill at 60,000 changes a second, 67,000 conflicts took
+15.4 s and 135 µs each, which would be over two minutes for 600,000. Two thirds had changed by the time that their turn came.
+
+| Step, one run each | Seconds | CPU for a conflict |
+| --- | --- | --- |
+| Before | 15.4 | 135 µs |
+| Look at the head first; compare equal members instead of scanning both; one row for a chunk's skips; packed dockets | 6.0 | 54 µs |
+| Decode a copy once for the versions that share it; 293,000 conflicts on overloaded cores, 57% changed | 29 | 33 µs |
+
+The first step feeds on itself, as a quicker job meets fewer changed keys, and so has more to read. The last row's time says
+only that the machine was busy.
+
+A delivery of over 8,192 rows is now a pack in each docket, made by the group that receives it. Unlike the trace's packs, it is
+listed from its first block. Otherwise a leader elected in mid-delivery would not find the conflicts that its predecessor had marked.
+
 ## The mark on reads
 
 Only reasoned about: a bit in the stored record would mean that a flag writes to a key, and a row look-up
-would tax every read. Instead the leader holds a map of key hashes. With nothing open a read pays 21 ns;
-with a million marks in one group, far more than a group's share, 0.4 µs.
+would tax every read. Instead the leader holds key hashes.
+
+At first it held a map for each rollback, and a read looked in all of them. After the drill's third undo that was 1.5 s of
+77, nearly all cache misses. One map now gives the number of a key's list of rollbacks, behind a filter of one or two bytes a key.
+It took 0.4 s of 96 while the three undos ran, against 0.5 of 99 before; the gain is in not growing with each rollback.
+A read of a marked key still pays its cache miss.
 
 The price is staleness, and no mark on reads that followers serve. One race needed care: a resolve brings
 the trace up to date, which starts a delivery that still says "open". So a resolve leaves a dated

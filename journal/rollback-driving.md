@@ -71,6 +71,30 @@ At 3 million, the largest cost left in deciding is looking up heads that are not
 target. Answering the judge from links instead of change records was not tried: a link does not say
 whether its change is a revert or a target.
 
+## Under the drill
+
+A profile of the standard drill's three undos, 830,000 targets in all, had 4.7 s in deciding, 1.8 in pulls and 2.3 in the sweep
+and its saves. Applying the reverts on three replicas comes on top. No chunk explained the staff's stalls: the longest hold of a
+write lock by a chunk was 23 ms against 31 for a job's batch in the same seconds, and those were threads that had lost their core.
+The stalls were the collector and page faults ([main-job](main-job.md)). What we changed here:
+
+| Change | Why | Result |
+| --- | --- | --- |
+| Each chunk rewrites its fence | The row did not exist, so each chunk searched Pebble for it under the lock | 0.29 s of the 1.83 under the lock, gone from the profile |
+| A chunk's heads go through one iterator | With 3 million targets and a small cache, heads were 23 of the 32 s of deciding | Pebble's part fell from 15.6 s to 7.3; the run was no shorter, on a busier machine |
+| A chunk is gathered while the last commits | 3 million targets in 6 groups are 2,500 commits in a row | Reasoned; not measured alone |
+| Real reverts left out of the decisions row | They repeat history | Taken back: the preview of a started rollback reads them |
+
+The budget is charged for gathering, but not for the work under the lock or for applying it, which together are larger. So an
+undo at its floor takes more of the cores than the floor says.
+
+## A repeated write to a rollback's record
+
+These writes are conditional, and are repeated when a reply is lost. We asked whether a late first attempt needs a fence, as an
+edit's does. It does not: once any attempt has been judged, the record has left the version to be replaced for good. The harm was the
+other way round. A repeat that met its own first attempt reported a race, so its caller read the record again and could pause a
+rollback that somebody had since resumed. The change now carries the call's number, and the repeat returns the first result.
+
 ## A test that was wrong
 
 The crash tests first caught a rollback half done by resuming it for 5 ms at a time. A pause throws

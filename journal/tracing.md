@@ -108,6 +108,16 @@ a Bloom filter.
 In the first, half the time was cache misses in the look-up and a quarter was copying slices. The aim
 of 5 million was not reached.
 
+Doubling that table touched about five times the memory that its slots needed, and on our virtual machines the first
+touch of a page can take 18 µs. Slots now lie in pages that never move, behind an index of five bytes an entry. The
+benchmark allocates 59 MB against 97. It first ran slower, 3.4 to 3.6 million changes a second against 3.8 to 4.5, because a key
+now costs two cache misses. With both loaded ahead, it is level: 4.0 to 4.1 against 3.7 to 4.0, on a busy machine.
+
+Growing the table and sorting a backlog also ran outside the budget, for as long as they took. Both now take their steps.
+
+Varints are a quarter of the sweep and a third of a pull. Decoding one from a whole word, with no loop, gained nothing
+that showed through the noise, and was dropped.
+
 ## The driver's budget was the bottleneck
 
 The first standard drill, at 40,000 changes a second on saturated cores, took 15, 13 and 42 s for its

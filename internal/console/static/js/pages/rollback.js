@@ -75,7 +75,7 @@ function controls({ id, state, counts }, update) {
 function overview(rollback) {
   const { id, state, counts } = rollback;
   const plan = state.startsWith('plan');
-  // Until a targeted key is decided, the API counts it as derived if it has a flagged change.
+  // The trace is behind until the end, and while paused it counts undecided keys as derived.
   const midway = ['planning', 'running', 'paused'].includes(state);
   return [
     counts.after_cut > 0 && h('div.notice', { 'data-tone': 'warn' }, h('div',

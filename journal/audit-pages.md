@@ -1,0 +1,42 @@
+# The cost of an audit's page
+
+## The problem
+
+In the standard drill the export has to give a tenth of the change rate from what the budget leaves it. It gave 6,800 rows
+a second at 60,000 changes, at about 30 µs of CPU a row. One job's 3 million changes must also come out in 60 s.
+
+## Versions first, then values
+
+The merge asked each group for a quarter more than its share, and for twice as much again when one ran dry. A job writes
+its batches in bursts, so that happened often. By our estimate from the bytes allocated, half as many rows again were built as were
+returned. With thousands of groups it would be two rows from each, whatever the page.
+
+| Option | Result |
+| --- | --- |
+| Keep the surplus for the next page | Not built. The next page may come to another node, and nodes keep nothing for a cursor |
+| Return short pages | Not built. The API promises full ones |
+| Merge versions and keys, then read the chosen values | 13,600 and 9,500 rows a second in two runs, at about 14 µs a row in the first |
+
+It costs a second round. In the drill, a first page spent 1 to 4 ms there on average, of 7 to 18 ms in all. The rest is
+fixing the cut (5 ms), waiting for a replica to reach it (3 ms) and finding the matches. The p99 was 87 ms before, and 63 and 53 after.
+
+Two smaller changes went in with it, so their shares are unknown. A quarter of a row's cost was copying its block of whole
+values into a cache that would never be asked for it again; those reads now pass the cache by. And exports shared one
+average with small pages in deciding when to ask a second replica, so they were often read twice.
+
+What is left is flat: decompressing the copy (4 µs), reading it, and copying the value on its way out.
+
+## Several pages at once
+
+An idle cluster gave 41,000 rows a second, using little more than one core of six: finding, reading, sending and decoding
+took turns. Three ways to overlap them:
+
+- The client cuts the time into windows. It needs no change to the API, but has to guess a density, and a wrong guess either
+  wastes pages or makes one window of the whole job. Only reasoned about.
+- A node prepares the next page. The client would have to come back to it. Only reasoned about.
+- A page says where the next sixteen begin. Those matches are found twice, which is cheap now that finding reads no values.
+
+With the third and four pages in flight, the benchmark gave 83,000 rows a second. The first figure was taken on shared cores and the
+second on six of its own, so the gain is less certain than it looks. A signed export still goes page by page, since each cursor carries the digest so far.
+
+The goal of 3 million rows in 10 s is a gigabyte a second through one client, and was not reached.

@@ -101,7 +101,8 @@ type Job struct {
 	key     accountKey
 	account *account
 	granted chan struct{}
-	began   time.Time // zero between slices
+	began   time.Time   // zero between slices
+	usage   threadUsage // when the slice began
 	steps   uint
 	yielded time.Duration // into the slice
 }
@@ -133,7 +134,7 @@ func (j *Job) Step(ctx context.Context) error {
 	select {
 	case <-j.granted:
 		runtime.Gosched() // whatever became runnable during the last slice goes first
-		j.began, j.yielded = time.Now(), 0
+		j.began, j.yielded, j.usage = time.Now(), 0, readThreadUsage()
 		return nil
 	case <-ctx.Done():
 		j.budget.withdraw(j)
@@ -146,7 +147,7 @@ func (j *Job) Pause() {
 	if j.began.IsZero() {
 		return
 	}
-	used := min(time.Since(j.began), longestCharge)
+	used := min(readThreadUsage().charge(j.usage, time.Since(j.began)), longestCharge)
 	j.began = time.Time{}
 
 	b := j.budget

@@ -117,6 +117,10 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 	if err != nil {
 		return nil, err
 	}
+	heap, err := node.HeapLimit(len(c.Nodes), cache)
+	if err != nil {
+		return nil, err
+	}
 	args := []string{"node", "--dir", filepath.Join(c.Dir, name), fmt.Sprint("--cache=", cache)}
 	if cores > 0 {
 		args = append(args, fmt.Sprint("--cores=", (cores+len(c.Nodes)-1)/len(c.Nodes)))
@@ -125,6 +129,7 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 		args = append(args, "--clock-offset="+clockOffset.String())
 	}
 	cmd = exec.Command(binary, append(args, c.launch.NodeArgs...)...)
+	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // a later one wins
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return cmd, nil
 }

@@ -25,13 +25,20 @@ func DefaultCacheBytes(nodes int) (int64, error) {
 	return int64(min(memory/4/uint64(nodes), largestDefaultCache)), err
 }
 
+// HeapLimit returns the most that the heap should take beside a cache, on each of the nodes that share the memory.
+func HeapLimit(nodes int, cacheBytes int64) (int64, error) {
+	memory, err := memoryBytes()
+	own := int64(memory / uint64(nodes))
+	return max(own/8*7-cacheBytes, own/4), err
+}
+
 // tuneCollector lets garbage grow to about half the size of the caches, which lie outside the heap.
 // It has the collector work harder before the heap and the caches would fill the memory.
 func tuneCollector(cacheBytes int64) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(min(max(100*cacheBytes/2/typicalHeap, leastGCPercent), mostGCPercent)))
 	}
-	if memory, err := memoryBytes(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(int64(memory/8*7)-cacheBytes, int64(memory/4)))
+	if limit, err := HeapLimit(1, cacheBytes); err == nil && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limit)
 	}
 }

@@ -68,12 +68,11 @@ func send[Req, Resp any](ctx context.Context, c *caller, what string, m method[R
 	if opts.hasty {
 		timeout = hastyTimeout
 	}
-	bounded, cancel := context.WithTimeout(context.WithValue(ctx, headersKey{}, head), timeout)
-	defer cancel()
-
 	call := &history.Call{Node: c.door.node, Door: c.door.kind, After: head.after}
 	call.Future = opts.futureAsOf || opts.futureToken && c.door.client == nil
-	call.Begin = c.now()
+	call.Begin = c.now() // before the timeout starts, or a stall here would make giving up look like an early failure
+	bounded, cancel := context.WithTimeout(context.WithValue(ctx, headersKey{}, head), timeout)
+	defer cancel()
 	resp, err := m(c.door.api, bounded, req)
 	call.End = c.now()
 	if c.door.client != nil {

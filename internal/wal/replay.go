@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
@@ -57,6 +59,7 @@ func (l *Log) replay(groups map[cluster.GroupID]*Group) (next uint64, err error)
 		return 0, err
 	}
 	slices.Sort(names)
+	defer func() { l.buf = nil }()
 	next = 1
 	for _, name := range names {
 		digits, suffix, _ := strings.Cut(name, ".")
@@ -77,12 +80,23 @@ func (l *Log) replay(groups map[cluster.GroupID]*Group) (next uint64, err error)
 	return next, nil
 }
 
+// readWhole returns a file's bytes, which last until the next call.
+func (l *Log) readWhole(f vfs.File) ([]byte, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	l.buf = slices.Grow(l.buf[:0], int(info.Size()))[:info.Size()]
+	_, err = io.ReadFull(f, l.buf)
+	return l.buf, err
+}
+
 func (l *Log) replayFile(number uint64, groups map[cluster.GroupID]*Group) error {
 	f, err := l.FS.Open(l.path(number, logSuffix))
 	if err != nil {
 		return err
 	}
-	data, err := io.ReadAll(f)
+	data, err := l.readWhole(f)
 	// The last frames may have been written and not synced. From now on they count as durable.
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err

@@ -46,3 +46,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A power loss just after a start could leave Pebble's marker pointing to a manifest whose name was lost, and the node then wiped its store as damaged. Found by simulation seed 29865111. A manifest's name is now synced first. `store.TestACrashAtAnyWriteOfOpenLosesNothing`.
 - Counting a connection's waiting replies in its caller's share also counted those of cancelled calls, which are never sent, so large requests on it could be refused for good. Found by reading gRPC's source. `admit.TestRepliesThatAreNeverSentUseUpAShareOnlyForAWhile`.
 - A checkpoint's sort and Pebble's writing goroutine shared one pacer, which was a data race on the time of its last rest. Found by the race detector in the rollback tests. `kv.TestALayerIsSortedWhileAnotherIsWritten`, under `-race`.
+- After a doubling, groups went on moving under an even load: a new replica averaged its load up from zero, so the others looked hot. `control.TestNewLeadersDoNotMakeAnEvenLoadLookUneven`.

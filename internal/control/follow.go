@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -48,10 +50,10 @@ func (c *Control) Run(ctx context.Context) {
 }
 
 func (c *Control) sendPulses(ctx context.Context) {
-	var meters meters
+	meters := map[*replica.Replica]*meter{}
 	for ctx.Err() == nil {
 		layout, newer := c.host.View.Watch()
-		pulse := c.newPulse(layout, &meters)
+		pulse := c.newPulse(layout, meters)
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.
 			others := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == c.host.Self })
@@ -87,14 +89,17 @@ func (c *Control) rest(ctx context.Context, d time.Duration, newer <-chan struct
 	}
 }
 
-func (c *Control) newPulse(layout *cluster.Layout, meters *meters) *wire.Pulse {
+func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*meter) *wire.Pulse {
 	pulse := &wire.Pulse{Node: uint32(c.host.Self)}
 	_, pulse.DiskFull = c.host.DiskSpace()
-	for r, meter := range meters.read(c.host.Replicas()) {
+	before := maps.Clone(meters)
+	clear(meters)
+	for _, r := range c.host.Replicas() {
 		if r.Leader() != c.host.Self {
 			continue
 		}
-		led := &wire.LedGroup{Group: uint32(r.ID()), Load: meter.load}
+		meters[r] = cmp.Or(before[r], &meter{})
+		led := &wire.LedGroup{Group: uint32(r.ID()), Load: meters[r].load(r.Work())}
 		if _, moving := layout.Moves[r.ID()]; moving {
 			led.Members = r.Members()
 		}
@@ -103,29 +108,27 @@ func (c *Control) newPulse(layout *cluster.Layout, meters *meters) *wire.Pulse {
 	return pulse
 }
 
-// meters average the work of followers too, so that a new leader knows its group's load at once.
-type meters struct {
+// meter follows a group's work while this node leads it. Followers do not see the reads.
+type meter struct{ readings []reading }
+
+type reading struct {
 	at   time.Time
-	last map[*replica.Replica]meter
-}
-
-type meter struct {
 	work uint64
-	load float64
 }
 
-func (m *meters) read(replicas []*replica.Replica) map[*replica.Replica]meter {
-	elapsed, next := max(time.Since(m.at), time.Millisecond), map[*replica.Replica]meter{}
-	share := 1 - math.Exp(-float64(elapsed)/float64(loadMemory))
-	for _, r := range replicas {
-		now := meter{work: r.Work()}
-		if last, ok := m.last[r]; ok {
-			now.load = last.load + share*(float64(now.work-last.work)/elapsed.Seconds()-last.load)
-		}
-		next[r] = now
+// load notes the work so far, and returns its rate over the last loadMemory. Until it has seen that
+// long it returns NaN, as a rate over another span would make an even load look uneven.
+func (m *meter) load(work uint64) float64 {
+	now := time.Now()
+	m.readings = append(m.readings, reading{now, work})
+	for len(m.readings) > 1 && now.Sub(m.readings[1].at) >= loadMemory {
+		m.readings = m.readings[1:]
 	}
-	m.at, m.last = time.Now(), next
-	return next
+	first := m.readings[0]
+	if now.Sub(first.at) < loadMemory {
+		return math.NaN()
+	}
+	return float64(work-first.work) / now.Sub(first.at).Seconds()
 }
 
 // CatchUpWith takes another node's layout, if that answers and has a newer one.

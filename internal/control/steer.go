@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -94,7 +95,10 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 	}
 	loads := make([]float64, len(layout.Groups))
 	for g := range loads {
-		loads[g] = h.loads[cluster.GroupID(g)]
+		var heard bool
+		if loads[g], heard = h.loads[cluster.GroupID(g)]; !heard {
+			loads[g] = math.NaN()
+		}
 	}
 	facts.Weights = plan.Reweigh(weights, loads)
 	return facts

@@ -174,7 +174,7 @@ func (x *Pulse) GetLed() []*LedGroup {
 type LedGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Work a second, in bytes of log or their equal in reads.
+	// Work a second, in bytes of log or their equal in reads. NaN from a leader that is too new to know.
 	Load float64 `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
 	// The applied membership, while the group is moving.
 	Members       *Membership `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`

@@ -16,17 +16,17 @@ const (
 )
 
 // Reweigh returns the weights that follow from the last ones and each group's load. A group weighs
-// about its load over the mean, and at least one.
+// about its load over the mean, and at least one. One whose load is NaN, not known, keeps its weight.
 func Reweigh(last map[cluster.GroupID]int, loads []float64) map[cluster.GroupID]int {
-	mean := 0.0
-	for _, load := range loads {
-		mean += load / float64(len(loads))
+	mean, known := 0.0, slices.DeleteFunc(slices.Clone(loads), math.IsNaN)
+	for _, load := range known {
+		mean += load / float64(len(known))
 	}
 	weights := map[cluster.GroupID]int{}
 	for i, load := range loads {
 		g := cluster.GroupID(i)
 		weight := max(last[g], 1)
-		if ratio := min(load/max(mean, quietLoad), maxWeight); math.Abs(ratio-float64(weight)) > weightSlack {
+		if ratio := min(load/max(mean, quietLoad), maxWeight); !math.IsNaN(load) && math.Abs(ratio-float64(weight)) > weightSlack {
 			weight = int(math.Round(ratio))
 		}
 		if weight > 1 {

@@ -23,10 +23,11 @@ type examiner struct {
 	group   *store.Group
 	past    *store.Past
 	targets *target.Set
+	buffers *review.Buffers
 }
 
 func newExaminer(ctx context.Context, job *budget.Job, g *store.Group, targets *pb.Targets) examiner {
-	return examiner{ctx, job, g, g.Past(), targetSet(targets)}
+	return examiner{ctx, job, g, g.Past(), targetSet(targets), new(review.Buffers)}
 }
 
 func (e examiner) Change(version hlc.Timestamp) (*change.Change, error) {
@@ -36,11 +37,13 @@ func (e examiner) Change(version hlc.Timestamp) (*change.Change, error) {
 	return e.group.Change(version)
 }
 
-func (e examiner) Value(version hlc.Timestamp) ([]byte, error) {
+func (e examiner) Value(version hlc.Timestamp) ([]byte, error) { return e.ValueIn(nil, version) }
+
+func (e examiner) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
 	if err := e.job.Step(e.ctx); err != nil {
 		return nil, err
 	}
-	return e.past.Value(version)
+	return e.past.ValueIn(buf, version)
 }
 
 func (e examiner) changes(r store.Range) iter.Seq2[*change.Change, error] {
@@ -53,8 +56,9 @@ func (e examiner) changes(r store.Range) iter.Seq2[*change.Change, error] {
 	}
 }
 
+// examine returns findings whose values last until its next call.
 func (e examiner) examine(c review.Case) (*review.Findings, error) {
-	return review.Examine(e, e.targets.Contains, c)
+	return review.Examine(e, e.targets.Contains, c, e.buffers)
 }
 
 func caseOf(entry *pb.ConflictResponse, head hlc.Timestamp) review.Case {

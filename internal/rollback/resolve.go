@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -187,7 +188,7 @@ func (e examiner) plan(c review.Case, action recantpb.ResolveAction, value []byt
 		if err != nil {
 			return nil, "", err
 		}
-		current, value, r.source, noMerge = found.Current, found.Merged(), found.Base, found.NoMerge
+		current, value, r.source, noMerge = found.Current, bytes.Clone(found.Merged()), found.Base, found.NoMerge
 	} else if current, err = e.Value(c.Head); err != nil {
 		return nil, "", err
 	}

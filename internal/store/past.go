@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
@@ -25,9 +23,15 @@ func (g *Group) Past() *Past {
 }
 
 // Value is Group.Value.
-func (p *Past) Value(version hlc.Timestamp) ([]byte, error) {
+func (p *Past) Value(version hlc.Timestamp) ([]byte, error) { return p.ValueIn(nil, version) }
+
+// ValueIn is Value, but overwrites buf if that has room.
+func (p *Past) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
 	value, err := p.reader.valueOf(version)
-	return bytes.Clone(value), p.group.notice(err)
+	if value == nil {
+		return nil, p.group.notice(err)
+	}
+	return append(buf[:0], value...), nil
 }
 
 func (p *Past) head(key string) (hlc.Timestamp, error) { return p.group.head(key) }

@@ -18,8 +18,8 @@ import (
 // History is the store of the key's group.
 type History interface {
 	Change(version hlc.Timestamp) (*change.Change, error)
-	// Value returns bytes that the caller owns, or nil for an absent value and for version zero.
-	Value(version hlc.Timestamp) ([]byte, error)
+	// ValueIn returns nil for an absent value and for version zero. It may overwrite buf.
+	ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error)
 }
 
 // Case is what the trace knows of a conflict at one moment.
@@ -109,17 +109,21 @@ func (c Case) line(h History, isTarget func(*change.Change) bool) (links []link,
 	return links, version < onset, nil
 }
 
-// Examine reads a conflict's history from its onset.
-func Examine(h History, isTarget func(*change.Change) bool, c Case) (*Findings, error) {
+// Buffers hold one conflict's values after another's. Otherwise a bulk merge would make several times
+// the garbage that it writes, and the collector's cycles delay people. The zero Buffers is ready for use.
+type Buffers struct{ last, spare, base []byte }
+
+// Examine reads a conflict's history from its onset. The findings' values last until b is used again.
+func Examine(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) (*Findings, error) {
 	links, whole, err := c.line(h, isTarget)
 	if err != nil {
 		return nil, err
 	}
-	e := examiner{actors: set{}, fields: set{}, targetFields: set{}, objects: true, whole: whole}
+	e := examiner{actors: set{}, fields: set{}, targetFields: set{}, objects: true, whole: whole, buffers: b}
 	if !whole {
 		e.actors[Unread], e.fields[Unread], e.targetFields[Unread] = true, true, true
 	}
-	values := lastValue{history: h}
+	values := lastValue{history: h, buffers: b}
 	for _, l := range links {
 		before, beforeErr := values.at(l.prev)
 		after, afterErr := values.at(l.version)
@@ -144,12 +148,16 @@ type lastValue struct {
 	history History
 	version hlc.Timestamp
 	value   []byte
+	buffers *Buffers
 }
 
+// at returns a value that lasts through the next call.
 func (l *lastValue) at(version hlc.Timestamp) (_ []byte, err error) {
 	if version != l.version {
 		l.version = version
-		l.value, err = l.history.Value(version)
+		if l.value, err = l.history.ValueIn(l.buffers.spare, version); l.value != nil {
+			l.buffers.last, l.buffers.spare = l.value, l.buffers.last
+		}
 	}
 	return l.value, err
 }
@@ -161,6 +169,7 @@ func (s set) sorted() []string { return slices.Sorted(maps.Keys(s)) }
 type examiner struct {
 	actors, fields, targetFields set
 	whole                        bool
+	buffers                      *Buffers
 
 	// The rest is about the line from its oldest target on. While the conflict is open, every change
 	// in that stretch of an edited key is a target or is flagged.
@@ -174,7 +183,8 @@ func (e *examiner) take(l link, before, after []byte) {
 	names, paths := e.targetFields, &e.spoilt
 	if l.target {
 		if e.bad == 0 {
-			e.base, e.baseValue = l.prev, before
+			e.buffers.base = append(e.buffers.base[:0], before...) // if it is absent, no merge needs it
+			e.base, e.baseValue = l.prev, e.buffers.base
 		}
 		e.bad = l.version
 	} else {

@@ -20,14 +20,16 @@ func (line) Change(version hlc.Timestamp) (*change.Change, error) {
 	return &change.Change{Version: version, Prev: version - 1, Op: change.Patch, Actor: "clerk"}, nil
 }
 
-func (l line) Value(version hlc.Timestamp) ([]byte, error) { return []byte(l(version)), nil }
+func (l line) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
+	return append(buf[:0], l(version)...), nil
+}
 
 func (l line) examine(t *testing.T, head hlc.Timestamp) *review.Findings {
 	t.Helper()
 	found, err := review.Examine(l, func(c *change.Change) bool { return c.Version == 2 }, review.Case{
 		Conflict: &recantpb.Conflict{Kind: recantpb.ConflictKind_CONFLICT_KIND_EDITED, State: recantpb.ConflictState_CONFLICT_STATE_OPEN},
 		Head:     head, Onset: 2, Flagged: []store.Range{{After: 1, UpTo: head}},
-	})
+	}, new(review.Buffers))
 	if err != nil {
 		t.Fatal(err)
 	}

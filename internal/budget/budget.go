@@ -1,7 +1,7 @@
 // Package budget keeps background work from starving writes. Go has no goroutine priorities, so
 // audits, traces, reverts and copies run in slices of about a millisecond, and a node hands out
-// only so much slice time a second. That share shrinks when requests start to queue,
-// has a floor so that work finishes, and is divided fairly between classes and callers.
+// only so much slice time a second. Each class has a floor of its own, so that its work finishes. The
+// spare time beyond that shrinks when requests start to queue, and is divided fairly between classes and callers.
 package budget
 
 import (
@@ -19,16 +19,23 @@ type Class uint8
 const (
 	// Query is a small page that a person is waiting for.
 	Query Class = iota
+	// Rollback is the part of an undo that every group does.
 	Rollback
+	// Trace is the part that one node does for them all.
+	Trace
 	// Export is a large page of an audit or a scan.
 	Export
 	// Copy is a store on its way to a replica that cannot vote without it.
 	Copy
 	Upkeep
+	classCount
 )
 
-// weights are the classes' relative shares when all of them have work.
-var weights = [...]time.Duration{Query: 16, Rollback: 12, Export: 3, Copy: 12, Upkeep: 1}
+// floors are the parts of the node's cores that each class keeps under any pressure.
+var floors = [classCount]float64{Query: 0.08, Rollback: 0.11, Trace: 0.2, Export: 0.045, Copy: 0.15, Upkeep: 0.005}
+
+// weights are the classes' relative shares of the spare time.
+var weights = [classCount]time.Duration{Query: 16, Rollback: 12, Trace: 12, Export: 3, Copy: 12, Upkeep: 1}
 
 // largestQueryRows separates pages for people from pages for programs.
 const largestQueryRows = 200
@@ -45,10 +52,8 @@ const (
 	sliceLength = time.Millisecond
 	// longestCharge caps a slice's cost, so that a pause of the whole process leaves no long debt.
 	longestCharge = 5 * sliceLength
-	// burst is how much unused time the budget saves up.
-	burst = 10 * time.Millisecond
-	// queryCredit is the debt up to which a person's page need not wait. Other work then pays it off.
-	queryCredit = 100 * time.Millisecond
+	// A floor saves up unused time, as most work comes in bursts between calls to other nodes.
+	floorSaves, spareSaves = time.Second, 10 * time.Millisecond
 	// accountLife is how long a caller's past use counts against it once it is idle.
 	accountLife = time.Second
 )
@@ -59,9 +64,9 @@ type Budget struct {
 	bulk  bulkGate
 
 	mu       sync.Mutex
-	share    share
+	floors   [classCount]allowance
+	spare    spare
 	running  int
-	paidTo   time.Time // the time by which the share will have paid for all past slices
 	waiting  []*Job
 	wakeSet  bool
 	accounts map[accountKey]*account
@@ -82,17 +87,12 @@ type account struct {
 // New returns a budget of at most half the node's cores.
 func New(cores int) *Budget {
 	b := &Budget{slots: max(1, cores/2), accounts: map[accountKey]*account{}}
-	b.share.total, b.share.spare = float64(cores), mostSpare/2
-	b.share.adjust(false, 0)
+	for class, part := range floors {
+		b.floors[class] = allowance{cores: part * float64(cores), saves: floorSaves}
+	}
+	b.spare.total, b.spare.allowance = float64(cores), allowance{cores: float64(cores) * mostSpare / 2, saves: spareSaves}
 	b.bulk.slots, b.bulk.queues = cores, map[string]*bulkQueue{}
 	return b
-}
-
-// Cores returns the present allowance.
-func (b *Budget) Cores() float64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.share.cores
 }
 
 // Job is one goroutine's work under the budget.
@@ -100,6 +100,7 @@ type Job struct {
 	budget  *Budget
 	key     accountKey
 	account *account
+	payer   *allowance // of the present slice
 	granted chan struct{}
 	began   time.Time   // zero between slices
 	usage   threadUsage // when the slice began
@@ -156,10 +157,7 @@ func (j *Job) Pause() {
 	now := time.Now()
 	j.account.used += used / weights[j.key.class]
 	j.account.lastUsed = now
-	if oldest := now.Add(-burst); b.paidTo.Before(oldest) {
-		b.paidTo = oldest
-	}
-	b.paidTo = b.paidTo.Add(time.Duration(float64(used) / b.share.cores))
+	j.payer.charge(now, used)
 	b.running--
 	b.dispatch()
 }
@@ -190,18 +188,23 @@ func (b *Budget) withdraw(j *Job) {
 	b.dispatch()
 }
 
-// dispatch starts slices, least-served account first, while there are slots and no debt.
+// dispatch starts slices, least-served account first, while there are slots and time to pay for them.
 func (b *Budget) dispatch() {
 	for len(b.waiting) > 0 && b.running < b.slots {
 		var next *Job
-		debt := time.Until(b.paidTo)
+		now, soonest := time.Now(), adjustEvery
 		for _, j := range b.waiting {
-			if (debt <= 0 || j.key.class == Query && debt <= queryCredit) && (next == nil || j.account.used < next.account.used) {
+			if j.payer = &b.floors[j.key.class]; j.payer.debt(now) > max(0, b.spare.debt(now)) {
+				j.payer = &b.spare.allowance
+			}
+			if debt := j.payer.debt(now); debt > 0 {
+				soonest = min(soonest, debt)
+			} else if next == nil || j.account.used < next.account.used {
 				next = j
 			}
 		}
 		if next == nil {
-			b.wakeAfter(min(debt, queryCredit/4))
+			b.wakeAfter(soonest)
 			return
 		}
 		b.waiting = slices.DeleteFunc(b.waiting, func(j *Job) bool { return j == next })

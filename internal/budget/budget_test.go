@@ -30,9 +30,13 @@ func work(t *testing.T, b *Budget, keys ...accountKey) []time.Duration {
 	return worked
 }
 
+// fixed returns a budget with that much spare time, and next to no floors.
 func fixed(cores float64) *Budget {
 	b := New(2)
-	b.slots, b.share.cores, b.share.adjusting = 1, cores, true
+	b.slots, b.spare.cores, b.spare.adjusting = 1, cores, true
+	for class := range b.floors {
+		b.floors[class].cores = 1e-6
+	}
 	return b
 }
 
@@ -57,16 +61,29 @@ func TestARollbackOutweighsAnExport(t *testing.T) {
 	})
 }
 
-func TestTheShareFollowsPressureBetweenItsBounds(t *testing.T) {
-	s := share{total: 10, spare: mostSpare}
+func TestUnderPressureEachClassGetsItsOwnFloorAndNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2)
+		b.spare.cores, b.spare.adjusting = 1e-6, true
+		keys := []accountKey{{Rollback, ""}, {Trace, ""}, {Export, ""}, {Upkeep, ""}}
+		for i, worked := range work(t, b, keys...) {
+			if want := time.Duration(2 * floors[keys[i].class] * float64(10*time.Second+floorSaves)); !near(worked, want) {
+				t.Errorf("class %d worked for %v, not %v", keys[i].class, worked, want)
+			}
+		}
+	})
+}
+
+func TestTheSpareTimeFollowsPressureBetweenItsBounds(t *testing.T) {
+	s := spare{total: 10, allowance: allowance{cores: 5}}
 	for range 100 {
-		s.adjust(true, 0.1)
+		s.adjust(true)
 	}
-	if s.cores < 1 || s.cores > 1.1 {
-		t.Errorf("under pressure it is %v cores, not the floor of 1", s.cores)
+	if s.cores <= 0 || s.cores > 0.1 {
+		t.Errorf("under pressure it is %v cores", s.cores)
 	}
 	for range 1000 {
-		s.adjust(false, 0.1)
+		s.adjust(false)
 	}
 	if s.cores != 5 {
 		t.Errorf("at ease it is %v cores, not half of 10", s.cores)

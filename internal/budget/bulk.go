@@ -71,7 +71,7 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node was too busy to start on the batch in time")
 		}
 		if time.Since(began) > longBulkWait {
-			b.share.pressed.Store(true)
+			b.spare.pressed.Store(true)
 		}
 	}
 	defer g.leave()

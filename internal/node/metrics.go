@@ -33,7 +33,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	gauge("clock_offset_seconds", "This node's wall clock less the agreed time.", func() float64 { return h.Peers.WallOffset().Seconds() })
 	gauge("stored_bytes", "History, heads and indexes on this node.", func() float64 { return float64(h.Store.StoredBytes()) })
 	gauge("disk_free_bytes", "Free space on the data disk.", func() float64 { free, _ := h.DiskSpace(); return float64(free) })
-	gauge("background_cores", "The present budget for audits, rollbacks and copies.", h.Budget.Cores)
+	gauge("background_cores", "The time that audits, rollbacks and copies may take beyond their floors.", h.Budget.SpareCores)
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Namespace: "recant", Name: "elections_won_total", Help: "Times that this node became a leader."},
 		func() float64 { return float64(h.Elections()) }))

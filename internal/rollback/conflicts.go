@@ -64,7 +64,7 @@ func (s *Rollbacks) handleConflicts(ctx context.Context, r *replica.Replica, req
 		return nil, err
 	}
 	// The list is part of the undo, and gets its share of the node.
-	job := s.budget.Start(budget.Rollback, req.GetCaller())
+	job := s.budget.Start(budget.Trace, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.ConflictsResponse{}
 	resp.Next, err = t.readPage(ctx, job, req.GetPrefix(), req.GetFrom(), asOf, req.GetLimit(), func(h *trace.History) int {

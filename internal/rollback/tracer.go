@@ -66,7 +66,7 @@ func newTracer(h *home, p *pb.Pass, targets *pb.Targets) (*tracer, error) {
 	}
 	t.trace, err = trace.Open(trace.Config{
 		Groups: h.rt.Layout().AllGroups(), Source: source{h.Rollbacks, p, targets}, Rows: t.courier,
-		Pacer: h.budget.Start(budget.Rollback, p.GetId()), MaxKeys: maxTracedKeys, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
+		Pacer: h.budget.Start(budget.Trace, p.GetId()), MaxKeys: maxTracedKeys, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 	})
 	t.publish(nil)
 	return t, err

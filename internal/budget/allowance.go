@@ -14,29 +14,43 @@ const (
 	quickestLife = 5000
 )
 
-// floors are the parts of the node's cores that each class keeps under any pressure, while it has work.
-var floors = [...]float64{Query: 0.04, Rollback: 0.13, Export: 0.06, Copy: 0.15, Upkeep: 0.005}
+// allowance is a steady income of slice time.
+type allowance struct {
+	cores float64
+	// saves is for how long unused income is kept.
+	saves time.Duration
+	// paidTo is the time by which it will have paid for all past slices.
+	paidTo time.Time
+}
 
-// share is the allowance: the floors of the classes that have work, and a spare part that follows the pressure.
-type share struct {
-	// cores is the allowance, out of the node's total.
-	cores, total float64
-	spare        float64
-	adjusting    bool
+func (a *allowance) debt(now time.Time) time.Duration { return a.paidTo.Sub(now) }
+
+func (a *allowance) charge(now time.Time, used time.Duration) {
+	if oldest := now.Add(-a.saves); a.paidTo.Before(oldest) {
+		a.paidTo = oldest
+	}
+	a.paidTo = a.paidTo.Add(time.Duration(float64(used) / a.cores))
+}
+
+// spare is the allowance that all classes share. It follows the pressure.
+type spare struct {
+	allowance
+	total     float64 // the node's cores
+	adjusting bool
 	// pressed says that somebody has queued for too long since the last adjustment.
 	pressed atomic.Bool
 }
 
+// leastSpare and mostSpare are parts of the node's cores.
 const leastSpare, mostSpare = 0.005, 0.5
 
 // adjust settles where about one period in twenty is pressed.
-func (s *share) adjust(pressed bool, floor float64) {
+func (s *spare) adjust(pressed bool) {
 	if pressed {
-		s.spare = max(leastSpare, s.spare*0.8)
+		s.cores = max(leastSpare*s.total, s.cores*0.8)
 	} else {
-		s.spare = min(mostSpare, s.spare*1.01)
+		s.cores = min(mostSpare*s.total, s.cores*1.01)
 	}
-	s.cores = s.total * min(floor+s.spare, mostSpare)
 }
 
 // Trips is the round trips to one peer.
@@ -49,36 +63,33 @@ func (b *Budget) NoteTrip(t *Trips, length time.Duration) {
 		t.quickest.Store(int64(length))
 		t.since.Store(0)
 	} else if length > quickest+lateBy {
-		b.share.pressed.Store(true)
+		b.spare.pressed.Store(true)
 	}
 }
 
-// keepAdjusting adjusts the share for as long as there is background work. How late its own timer
+// keepAdjusting adjusts the spare time for as long as there is background work. How late its own timer
 // fires is one more sign of pressure.
 func (b *Budget) keepAdjusting() {
-	if b.share.adjusting {
+	if b.spare.adjusting {
 		return
 	}
-	b.share.adjusting = true
+	b.spare.adjusting = true
 	due := time.Now().Add(adjustEvery)
 	time.AfterFunc(adjustEvery, func() {
 		late := time.Since(due) > lateBy
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		maps.DeleteFunc(b.accounts, func(_ accountKey, a *account) bool { return time.Since(a.lastUsed) > accountLife })
-		b.share.adjust(b.share.pressed.Swap(false) || late, b.floor())
-		if b.share.adjusting = false; len(b.accounts) > 0 {
+		b.spare.adjust(b.spare.pressed.Swap(false) || late)
+		if b.spare.adjusting = false; len(b.accounts) > 0 {
 			b.keepAdjusting()
 		}
 	})
 }
 
-func (b *Budget) floor() (sum float64) {
-	var counted [len(floors)]bool
-	for key, a := range b.accounts {
-		if !counted[key.class] && time.Since(a.lastUsed) < 10*adjustEvery {
-			counted[key.class], sum = true, sum+floors[key.class]
-		}
-	}
-	return sum
+// SpareCores returns the present spare time.
+func (b *Budget) SpareCores() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.spare.cores
 }

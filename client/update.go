@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -55,8 +56,12 @@ func (c *Client) tryUpdate(ctx context.Context, w Write, change func([]byte) ([]
 	for {
 		select {
 		case value := <-u.offer:
-			if value, declined = change(value); declined == nil && ctx.Err() == nil {
-				write, w.Value = &w, bytes.Clone(value)
+			if value, declined = change(value); declined == nil {
+				// If a node's refusal of it were lost, the writes behind it would be left with an unknown outcome.
+				value, declined = jsondoc.Compact(bytes.Clone(value))
+			}
+			if declined == nil && ctx.Err() == nil {
+				write, w.Value = &w, value
 			} else if declined == nil {
 				continue // to give up
 			}

@@ -22,6 +22,15 @@ func addOne(value []byte) ([]byte, error) {
 	return fmt.Append(nil, n+1), nil
 }
 
+func TestAMalformedUpdateIsNotSent(t *testing.T) {
+	f := startFake(t)
+	_, err := dial(t, f.config()).Update(t.Context(), client.Write{Key: "k"}, func([]byte) ([]byte, error) { return []byte("{"), nil })
+	wantCode(t, err, client.CodeInvalid)
+	if sent := f.appliedValues(); len(sent) > 0 {
+		t.Errorf("it sent %q", sent)
+	}
+}
+
 // Two clients race for two counters while each node in turn fails. Some updates are declined or refused.
 func TestUpdatesApplyOnceEachThroughFailures(t *testing.T) {
 	t.Parallel()

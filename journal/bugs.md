@@ -47,3 +47,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Counting a connection's waiting replies in its caller's share also counted those of cancelled calls, which are never sent, so large requests on it could be refused for good. Found by reading gRPC's source. `admit.TestRepliesThatAreNeverSentUseUpAShareOnlyForAWhile`.
 - A checkpoint's sort and Pebble's writing goroutine shared one pacer, which was a data race on the time of its last rest. Found by the race detector in the rollback tests. `kv.TestALayerIsSortedWhileAnotherIsWritten`, under `-race`.
 - After a doubling, groups went on moving under an even load: a new replica averaged its load up from zero, so the others looked hot. `control.TestNewLeadersDoNotMakeAnEvenLoadLookUneven`.
+- One caller's malformed `Update`, in flight when a node died, left the valid updates chained behind it as `outcome_unknown` (4 of 40 runs of `client.TestUpdatesApplyOnceEachThroughFailures`). The client now checks a value before it joins a chain. `client.TestAMalformedUpdateIsNotSent`.

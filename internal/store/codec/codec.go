@@ -72,7 +72,14 @@ func (r *Reader) Take(n uint64) []byte {
 func (r *Reader) Rest() []byte { return r.Take(uint64(len(r.rest))) }
 
 // Bytes returns a field written by AppendBytes.
-func (r *Reader) Bytes() []byte { return r.Take(r.Uvarint()) }
+func (r *Reader) Bytes() []byte {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) { // nearly every field is short
+		end := 1 + int(rest[0])
+		r.rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return r.Take(r.Uvarint())
+}
 
 // Byte returns the next byte.
 func (r *Reader) Byte() byte {

@@ -144,7 +144,8 @@ func (c *courier) catchUp(ctx context.Context) error {
 }
 
 func (c *courier) deliver(ctx context.Context, span store.Range, t touched) error {
-	job := c.home.budget.Start(budget.Export, c.pass.GetId())
+	// Marks and bulk jobs wait for this. The conflict list, which is read meanwhile, has another class.
+	job := c.home.budget.Start(budget.Rollback, c.pass.GetId())
 	defer job.Pause()
 	// Where a round ends depends on the span alone, as trace.PackCopies requires.
 	reqs, rows, large := map[cluster.GroupID]*pb.FileRequest{}, 0, false

@@ -83,6 +83,12 @@ be overwritten. Telling loopback connections apart in a firewall was only though
 | `noTrueTime` | Weaker than the promise. It excused any restart in a seed with a slow clock. Now the restart must meet another fault |
 | `vouchIfStranded` | Weaker than the promise. It vouched for any sound machine. Now only for one that has rebooted |
 | `TestARestartThatMeetsDamage` | It could pass with no damage at all. It makes 5 to 7 flips, and now needs 4 |
+| `TestABadCopyLeavesTheGroupAsItWas` | Weaker: it allowed kept segments and never read them. Now a resumed copy relies on them |
+| `TestAnEmptiedNodeRejoinsWhileWritesGoOn` | As strict: exactly one copy of each group |
+| `TestCallersDoWithoutTheControlGroup` | Its first form was never committed. Its rollback must now also complete |
+| Edits for two groups a node | The counts are as exact. Four tests of the planner lost the denser layout, and now run with both |
+| The console | Its expectations are as strict. Its wait had doubled, and is 30 s again |
+| The command line | Imports lost four checks, now restored: no line skipped, each a write or a coded error, a long line's number, and an overwrite |
 
 With the two allowances narrowed, 1,000 seeds passed. What is left of them is in the promises' limits.
 

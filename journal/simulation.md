@@ -82,3 +82,10 @@ The bugs are in [bugs.md](bugs.md).
 | 212f9ee | 2,156 | No violation. 17 passed the 20 s limit on saturated cores, and passed when run again |
 | da90965 | 5,043 | Seeds 3099 and 4028 failed; both are in `bugs.md` |
 | 833aaf0 | 10,000 | No violation; seed 7485 hung, through the harness (see above) |
+
+## Real clusters under the race detector
+
+With every package at once, 13 tests failed under `-race`. Most were writes that met a missed ping or an election, and the drill and the
+workload fell short of their rates. Unchanged, on five cores of their own, `client`, `drill`, `evidence` and `faults/workload` passed in 29, 163, 24 and 6 s.
+So did `rollback`, except that `TestResolutionResumesAfterCrashes` was in its last round when my three minutes ran out; it passed later on shared cores.
+At a load average near 100 on 14 cores, `drill` and `rollback` still fail, so CI runs three packages at a time.

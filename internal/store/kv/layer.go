@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -15,8 +14,6 @@ const (
 	rowOverheadBytes = 56
 	chunkBytes       = 32 << 10
 	refsPerChunk     = 2 << 10
-	// comparesPerPace take about 100 µs.
-	comparesPerPace = 4096
 )
 
 // Layer holds writes to one space that are newer than the layers and the DB below it. Values are
@@ -77,28 +74,13 @@ func (l *Layer) key(ref textRef) string {
 	return key
 }
 
-// sortDeferred returns each deferred key's last row, in order.
-func (l *Layer) sortDeferred(pace func()) []textRef {
-	refs, compares := slices.Concat(l.deferred...), 0
-	slices.SortFunc(refs, func(a, b textRef) int {
-		if compares++; compares%comparesPerPace == 0 {
-			pace()
-		}
-		if order := strings.Compare(l.key(a), l.key(b)); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(b.chunk, a.chunk), cmp.Compare(b.offset, a.offset))
-	})
-	return slices.CompactFunc(refs, func(a, b textRef) bool { return l.key(a) == l.key(b) })
-}
-
 // all yields the rows in order, the deferred ones too. It calls pace while it sorts.
 func (l *Layer) all(pace func()) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		rows := l.rows.Iter()
 		valid := rows.First()
-		for _, ref := range l.sortDeferred(pace) {
-			key, value := l.text(ref)
+		for _, item := range l.sortDeferred(pace) {
+			key, value := l.text(item.ref)
 			for ; valid && rows.Key() <= key; valid = rows.Next() {
 				if rows.Key() != key && !yield(rows.Key(), rows.Value()) {
 					return

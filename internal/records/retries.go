@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -145,10 +146,14 @@ func (s *Records) retryTable(g cluster.GroupID, w *store.Writer) retryTable {
 	return retryTable{w, period}
 }
 
+// calledHereKey marks the context of Write, which a handler on another node does not get.
+type calledHereKey struct{}
+
 // fence refuses an attempt that a later one of its call has overtaken. That one may have reported
-// a rejection, such as "exists" or "actor_suspended", which no longer holds.
-func (t retryTable) fence(req *wire.Writes) error {
-	if req.Call == 0 {
+// a rejection, such as "exists" or "actor_suspended", which no longer holds. The caller's own node
+// waits for its attempt to end, so there the first has nothing to fear.
+func (t retryTable) fence(ctx context.Context, req *wire.Writes) error {
+	if req.Call == 0 || req.Repeats == 0 && ctx.Value(calledHereKey{}) != nil {
 		return nil
 	}
 	row, err := t.find("", req.Call)

@@ -41,6 +41,7 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 		}
 	}
 	followed := followedWrites(writes)
+	ctx = context.WithValue(ctx, calledHereKey{}, true)
 	for len(todo) > 0 {
 		reqs := make(map[cluster.GroupID]*wire.Writes, len(todo))
 		for g, items := range todo {
@@ -124,7 +125,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
 		defer j.release()
-		if err := j.retries.fence(req); err != nil {
+		if err := j.retries.fence(ctx, req); err != nil {
 			return err
 		}
 		j.previous = req.Previous

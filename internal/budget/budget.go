@@ -54,6 +54,8 @@ const (
 	longestCharge = 5 * sliceLength
 	// A floor saves up unused time, as most work comes in bursts between calls to other nodes.
 	floorSaves, spareSaves = time.Second, 10 * time.Millisecond
+	// For coldFor after a slice has mostly waited for the disk, coldSlots times as many slices may run.
+	coldFor, coldSlots = 100 * time.Millisecond, 6
 	// accountLife is how long a caller's past use counts against it once it is idle.
 	accountLife = time.Second
 )
@@ -63,13 +65,14 @@ type Budget struct {
 	slots int
 	bulk  bulkGate
 
-	mu       sync.Mutex
-	floors   [classCount]allowance
-	spare    spare
-	running  int
-	waiting  []*Job
-	wakeSet  bool
-	accounts map[accountKey]*account
+	mu        sync.Mutex
+	floors    [classCount]allowance
+	spare     spare
+	running   int
+	waiting   []*Job
+	wakeSet   bool
+	coldUntil time.Time
+	accounts  map[accountKey]*account
 	// level is the use of the account that was served last. An idle account cannot fall far below it.
 	level time.Duration
 }
@@ -102,8 +105,8 @@ type Job struct {
 	account *account
 	payer   *allowance // of the present slice
 	granted chan struct{}
-	began   time.Time   // zero between slices
-	usage   threadUsage // when the slice began
+	began   time.Time // zero between slices
+	disk    diskMeter
 	steps   uint
 	yielded time.Duration // into the slice
 }
@@ -122,7 +125,9 @@ func (j *Job) Step(ctx context.Context) error {
 		}
 		if used := time.Since(j.began); used < sliceLength {
 			if used > j.yielded+yieldEvery {
+				j.disk.stop() // the goroutine may go on in another thread
 				j.began, j.yielded = j.began.Add(giveWay()), used
+				j.disk.start()
 			}
 			return nil
 		}
@@ -135,7 +140,8 @@ func (j *Job) Step(ctx context.Context) error {
 	select {
 	case <-j.granted:
 		runtime.Gosched() // whatever became runnable during the last slice goes first
-		j.began, j.yielded, j.usage = time.Now(), 0, readThreadUsage()
+		j.began, j.yielded, j.disk.waited = time.Now(), 0, 0
+		j.disk.start()
 		return nil
 	case <-ctx.Done():
 		j.budget.withdraw(j)
@@ -148,7 +154,8 @@ func (j *Job) Pause() {
 	if j.began.IsZero() {
 		return
 	}
-	used := min(readThreadUsage().charge(j.usage, time.Since(j.began)), longestCharge)
+	j.disk.stop()
+	used := min(time.Since(j.began)-j.disk.waited, longestCharge)
 	j.began = time.Time{}
 
 	b := j.budget
@@ -158,6 +165,9 @@ func (j *Job) Pause() {
 	j.account.used += used / weights[j.key.class]
 	j.account.lastUsed = now
 	j.payer.charge(now, used)
+	if j.disk.waited > used {
+		b.coldUntil = now.Add(coldFor)
+	}
 	b.running--
 	b.dispatch()
 }
@@ -190,7 +200,7 @@ func (b *Budget) withdraw(j *Job) {
 
 // dispatch starts slices, least-served account first, while there are slots and time to pay for them.
 func (b *Budget) dispatch() {
-	for len(b.waiting) > 0 && b.running < b.slots {
+	for len(b.waiting) > 0 && (b.running < b.slots || b.running < coldSlots*b.slots && time.Now().Before(b.coldUntil)) {
 		var next *Job
 		now, soonest := time.Now(), adjustEvery
 		for _, j := range b.waiting {

@@ -37,6 +37,7 @@ took turns. Three ways to overlap them:
 - A page says where the next sixteen begin. Those matches are found twice, which is cheap now that finding reads no values.
 
 With the third and four pages in flight, the benchmark gave 83,000 rows a second. The first figure was taken on shared cores and the
-second on six of its own, so the gain is less certain than it looks. A signed export still goes page by page, since each cursor carries the digest so far.
+second on six of its own, so the gain is less certain than it looks. Twenty minutes later, with other
+work on the store and the budget in between, it gave 139,000 to 202,000. A signed export still goes page by page, since each cursor carries the digest so far.
 
 The goal of 3 million rows in 10 s is a gigabyte a second through one client, and was not reached.

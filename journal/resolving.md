@@ -44,7 +44,7 @@ We had guessed that reading values was the whole cost. In the profile, building 
 wanted was a quarter of the examining, and looking up heads was most of a repeat. Heads are now kept up
 to date by reading the group's recent changes in order.
 
-The first grouping is still slow. Computing profiles in the background after every rollback would hide
+The first grouping stayed slow, until the changes in the next section brought it to 4 s. Computing profiles in the background after every rollback would hide
 that, at about 30 µs a conflict whether or not anyone asks, and storing them would survive a failover
 but go stale with each edit. Neither was tried.
 
@@ -64,6 +64,9 @@ Those figures were for small records beside light traffic. In the standard drill
 
 The first step feeds on itself, as a quicker job meets fewer changed keys, and so has more to read. The last row's time says
 only that the machine was busy.
+
+Two later changes were not measured alone. A conflict's values are read into buffers that the next one reuses, since garbage
+brings on the collector. And filing runs on the rollback's share of the budget: on an export's, a merge waited 3.5 s to begin.
 
 A delivery of over 8,192 rows is now a pack in each docket, made by the group that receives it. Unlike the trace's packs, it is
 listed from its first block. Otherwise a leader elected in mid-delivery would not find the conflicts that its predecessor had marked.

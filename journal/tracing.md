@@ -116,7 +116,8 @@ now costs two cache misses. With both loaded ahead, it is level: 4.0 to 4.1 agai
 Growing the table and sorting a backlog also ran outside the budget, for as long as they took. Both now take their steps.
 
 Varints are a quarter of the sweep and a third of a pull. Decoding one from a whole word, with no loop, gained nothing
-that showed through the noise, and was dropped.
+that showed through the noise, and was dropped. Nor did a fixed width for the version that an event follows. A short cut for
+fields of under 128 bytes took about an eighth off a scan of change records, run side by side, and stayed.
 
 ## The driver's budget was the bottleneck
 
@@ -130,6 +131,9 @@ at 30,000 changes a second) took 5.7, 3.4 and 7.8 s.
 Its profile showed a quarter of the sweep reading rows back, which we put down to undoing an undo
 bringing targets back. The slot now also keeps the state at the key's first span. The effect of that
 was not measured.
+
+The driver was still the bottleneck later. In one drill's third undo the groups had decided after 5 s, and the sweep went on alone
+for 5 more: its node had 3 s of work to do on a floor of a quarter of a core. The sweep now has a class of its own in the budget.
 
 ## Following
 

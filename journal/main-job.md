@@ -83,9 +83,82 @@ Fewer groups have a price: a default cluster of three nodes can grow to only six
 Lowering the rate did not buy the gates. At 50,000/s, on 19f0a77, the staff's p99 was 331, 160 and 50 ms. The first two runs lost
 145 and 73 s of core time to the host, but the third did not. So what remains is short stalls, not a lack of CPU.
 
-## What is left
+## 4. The stalls
 
-- In two of those three runs, one stall of about 120 ms came a second into the second undo. The cause is not known.
-- Undoing the bad job again costs twice the first undo or more, as its trace covers more history.
-- Three replicas each put every head in an ordered tree (4% of the profile) and compact it (4%).
-- Each value that is read is copied four times before the kernel copies it.
+We had guessed at page faults, checkpoints and syncs. Logging every step that took over 6 ms, and saving Go's flight
+recorder whenever a single edit took over 35 ms, showed three causes.
+
+| Cause | How it showed | Change |
+| --- | --- | --- |
+| The collector | A mark phase of 90 ms every 2 s on each node, with idle workers on every processor. It was scanning a million strings in the tree of changed heads | Heads left the tree ([storage-checkpoints.md](storage-checkpoints.md)), and read values go in reused memory. Marking fell to 0.3% of the profile |
+| First touches of memory | In this virtual machine, which hands free memory back to its host, a new huge page took 9.3 ms, and a reused one 0.1 ms. The caches took them under their locks | The pages ahead of a cache's writer are touched in the background, and hashed tables use small pages |
+| The kernel's run queues | `perf sched`: 8% of wake-ups waited over 1 ms, and threads ran for 1 to 4 ms although we ask for 300 µs. Slices are enforced only at the 4 ms tick | Sections 5 and 6 |
+
+The first attempt (b99cb1a: reused memory, touching ahead, followers applying between turns, and yielding) looked good on a busy
+machine, where the median fell from 10 to 4.5 ms. On the quiet one, at 70,000/s, it was no better: the staff's p99 was 43, 93 and 151 ms
+against 160, 38 and 38. The host's own noise was larger than the change.
+
+## 5. Comparing within one run
+
+So for settings that can change at any moment, nodes switched between variants each second of one run, and we compared the
+seconds. These are single runs on six reserved cores of a busy machine. The p99 is the geometric mean of each second's.
+In open loop a variant can push its backlog into the next one's second, which flatters it, so the later ones used `--peak`.
+
+| Run | Variant | Changes/s | Staff p99, ms | Kept |
+| --- | --- | --- | --- | --- |
+| 70,000/s | Neither of the next two | 71,274 | 35.8 | |
+| | Followers apply between the loop's turns | 73,412 | 31.8 | yes |
+| | And batches and slices yield their core | 68,261 | 24.6 | yes |
+| 72,000/s | As above | 72,977 | 17.9 | |
+| | Batches and slices at nice 12, in place of yielding | 69,474 | 18.1 | no: no gain, and going back needs a privilege |
+| | 1 ms beats | 75,110 | 19.6 | no |
+| Peak | 2, 3 and 4 ms beats | 79,598; 82,931; 89,434 | 22.1; 22.6; 24.4 | 2 ms |
+| Peak | 2 ms beats | 78,224 | 20.2 | yes |
+| | 4 ms beats while the cores have queues | 81,308 | 25.5 | no: 4% more, over the gate |
+| | And new goroutines grow their stacks at once | 81,472 | 23.2 | no: 0.2% |
+| Peak | 3, 4, 6 and 9 Go processors for 2 cores | 89,585; 82,225; 73,916; 75,696 | 33.7; 25.4; 19.8; 20.5 | 6 |
+
+A small C program had promised much from nice: beside two spinning threads, a waker's mean delay was 0.60 ms at equal priority and
+0.14 ms with them at nice 10. But the work that we could move to such threads is under half of a node's.
+
+## 6. Resting
+
+That was the clue. A batch's turn at the gate is about a sixth of what it costs; decoding, sending and applying happen elsewhere. With
+a turn always running on each node and getting a fair share of the cores, the run queues must grow to about twenty threads before
+the turns slow to what the cores can carry. Limiting turns cannot prevent that. Only leaving the gate idle can.
+
+A turn now starts by yielding, and the time that takes measures the queues for free. Peak, 15 s, busy machine, one run each:
+
+| Rest when the usual wait is over | Changes/s | Staff p99 in the worst 10 s, ms |
+| --- | --- | --- |
+| never | 117,840 | 62.9 |
+| 800 µs | 110,889 | 29.8 |
+| 400 µs | 114,675 | 21.5 |
+| 100 µs (and longer rests) | 64,535 | 13.6 |
+
+Quiet, 90,000/s offered, three screening runs each:
+
+| | Changes/s | Staff p99, ms | Backlog at the end |
+| --- | --- | --- | --- |
+| No rests (the parent of 8c2ff3e) | 90,198; 90,757; 90,286 | 88, 53, 29 | 53,556; 6,520; 2,951 |
+| Rests (8c2ff3e) | 87,553; 83,773; 91,715 | 24, 26, 20 | 183,480; 181,417; 3,953 |
+
+It is a real trade: rests cost some throughput at saturation and hold the staff's gate there. Beside twelve spinning processes on the same six
+cores they cost more, 46,575 against 75,776 changes/s, for a p99 of 42 against 126 ms. We chose them because the main job counts only
+changes made with the gates held. The probes' round trip was the other candidate for the signal. It was not built, as a jittery network would
+then slow jobs on idle cores.
+
+## 7. Floors
+
+The binding gate was now the repeated undo: 11 to 20 s. Counting each class's slices showed two faults. All floors went into one pool, so the
+scrub, whose floor is 0.5%, took 10% of a node from it while jobs fell behind. And the trace and the list, which run on one node, were held to that
+node's share of an undo while the others' went unused. Each class now has its own floor, which saves up for a second, and the trace is a class.
+
+Quiet, 80,000/s, three screening runs each:
+
+| | Slowest undo, s (gate 11.3) | Export, rows/s (gate 8,000) | Staff p99, ms | All gates |
+| --- | --- | --- | --- | --- |
+| One pool (the parent of 15261eb) | 26.9, 21.5, 21.7 | 6,647; 7,919; 7,769 | 26, 24, 20 | 0 of 3 |
+| Own floors (15261eb) | 10.6, 11.4, 8.2 | 13,536; 12,637; 14,504 | 20, 21, 21 | 3 of 3 |
+
+(The gate follows the rate reached, so 11.4 s passed at 78,732/s.)

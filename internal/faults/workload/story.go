@@ -182,7 +182,7 @@ func (c *caller) report(ctx context.Context, rb *history.Rollback, id string) er
 	if err != nil {
 		return err
 	}
-	limit := uint32(c.Mix.StoryKeys/pick(c, []int{1, 8}) + 1)
+	limit := uint32(min(c.Mix.StoryKeys/pick(c, []int{1, 8})+1, pb.MaxPageRows))
 
 	outcomes := history.Outcomes{State: state}
 	outcomes.Pages, err = readPages(ctx, c, "rollback keys", api.ListRollbackKeys, -1,

@@ -156,6 +156,9 @@ func (s *stream) serve(req *request) {
 			Code: recantpb.Code_CODE_OVERLOADED, Message: "too many replies are waiting to be read", RetryAfterMs: 100,
 		}}
 	}
+	if size == 0 { // The reply may wait long, and no limit counts the values that it has lost.
+		req.scratch.Release()
+	}
 	resp.After, resp.RoutesEpoch = uint64(s.service.After()), s.service.RoutesEpoch()
 
 	s.sending <- struct{}{}

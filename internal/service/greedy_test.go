@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -141,6 +142,35 @@ func TestUnreadRepliesCostTheirCallerItsConnection(t *testing.T) {
 	}
 	l.othersAreServed()
 	wantEqual(t, l.metric("recant_connections_shed_total"), 1.0)
+}
+
+func heapMiB() int {
+	runtime.GC()
+	runtime.GC() // the first only ages what is in pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc >> 20)
+}
+
+func TestAStreamsDroppedRepliesKeepNoMemory(t *testing.T) {
+	l := startAlone(t)
+	keys, writes := make([]string, 512), make([]*pb.Write, 512)
+	for i := range keys {
+		keys[i] = fmt.Sprint(i)
+		writes[i] = &pb.Write{Op: pb.Op_OP_PUT, Key: keys[i], Value: jsonString(15 << 10)}
+	}
+	ctx, client := withToken(t.Context(), l.Token), pb.NewRecantClient(l.conn)
+	must[*pb.WriteResponse](t)(client.Write(ctx, batchOf(writes...)))
+	before, stream := heapMiB(), must[pb.Recant_StreamClient](t)(client.Stream(ctx))
+	for sent := range 40 { // 300 MiB, of which 128 may wait to be sent
+		if err := stream.Send(&pb.StreamRequest{Call: &pb.StreamRequest_Get{Get: &pb.GetRequest{Keys: keys}}}); err != nil {
+			t.Fatal(err)
+		}
+		l.await("a get is served", func() bool { return l.metric(`recant_request_seconds_count{call="get"}`) > float64(sent) })
+	}
+	if grown := heapMiB() - before; grown < 100 || grown > 200 {
+		t.Errorf("the unread replies take %d MiB", grown)
+	}
 }
 
 func TestAPeerNeedsTheClustersCertificate(t *testing.T) {

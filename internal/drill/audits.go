@@ -28,8 +28,7 @@ type listing struct {
 	// rows has each part's rows. Only an export may find another part's.
 	rows   [][]check.Row
 	export bool
-	// last is the last row's version and part. Each part's checker sees only the order of its own rows.
-	last     uint64
+	// lastPart is the last row's. Each part's checker sees only the order of its own rows.
 	lastPart int
 	// learn says that the log takes the reverts and resolves from this listing.
 	learn bool
@@ -72,10 +71,10 @@ func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int
 		if err != nil {
 			return 0, err
 		}
-		if part != d.team.me && !l.export || part != l.lastPart && cmp.Or(cmp.Compare(row.Version, l.last), part-l.lastPart) < 0 {
+		if part != d.team.me && !l.export || part != l.lastPart && cmp.Or(cmp.Compare(check.Version(row.Version), l.Last), part-l.lastPart) < 0 {
 			return 0, fmt.Errorf("wrong answer: an audit showed %s at %v out of order, or outside its filter", row.Key, client.Version(row.Version))
 		}
-		l.last, l.lastPart = row.Version, part
+		l.Last, l.lastPart = check.Version(row.Version), part
 		reads = reads[:0]
 		for _, read := range row.Reads {
 			ref, err := d.names.ref(part, read)

@@ -196,6 +196,9 @@ func TestObjections(t *testing.T) {
 		{"a first page skips a row", LostWrite, func(s *story) {
 			s.export.Rows, s.export.Complete = slices.Delete(s.export.Rows[:5], 2, 3), false
 		}},
+		{"an unfinished audit goes on with other parts' rows only", LostWrite, func(s *story) {
+			s.export.Last, s.export.Rows, s.export.Complete = s.export.Rows[5].Version, s.export.Rows[:4], false
+		}},
 		{"an audit stops below an earlier acknowledgement", LostWrite, func(s *story) {
 			s.export.Acknowledged, s.export.AsOf, s.export.Rows = s.export.AsOf, s.export.Rows[4].Version, s.export.Rows[:5]
 		}},

@@ -43,7 +43,9 @@ type Listing struct {
 	// Acknowledged is Log.Acknowledged from before the first page was asked for.
 	Acknowledged Version
 	AsOf         Version
-	Rows         []Row
+	// Rows are those of this log's keys. Last is the version of the last row of any part's.
+	Rows []Row
+	Last Version
 	// Complete says that the last page had no cursor.
 	Complete bool
 }
@@ -75,9 +77,9 @@ func (l *Listing) coveredUpTo() Version {
 	case l.Complete:
 		return max(l.AsOf, l.Acknowledged) + 1
 	case len(l.Rows) > 0:
-		return l.Rows[len(l.Rows)-1].Version
+		return max(l.Last, l.Rows[len(l.Rows)-1].Version)
 	}
-	return 0
+	return l.Last
 }
 
 func (h *history) checkOrder(before, row Row) bool {

@@ -79,8 +79,8 @@ func TestTheSpareTimeFollowsPressureBetweenItsBounds(t *testing.T) {
 	for range 100 {
 		s.adjust(true)
 	}
-	if s.cores <= 0 || s.cores > 0.1 {
-		t.Errorf("under pressure it is %v cores", s.cores)
+	if s.cores < 0.05 || s.cores > 0.055 {
+		t.Errorf("under pressure it is %v cores, not the least of 0.05", s.cores)
 	}
 	for range 1000 {
 		s.adjust(false)

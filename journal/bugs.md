@@ -48,3 +48,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A checkpoint's sort and Pebble's writing goroutine shared one pacer, which was a data race on the time of its last rest. Found by the race detector in the rollback tests. `kv.TestALayerIsSortedWhileAnotherIsWritten`, under `-race`.
 - After a doubling, groups went on moving under an even load: a new replica averaged its load up from zero, so the others looked hot. `control.TestNewLeadersDoNotMakeAnEvenLoadLookUneven`.
 - One caller's malformed `Update`, in flight when a node died, left the valid updates chained behind it as `outcome_unknown` (4 of 40 runs of `client.TestUpdatesApplyOnceEachThroughFailures`). The client now checks a value before it joins a chain. `client.TestAMalformedUpdateIsNotSent`.
+- A stream's reply that was dropped as `overloaded` kept its values in reusable memory until its error was sent, so a client that did not read held 330 MiB where the limit is 128. Found by reading. `service.TestAStreamsDroppedRepliesKeepNoMemory`.
+- A drill in several parts checked an unfinished export only up to each part's own last row, so it would have passed one that left out the rest of a part. Found by reading. `check.TestObjections`, "an unfinished audit goes on with other parts' rows only".

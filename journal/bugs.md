@@ -50,3 +50,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - One caller's malformed `Update`, in flight when a node died, left the valid updates chained behind it as `outcome_unknown` (4 of 40 runs of `client.TestUpdatesApplyOnceEachThroughFailures`). The client now checks a value before it joins a chain. `client.TestAMalformedUpdateIsNotSent`.
 - A stream's reply that was dropped as `overloaded` kept its values in reusable memory until its error was sent, so a client that did not read held 330 MiB where the limit is 128. Found by reading. `service.TestAStreamsDroppedRepliesKeepNoMemory`.
 - A drill in several parts checked an unfinished export only up to each part's own last row, so it would have passed one that left out the rest of a part. Found by reading. `check.TestObjections`, "an unfinished audit goes on with other parts' rows only".
+- When printing a list failed, the fetch of its next page ran on, and raced with the command: on the map of `audit --keys-file`, which can crash the process, and on the iterator of a long audit. Found by reading. `cli.TestNoFetchOutlivesAListThatIsGivenUp`.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -125,12 +126,14 @@ func (l list[Row]) pages(o *listOptions) iter.Seq2[page[Row], error] {
 		next <- fetched{p, err}
 	}
 	return func(yield func(page[Row], error) bool) {
+		var fetching sync.WaitGroup
+		defer fetching.Wait() // the caller may go on to use, or close, what l.fetch uses
 		fetch(o.cursor, left)
 		for more := true; more; {
 			f := <-next
 			left -= min(left, uint64(len(f.rows)))
 			if more = f.err == nil && f.cursor != "" && left > 0; more {
-				go fetch(f.cursor, left) // If nobody takes it, closing the client ends it.
+				fetching.Go(func() { fetch(f.cursor, left) })
 			}
 			more = yield(f.page, f.err) && more
 		}

@@ -71,8 +71,12 @@ func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int
 		if err != nil {
 			return 0, err
 		}
-		if part != d.team.me && !l.export || part != l.lastPart && cmp.Or(cmp.Compare(check.Version(row.Version), l.Last), part-l.lastPart) < 0 {
-			return 0, fmt.Errorf("wrong answer: an audit showed %s at %v out of order, or outside its filter", row.Key, client.Version(row.Version))
+		if part != d.team.me && !l.export {
+			return 0, fmt.Errorf("wrong answer: an audit showed %s at %v by %s, outside its filter %v", row.Key, client.Version(row.Version), row.Actor, &l.request)
+		}
+		if part != l.lastPart && cmp.Or(cmp.Compare(check.Version(row.Version), l.Last), part-l.lastPart) < 0 {
+			return 0, fmt.Errorf("wrong answer: an audit showed %s at %v after a key of part %d at %v",
+				row.Key, client.Version(row.Version), l.lastPart+1, client.Version(l.Last))
 		}
 		l.Last, l.lastPart = check.Version(row.Version), part
 		reads = reads[:0]

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -70,6 +71,8 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		if e == nil {
 			return nil
 		}
+		// A call can fail after its reply was decoded, and the codec merges into what is there.
+		proto.Reset(reply.(proto.Message))
 		unsure = unsure || e.Code == CodeOutcomeUnknown
 		if unanswered(e) && ctx.Err() == nil && !n.down.Load() {
 			c.avoid(c.routes.Load().all, n)

@@ -41,6 +41,7 @@ func promises() []promise {
 		{"no-double-revert", (*checker).noDoubleRevert, true},
 		{"exact-conflicts", (*checker).exactConflicts, true},
 		{"suspension-holds", (*checker).suspensionHolds, true},
+		{"pause-holds", (*checker).pauseHolds, true},
 		{"rollbacks-recorded", (*checker).rollbacksRecorded, true},
 		{"rollbacks-finish", (*checker).rollbacksFinish, true},
 		{"no-double-resolve", (*checker).noDoubleResolve, true},

@@ -142,6 +142,7 @@ func rollbackSpoilers() []spoiler {
 		{"exact-conflicts", "a wrong cause", func(s *scene) { s.rollback.Conflicts[0].List[0].Because = ref(s.xGood) }},
 		{"exact-conflicts", "a missed second hop", func(s *scene) { s.rollback.Conflicts[0].AsOf[0] = s.put("late", "ann", nil, ref(s.y)).Version }},
 		{"suspension-holds", "a suspended actor's write", func(s *scene) { s.put("late", "job", nil) }},
+		{"pause-holds", "a revert in a pause", func(s *scene) { s.rollback.PausedFrom, s.rollback.PausedTo = s.y.Version, s.revert.Version }},
 		{"rollbacks-recorded", "a revert by nobody", func(s *scene) { s.revert.Actor = "" }},
 		{"rollbacks-recorded", "a rollback with no history", func(s *scene) { s.rollback.Record = nil }},
 		{"rollbacks-finish", "a stuck rollback", func(s *scene) { s.rollback.Statuses[0].State = pb.RollbackState_ROLLBACK_STATE_RUNNING }},

@@ -256,6 +256,17 @@ func (c *checker) rollbacksRecorded() {
 	}
 }
 
+// pauseHolds: a rollback writes nothing between a reply that shows it paused and the request to resume it.
+func (c *checker) pauseHolds() {
+	for _, u := range c.undos {
+		reverts := c.byRollback[u.id]
+		i := slices.IndexFunc(reverts, func(e *entry) bool { return e.Version > u.PausedFrom && e.Version <= u.PausedTo })
+		if u.PausedTo != 0 && !c.holds(i < 0) {
+			c.failf("rollback %s was paused by %v, and reverted %s at %v", u.id, version(u.PausedFrom), reverts[i].Key, version(reverts[i].Version))
+		}
+	}
+}
+
 // rollbacksFinish: once the cluster has healed, every rollback is still listed, and comes to its end.
 func (c *checker) rollbacksFinish() {
 	for _, u := range c.undos {

@@ -174,6 +174,8 @@ type Rollback struct {
 	Asked, Released Moment
 	// Cancelled means that a request to cancel it was sent.
 	Cancelled bool
+	// PausedFrom and PausedTo are the cuts of two audits between a reply that showed it paused and the request to resume.
+	PausedFrom, PausedTo uint64
 	// Statuses has the replies about it, in order.
 	Statuses  []Status
 	Outcomes  []Outcomes

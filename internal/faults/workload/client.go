@@ -20,18 +20,23 @@ import (
 // errDeclined has the code of a failed condition, since that is what it is.
 var errDeclined = pb.Errorf(pb.Code_CODE_VERSION_MISMATCH, "the update's function declined")
 
-// updateTogether has several callers update a key at once, so that their writes travel as one chain.
+// updateTogether has several callers update a key at once, so that their writes travel as one chain. A rival
+// writes to it meanwhile, so that chains break.
 func (c *caller) updateTogether(ctx context.Context, key string) {
 	var callers sync.WaitGroup
 	for range 1 + c.IntN(5) {
-		other := c.newCaller(c.door)
+		other := c.newCaller(c.doors.Load().byClient)
 		callers.Go(func() { other.update(ctx, key) })
+	}
+	for range 2 {
+		c.next.hasty = true
+		c.write(ctx, []*pb.Write{c.overwrite(key)}, false)
 	}
 	callers.Wait()
 }
 
 func (c *caller) update(ctx context.Context, key string) {
-	req := c.newWrite(pb.Op_OP_PUT, key, c.actor("staff", c.id%4), 0)
+	req := c.newWrite(pb.Op_OP_PUT, key, c.staffActor(), 0)
 	last, runs := new(history.Update), 0
 	change := func(value []byte) ([]byte, error) {
 		// Each run has a value of its own, so that one that was dropped and yet saved is found out.
@@ -57,6 +62,7 @@ func (c *caller) export(ctx context.Context, q *pb.AuditRequest) {
 	if q.To = c.past(100 * time.Millisecond); q.To <= q.From {
 		return
 	}
+	c.door = c.doors.Load().byClient
 	a := &history.Audit{Query: q, Pages: history.Pages{AsOf: []uint64{q.To}}}
 	a.Partial, a.Call, _ = send(ctx, c, "export", func(_ api, ctx context.Context, q *pb.AuditRequest, _ ...grpc.CallOption) (partial bool, _ error) {
 		for change, err := range c.door.client.Audit(ctx, q) {

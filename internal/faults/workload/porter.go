@@ -24,7 +24,8 @@ const membersPause = 50 * time.Millisecond
 type doorSet struct {
 	all []*door
 	// byNode has each node's gRPC door.
-	byNode []*door
+	byNode   []*door
+	byClient *door
 }
 
 // porter opens a run's doors, keeps them in step with the cluster's members, and closes them.
@@ -94,7 +95,7 @@ func (p *porter) use(nodes []Node) error {
 		byNode, byHTTP = append(byNode, p.ofNode[n][0]), append(byHTTP, p.ofNode[n][1:]...)
 	}
 	// The client has two doors' share of the callers, as a node has.
-	p.doors.Store(&doorSet{all: slices.Concat(byNode, byHTTP, []*door{p.byClient, p.byClient}), byNode: byNode})
+	p.doors.Store(&doorSet{all: slices.Concat(byNode, byHTTP, []*door{p.byClient, p.byClient}), byNode: byNode, byClient: p.byClient})
 	for n, doors := range p.ofNode {
 		for _, d := range doors {
 			d.gone.Store(!slices.Contains(nodes, n))

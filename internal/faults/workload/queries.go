@@ -64,7 +64,7 @@ func (c *caller) actAsAuditor(ctx context.Context) {
 	case n < 55:
 		prefix := pick(c, []string{c.h.Prefix + "hot/", c.storyPrefix(int(c.story.Load()))})
 		_ = c.scan(ctx, prefix, asOf, c.pageSize(), auditorPages)
-	case n < 85 && c.door.client != nil:
+	case n < 65:
 		c.export(ctx, c.someQuery())
 	default:
 		_ = c.audit(ctx, c.someQuery(), auditorPages)

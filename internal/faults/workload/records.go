@@ -205,23 +205,29 @@ func (c *caller) actAsStaff(ctx context.Context) {
 	if c.chance(3) {
 		c.move()
 	}
-	key, actor := c.sharedKey(), c.actor("staff", c.id%4)
+	key := c.sharedKey()
 	c.next.hasty = c.chance(70)
 	switch n := c.IntN(100); {
 	case n < 40:
 		c.get(ctx, []string{key}, 0)
 	case n < 45:
 		c.get(ctx, []string{key}, c.past(3*time.Second))
-	case n < 60 && c.door.client != nil:
+	case n < 50:
 		c.updateTogether(ctx, key)
 	case n < 80:
-		c.editAll(ctx, []string{key}, actor, "", 16)
+		c.editAll(ctx, []string{key}, c.staffActor(), "", 16)
 	default:
-		w := c.newWrite(pb.Op_OP_PUT, key, actor, 16)
-		w.Overwrite = true
 		c.next.futureToken = n == 99
-		c.write(ctx, []*pb.Write{w}, !c.next.futureToken && c.chance(50))
+		c.write(ctx, []*pb.Write{c.overwrite(key)}, !c.next.futureToken && c.chance(50))
 	}
+}
+
+func (c *caller) staffActor() string { return c.actor("staff", c.id%4) }
+
+func (c *caller) overwrite(key string) *pb.Write {
+	w := c.newWrite(pb.Op_OP_PUT, key, c.staffActor(), 16)
+	w.Overwrite = true
+	return w
 }
 
 func (c *caller) actAsJob(ctx context.Context) {

@@ -120,7 +120,9 @@ func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) st
 	case n < 25:
 		c.step(StepPause, id)
 		c.control(ctx, rb, id, pb.RollbackAction_ROLLBACK_ACTION_PAUSE)
-		c.rest(ctx, pollPause)
+		if rb.Statuses[len(rb.Statuses)-1].State == pb.RollbackState_ROLLBACK_STATE_PAUSED {
+			c.watchPause(ctx, rb, id)
+		}
 		c.step(StepResume, id)
 		c.control(ctx, rb, id, pb.RollbackAction_ROLLBACK_ACTION_RESUME)
 	case n < 37:
@@ -138,6 +140,19 @@ func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) st
 		}
 	}
 	return id
+}
+
+// watchPause notes a stretch of history in which a rollback must be still. It needs no clock.
+func (c *caller) watchPause(ctx context.Context, rb *history.Rollback, id string) {
+	var cuts []uint64
+	for len(cuts) < 2 {
+		page, _, err := insist(ctx, c, "audit", api.Audit, &pb.AuditRequest{Rollback: id, Limit: 1})
+		if err != nil || !c.rest(ctx, pollPause) {
+			return
+		}
+		cuts = append(cuts, page.AsOf)
+	}
+	rb.PausedFrom, rb.PausedTo = cuts[0], cuts[1]
 }
 
 // control may be refused, because the rollback may have finished. Its status will show what happened.

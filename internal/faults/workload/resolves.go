@@ -118,7 +118,7 @@ func (c *caller) finishResolution(ctx context.Context, job *history.Resolution) 
 	skipped := map[string]pb.SkipReason{}
 	_, err := readPages(ctx, c, "skipped keys", api.ListSkips, -1,
 		func(cursor string) *pb.ListSkipsRequest {
-			return &pb.ListSkipsRequest{Id: id, Job: jobID, Limit: uint32(c.Mix.StoryKeys/8 + 1), Cursor: cursor}
+			return &pb.ListSkipsRequest{Id: id, Job: jobID, Limit: uint32(min(c.Mix.StoryKeys/8+1, pb.MaxPageRows)), Cursor: cursor}
 		},
 		func(resp *pb.ListSkipsResponse) {
 			for _, skip := range resp.Skipped {

@@ -75,12 +75,13 @@ func (c *caller) tellStory(ctx context.Context) {
 
 func (c *caller) badJobRequest(story int) *pb.CreateRollbackRequest {
 	bad, runName := []string{c.actor("bad", story)}, c.actor("run", story)
+	some := c.storyKeys(story, 20)
 	s := pick(c, []*pb.Selector{
 		{Run: runName},
 		{Actors: bad, Run: runName},
 		{Actors: bad, AllTime: true},
 		{Actors: bad, Prefix: c.storyPrefix(story), From: max(c.past(time.Second), 1)},
-		{Run: runName, Keys: append(c.storyKeys(story, 20), c.storyKey(story, c.Mix.StoryKeys))},
+		{Run: runName, Keys: append(some[:min(len(some), pb.MaxBatchItems-1)], c.storyKey(story, c.Mix.StoryKeys))},
 	})
 	return &pb.CreateRollbackRequest{Select: s, SuspendActor: len(s.Actors) > 0 && c.chance(40)}
 }

@@ -106,6 +106,7 @@ func querySpoilers() []spoiler {
 		{"causal-order", "an effect without its cause", func(s *scene) { s.snapshot.Rows[0] = row(s.xGood) }},
 		{"causal-order", "an effect stamped before its cause", func(s *scene) { s.restamp(s.y, s.xBad.Version-1) }},
 		{"causal-order", "a version below its token", func(s *scene) { s.writes[s.w].Attempts[0].After = s.w.Version }},
+		{"causal-order", "a batch applied out of order", func(s *scene) { s.writes[s.zBad].Follows = s.writes[s.zEdit] }},
 		{"causal-order", "a token below the reply", func(s *scene) { s.read.Token = s.xGood.Version }},
 		{"causal-order", "an audit out of order", func(s *scene) { slices.Reverse(s.audit.Rows) }},
 		{"exact-snapshots", "a missing record", func(s *scene) { s.snapshot.Rows[1] = history.Row{Key: "y"} }},

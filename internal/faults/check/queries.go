@@ -22,6 +22,11 @@ func (c *checker) causalOrder() {
 		if e.write == nil {
 			continue
 		}
+		for earlier := e.write.Follows; earlier != nil; earlier = earlier.Follows {
+			if made := c.byReason[earlier.Request.Reason]; len(made) > 0 && !c.holds(made[0].Version < e.Version) {
+				c.failf("%s at %v overtook %v, which came first in its batch (%v)", e.Key, version(e.Version), version(made[0].Version), earlier.Attempts[0].Call)
+			}
+		}
 		after := uint64(math.MaxUint64)
 		for _, a := range e.write.Attempts {
 			after = min(after, a.After)

@@ -82,6 +82,8 @@ type Write struct {
 	Request *pb.Write
 	// Only a write with an idempotency key has more than one attempt.
 	Attempts []Attempt
+	// Follows is the write to the same key just before it in a batch of the Go client.
+	Follows *Write
 	// Update is set for a put by the Go client's Update, whose condition is a value and not a version.
 	Update *Update
 }

@@ -99,7 +99,7 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 	hurry := e.IntN(4) == 0
 	victim, aim := e.aim(status)
 
-	began, injected := time.Now(), Total(e.result.Faults)
+	began, injected, rebuilt := time.Now(), Total(e.result.Faults), e.rebuilds()
 	var err error
 	for _, f := range faults {
 		target := victim
@@ -130,10 +130,11 @@ func (e *episode) play(main fault, alone bool, status *pb.StatusResponse) (*pb.S
 		e.windows = append(e.windows, history.Window{Kind: history.NoTrueTime, From: began, To: time.Now(), Label: main.name})
 	}
 	for _, window.Kind = range main.alone {
-		if window.Kind == history.CleanStop { // the stop itself, and the return too
-			window.From, window.To = began, time.Now()
-		}
-		if e.measured {
+		switch {
+		case !e.measured:
+		case window.Kind == history.CleanStop: // the stop itself, and the return too
+			e.noteCleanStop(began, rebuilt, main.name, victim)
+		default:
 			e.windows = append(e.windows, window)
 		}
 	}

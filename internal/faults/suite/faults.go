@@ -159,12 +159,10 @@ func (e *episode) restartInTurn(victim string) error {
 	if !e.measured {
 		return fmt.Errorf("%w: a rolling restart is for a sound cluster", errNothingToDo)
 	}
-	stopping := func(from time.Time, nodes ...string) {
-		e.windows = append(e.windows, history.Window{Kind: history.CleanStop, From: from, To: time.Now(), Nodes: nodes, Label: "rolling restart"})
-	}
-	defer stopping(time.Now(), e.names...) // for the Go client's calls that span two turns
+	const label = "rolling restart"
+	defer e.noteCleanStop(time.Now(), e.rebuilds(), label, e.names...) // for the Go client's calls that span two turns
 	for _, name := range e.victims(victim, everyNode) {
-		began := time.Now()
+		began, rebuilt := time.Now(), e.rebuilds()
 		if err := errors.Join(e.stopCleanly(name), e.start(name)); err != nil {
 			return err
 		}
@@ -172,7 +170,7 @@ func (e *episode) restartInTurn(victim string) error {
 			return err
 		}
 		wait.Sleep(e.ctx, reconnectTime)
-		stopping(began, name)
+		e.noteCleanStop(began, rebuilt, label, name)
 	}
 	return nil
 }

@@ -57,6 +57,21 @@ func (c *caller) update(ctx context.Context, key string) {
 	c.note(func(h *history.History) { h.Writes = append(h.Writes, w) })
 }
 
+// writeInOrder sends one batch of writes to one key, of which some are refused.
+func (c *caller) writeInOrder(ctx context.Context, key string) {
+	var writes []*history.Write
+	var last *history.Write
+	for range 2 + c.IntN(3) {
+		last = &history.Write{Request: c.overwrite(key), Follows: last}
+		last.Request.Overwrite = c.chance(80)
+		writes = append(writes, last)
+	}
+	other := c.newCaller(c.doors.Load().byClient)
+	other.next.hasty = c.chance(50)
+	other.attempt(ctx, writes)
+	c.note(func(h *history.History) { h.Writes = append(h.Writes, writes...) })
+}
+
 // export reads an audit through the client's iterator. That does not tell its cut, so the query is given an end.
 func (c *caller) export(ctx context.Context, q *pb.AuditRequest) {
 	if q.To = c.past(100 * time.Millisecond); q.To <= q.From {

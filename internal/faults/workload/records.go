@@ -214,6 +214,8 @@ func (c *caller) actAsStaff(ctx context.Context) {
 		c.get(ctx, []string{key}, c.past(3*time.Second))
 	case n < 50:
 		c.updateTogether(ctx, key)
+	case n < 53:
+		c.writeInOrder(ctx, key)
 	case n < 80:
 		c.editAll(ctx, []string{key}, c.staffActor(), "", 16)
 	default:

@@ -97,3 +97,33 @@ With the two allowances narrowed, 1,000 seeds passed. What is left of them is in
 The Go client showed `outcome_unknown` in clean stops: once for a write whose retry met `not_found`, and in 2 of 65 timed stops for a
 resolve whose retry met a mismatch. After the fixes, the same seeds gave no error in 65. One other failure of the short form, on a
 starved machine before those fixes, is unexplained, because its message was not kept.
+
+## Separate machines
+
+The faults came from outside, so their times had to be learned. Each machine sent the others a UDP beat every 20 ms, and told the client's machine whom it heard
+and how far its clock was off. The checker's windows, and the count of faults inside rollbacks, came from that log.
+
+The five-replica run was made twice. The first reported two elections with no fault. The start script had taken a dead, unreaped process for a running node, so the cluster
+first started at the first restart, inside the calm window. The nodes' logs and the beats both show that. No other check failed in it. The second had the same seed and
+faults, and 25 s more load, since the first's last fault had come after its load ended.
+
+I expected real power loss to catch the planted acknowledgement before fsync. It did not, in eight losses of all five machines with the disks slowed. The likely reason is that
+the patch syncs microseconds after it acknowledges, and a sync that has begun ends before the power is cut. A build with no sync of the log was caught at once.
+
+## The stall after a start
+
+Twice, writes got `outcome_unknown` in the first seconds of a cluster on a busy machine. The suite's proxies, and TCP's timers on new connections, were wrong guesses.
+A scratch build kept Go's flight recorder on and dumped it when a peer connection was dropped. Of 29.7 s in which goroutines ran over 40 ms without a break, 25.2 s
+ended in the head cache's `put`. That table is indexed by hash and had huge pages, so a node's first few hundred keys each faulted in 2 MiB, on every core at once, until pings timed out.
+
+At `4cdaab0`, with ten clusters starting at a time, 18 of 30 rounds failed with huge pages put back, and 1 of 30 without. That one was a caller's own
+700 ms timeout, recorded as 363 ms: the suite stalled between starting the timeout and noting the call's beginning. The order of those two is now reversed.
+
+## Later promises
+
+Rolling restarts, `Update`, the order within a batch, the client's exports, the change feed and pauses were promised and never recorded. A feed's pages, put together, are
+judged as one audit, and a planted cursor that skipped 2 ms was caught in an 18 s round. A planted bug that applied the rest of a broken chain of updates was first **missed**:
+only 3 of 160 updates ever lost a race. With a rival writer beside each chain, it failed 23 keys in 16 s.
+
+Rolling restarts failed twice in one long run. One is a fault of the client. In the other, the restarted node found that a file had been deleted, by a fault
+half a minute earlier, and its rebuild forced elections. The suite now drops a clean stop's window if it had damaged that node and the node rebuilt its store inside the window.

@@ -37,7 +37,8 @@ func (h *History) describeRollbacks() (text []byte) {
 	at := func(version uint64) string { return Clock(time.Unix(0, int64(version))) }
 	for _, rb := range h.Listed {
 		if v := reverts[rb.Id]; len(v) > 0 {
-			text = fmt.Appendf(text, "%s cut at %s, %d reverts from %s to %s\n", rb.Id, at(rb.Cut), len(v), at(v[0]), at(v[len(v)-1]))
+			text = fmt.Appendf(text, "%s cut at %s, %d reverts from %s to %s, %d conflicts\n",
+				rb.Id, at(rb.Cut), len(v), at(v[0]), at(v[len(v)-1]), rb.Counts.GetConflict()+rb.Counts.GetDerived())
 		}
 	}
 	return text

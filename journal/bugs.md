@@ -53,3 +53,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - When printing a list failed, the fetch of its next page ran on, and raced with the command: on the map of `audit --keys-file`, which can crash the process, and on the iterator of a long audit. Found by reading. `cli.TestNoFetchOutlivesAListThatIsGivenUp`.
 - The Go client retried a call into the same reply, so when a connection ended between a reply and its trailers, the next attempt's rows were appended to it: a page of an audit, a scan or a list came twice. Found by reading the client, after a drill on saturated cores got a row out of order. `client.TestARetryKeepsNothingOfAReplyWhoseCallFailed`.
 - On a busy machine, writes got `outcome_unknown` in a node's first seconds: the head cache is indexed by hash and had huge pages, so its first keys kept every core in page faults until peers' pings timed out. Found by the fault suite. It has no directed test; [fault-suite.md](fault-suite.md#the-stall-after-a-start) has the measurement.
+- Not a bug of the system: with `--rollback-keys 40000`, the fault suite asked for pages above the limit and counted the refusals as violations. Its pages are now capped, and the same seeds pass.

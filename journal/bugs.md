@@ -54,3 +54,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - The Go client retried a call into the same reply, so when a connection ended between a reply and its trailers, the next attempt's rows were appended to it: a page of an audit, a scan or a list came twice. Found by reading the client, after a drill on saturated cores got a row out of order. `client.TestARetryKeepsNothingOfAReplyWhoseCallFailed`.
 - On a busy machine, writes got `outcome_unknown` in a node's first seconds: the head cache is indexed by hash and had huge pages, so its first keys kept every core in page faults until peers' pings timed out. Found by the fault suite. It has no directed test; [fault-suite.md](fault-suite.md#the-stall-after-a-start) has the measurement.
 - Not a bug of the system: with `--rollback-keys 40000`, the fault suite asked for pages above the limit and counted the refusals as violations. Its pages are now capped, and the same seeds pass.
+- With data larger than memory, auditors' pages cost more than their floor of the background budget, and queued until the `large` drill gave up after 12 minutes. They now pay a quarter while the disk is being read. `budget.TestPeoplesPagesKeepUpWhenTheyNeedTheDisk`.

@@ -56,6 +56,9 @@ const (
 	floorSaves, spareSaves = time.Second, 10 * time.Millisecond
 	// For coldFor after a slice has mostly waited for the disk, coldSlots times as many slices may run.
 	coldFor, coldSlots = 100 * time.Millisecond, 6
+	// Meanwhile a person's page costs about coldQueryCost times as much. People ask no less often for
+	// that, so their floor must cover as many pages, or these would queue without end.
+	coldQueryCost = 4
 	// accountLife is how long a caller's past use counts against it once it is idle.
 	accountLife = time.Second
 )
@@ -164,10 +167,13 @@ func (j *Job) Pause() {
 	now := time.Now()
 	j.account.used += used / weights[j.key.class]
 	j.account.lastUsed = now
-	j.payer.charge(now, used)
 	if j.disk.waited > used {
 		b.coldUntil = now.Add(coldFor)
 	}
+	if j.key.class == Query && now.Before(b.coldUntil) {
+		used /= coldQueryCost
+	}
+	j.payer.charge(now, used)
 	b.running--
 	b.dispatch()
 }

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -20,4 +21,26 @@ func TestOnlyAThreadThatReadTheDiskHasWaitedForIt(t *testing.T) {
 			t.Errorf("%s: waited %v, want %v", name, got, c.want)
 		}
 	}
+}
+
+func TestPeoplesPagesKeepUpWhenTheyNeedTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2)
+		b.spare.total, b.spare.cores = 1e-3, 1e-6 // as under pressure
+		// Twenty pages a second for half a minute, of 20 ms each.
+		const slices, allowed = 20 * 30 * 20, 30 * time.Second
+		job, began := b.Start(Query, "auditor"), time.Now()
+		for range slices {
+			if err := job.Step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			job.disk.waited = 2 * sliceLength
+			job.began = job.began.Add(-job.disk.waited)
+			time.Sleep(sliceLength)
+			job.Pause()
+		}
+		if took := time.Since(began); took > allowed {
+			t.Errorf("%v of pages took %v", allowed, took)
+		}
+	})
 }

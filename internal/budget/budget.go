@@ -101,6 +101,9 @@ func New(cores int) *Budget {
 	return b
 }
 
+// Slots returns half the cores: how many goroutines of one kind may do work that nobody waits for.
+func (b *Budget) Slots() int { return b.slots }
+
 // Job is one goroutine's work under the budget.
 type Job struct {
 	budget  *Budget

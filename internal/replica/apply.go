@@ -9,20 +9,21 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// Applying is most of the loop's work, and no write waits for a follower to do it. So followers queue,
-// and each turn of the loop applies only a little for them before it looks for new messages.
-const (
-	// laggingTurnBytes take about a quarter of a millisecond.
-	laggingTurnBytes = 16 << 10
-	// A follower with over maxLagBytes to apply does so at once, so that it accepts no more than it can apply.
-	maxLagBytes = 256 << 10
-)
+// Applying is most of a replica's work, and no write waits for a follower to do it. So the loop hands a
+// follower's entries to an applier, and afterwards passes over them. With over maxLagBytes to apply it
+// waits, so that a node accepts no more than it can apply.
+const maxLagBytes = 768 << 10
+
+// queuedErrands is more than a node has replicas. Past it, the loop would wait.
+const queuedErrands = 1024
 
 // unapplied is the committed entries that Raft has handed over.
 type unapplied struct {
 	messages       []*raftpb.Message
 	bytes          int
 	changesMembers bool
+	// errand, unless it is nil, has the first of them.
+	errand *errand
 }
 
 func (u *unapplied) add(m *raftpb.Message) {
@@ -30,33 +31,75 @@ func (u *unapplied) add(m *raftpb.Message) {
 	u.changesMembers = u.changesMembers || slices.ContainsFunc(m.Entries, changesMembers)
 }
 
-// advanceOrLag advances a replica, unless that can wait for its turn in advanceLagging.
-func (h *Host) advanceOrLag(r *Replica) {
+// errand is entries for an applier. Until it is done, nothing else may write to the replica's store.
+type errand struct {
+	replica  *Replica
+	messages []*raftpb.Message
+	// done is closed even after an error, which the loop meets again at the same entry.
+	done chan struct{}
+}
+
+func (e *errand) run() {
+	r := e.replica
+	defer r.host.inbox.put(r.touch)
+	defer r.changed.fire()
+	defer close(e.done)
+	for _, m := range e.messages {
+		for _, entry := range r.notYetApplied(m.Entries) {
+			if r.applyFragments(entry) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (e *errand) running() bool {
+	select {
+	case <-e.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// awaitErrand returns once the store is the loop's again.
+func (u *unapplied) awaitErrand() {
+	if u.errand != nil {
+		<-u.errand.done
+	}
+}
+
+// runErrands is an applier. It outlasts the loop, which waits for every errand.
+func (h *Host) runErrands() error {
+	for e := range h.errands {
+		e.run()
+	}
+	return nil
+}
+
+// advanceSoon advances a replica, or has an applier begin to.
+func (r *Replica) advanceSoon() error {
 	u, leader := &r.unapplied, r.Leader()
-	if u.bytes == 0 || u.bytes > maxLagBytes || u.changesMembers || leader == 0 || leader == h.Self {
-		r.advanceOrFail()
-	} else if !r.lagging {
-		r.lagging, h.lagging = true, append(h.lagging, r)
+	// A former leader must settle its proposals entry by entry.
+	if u.bytes > maxLagBytes || u.changesMembers || leader == 0 || leader == r.host.Self || r.former != nil {
+		return r.advance()
 	}
-}
-
-func (h *Host) advanceLagging() {
-	for applied := 0; len(h.lagging) > 0 && applied < laggingTurnBytes; {
-		r := h.lagging[0]
-		h.lagging[0], h.lagging, r.lagging = nil, h.lagging[1:], false
-		applied += r.unapplied.bytes
-		r.advanceOrFail()
+	if e := u.errand; e != nil {
+		if e.running() {
+			return nil
+		}
+		if err := r.applyFirst(len(e.messages)); err != nil {
+			return err
+		}
+		if r.exchange(); u.changesMembers {
+			return r.advance()
+		}
 	}
-	if len(h.lagging) > 0 {
-		h.inbox.put(func() {})
+	if u.bytes > 0 {
+		u.errand = &errand{r, u.messages, make(chan struct{})}
+		r.host.errands <- u.errand
 	}
-}
-
-func (r *Replica) advanceOrFail() {
-	if err := r.advance(); err != nil {
-		r.host.fail(r, err)
-		r.stopRaft()
-	}
+	return nil
 }
 
 // advance carries out all that Raft asks for, and applies what is committed.
@@ -69,15 +112,28 @@ func (r *Replica) advance() error {
 			r.host.inbox.put(r.touch)
 			return nil
 		}
-		node, batch := r.raft, r.unapplied
-		r.unapplied, applied = unapplied{}, applied+batch.bytes
-		for _, m := range batch.messages {
-			if err := r.apply(m.Entries); err != nil || r.raft != node {
-				return err
-			}
-			r.stepOwn(node, m.Responses)
+		applied += r.unapplied.bytes
+		if err := r.applyFirst(len(r.unapplied.messages)); err != nil {
+			return err
 		}
 	}
+}
+
+// applyFirst applies the first n of the messages that were set aside, and tells Raft.
+func (r *Replica) applyFirst(n int) error {
+	r.unapplied.awaitErrand()
+	node, messages := r.raft, r.unapplied.messages
+	r.unapplied = unapplied{}
+	for _, m := range messages[n:] {
+		r.unapplied.add(m)
+	}
+	for _, m := range messages[:n] {
+		if err := r.apply(m.Entries); err != nil || r.raft != node {
+			return err
+		}
+		r.stepOwn(node, m.Responses)
+	}
+	return nil
 }
 
 // applyAhead has a leader apply what its followers have committed before its own sync. Raft would
@@ -95,20 +151,28 @@ func (r *Replica) applyAhead() error {
 	return r.apply(entries)
 }
 
-// apply passes over the entries that applyAhead has applied.
+// notYetApplied passes over the entries that applyAhead or an errand has applied.
+func (r *Replica) notYetApplied(entries []*raftpb.Entry) []*raftpb.Entry {
+	return entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
+}
+
+// applyFragments is safe outside the loop.
+func (r *Replica) applyFragments(e *raftpb.Entry) error {
+	bytes := entryOverheadBytes + len(e.Data)
+	r.host.beats.appliedBytes.Add(int64(bytes))
+	r.work.Add(uint64(bytes))
+	r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
+	return r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
+}
+
 func (r *Replica) apply(entries []*raftpb.Entry) error {
 	defer r.changed.fire()
-	entries = entries[min(r.store.Applied().Index+1-entries[0].GetIndex(), uint64(len(entries))):]
-	bytes := bytesOf(entries)
-	r.host.beats.appliedBytes += bytes
-	r.work.Add(uint64(bytes))
-	for _, e := range entries {
+	for _, e := range r.notYetApplied(entries) {
 		var err error
 		if changesMembers(e) {
 			err = r.applyChange(e)
 		} else {
-			r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
-			err = r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)
+			err = r.applyFragments(e)
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			r.startFetch(r.nextSource())

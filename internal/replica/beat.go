@@ -20,12 +20,11 @@ type beats struct {
 	busy       atomic.Bool
 	timer      *time.Timer
 
-	appliedBytes int // since the last tick; it belongs to the loop
+	appliedBytes atomic.Int64 // since the last tick
 }
 
 func (b *beats) tick() {
-	b.busy.Store(b.appliedBytes > busyBytes)
-	b.appliedBytes = 0
+	b.busy.Store(b.appliedBytes.Swap(0) > busyBytes)
 }
 
 // wantBeat has the loop propose what is queued, soon.

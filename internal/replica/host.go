@@ -67,8 +67,9 @@ type Host struct {
 	elections     atomic.Uint64
 
 	// The rest belongs to the loop.
-	ticks            int
-	touched, lagging []*Replica
+	ticks   int
+	touched []*Replica
+	errands chan *errand
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int
 	// tombstones has what each replica that was dropped last knew.
@@ -82,6 +83,7 @@ func Open(c Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
+	h.errands = make(chan *errand, queuedErrands)
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -114,6 +116,9 @@ func (h *Host) Run(ctx context.Context) error {
 	h.tasks, h.ctx = errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{h.loop, h.journal.run, h.checkpoints, h.watchDisk, h.scrub, h.followLayout} {
 		h.tasks.Go(func() error { return task(h.ctx) })
+	}
+	for range h.Budget.Slots() {
+		h.tasks.Go(h.runErrands)
 	}
 	return errors.Join(h.tasks.Wait(), h.journal.log.Close())
 }

@@ -20,6 +20,7 @@ const tickEvery = 50 * time.Millisecond
 func (h *Host) loop(ctx context.Context) error {
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
+	defer close(h.errands)
 	for _, r := range h.Replicas() {
 		r.start()
 	}
@@ -46,11 +47,13 @@ func (h *Host) loop(ctx context.Context) error {
 		}
 		h.Peers.Flush()
 		for _, r := range h.touched {
-			h.advanceOrLag(r)
+			if err := r.advanceSoon(); err != nil {
+				h.fail(r, err)
+				r.stopRaft()
+			}
 			r.touched = false
 		}
 		h.touched = h.touched[:0]
-		h.advanceLagging()
 		h.Peers.Flush()
 	}
 }

@@ -76,6 +76,7 @@ func (r *Replica) start() {
 
 // stopRaft has the replica take no part until start. What Raft had not yet handed over is forgotten, as in a crash.
 func (r *Replica) stopRaft() {
+	r.unapplied.awaitErrand()
 	r.raft, r.unapplied = nil, unapplied{}
 	r.term.Store(0)
 	r.setLeader(0)

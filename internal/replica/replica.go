@@ -41,12 +41,12 @@ type Replica struct {
 	copying atomic.Int32
 
 	// The rest belongs to the loop.
-	raft             *raft.RawNode // nil while doubtful or fetching a copy
-	log              memoryLog
-	voter            voter
-	touched, lagging bool
-	unapplied        unapplied
-	doubt            *doubt
+	raft      *raft.RawNode // nil while doubtful or fetching a copy
+	log       memoryLog
+	voter     voter
+	touched   bool
+	unapplied unapplied
+	doubt     *doubt
 	// former is the last leadership, while some of its proposals await their outcome.
 	former     *leadership
 	election   election

@@ -1,0 +1,48 @@
+package arena_test
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"github.com/harbor-mutual/recant/internal/store/arena"
+)
+
+// A hash table's first keys land all over it, and each would wait for a huge page under its lock.
+func TestOnlyALogAsksForHugePages(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
+		t.Skip("this kernel has no huge pages to ask for")
+	}
+	const size = 8 << 20
+	log := arena.NewLog(size)
+	defer runtime.KeepAlive(log)
+	if asksForHugePages(t, arena.Make[byte](log, size)) {
+		t.Error("a table asks for huge pages")
+	}
+	if !asksForHugePages(t, log.Bytes) {
+		t.Error("a log does not ask for huge pages")
+	}
+}
+
+// asksForHugePages reads the advice that the kernel holds for memory's mapping.
+func asksForHugePages(t *testing.T, memory []byte) bool {
+	maps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	at, inside := uintptr(unsafe.Pointer(&memory[0])), false
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err == nil {
+			inside = from <= at && at < to
+		} else if flags, ok := strings.CutPrefix(line, "VmFlags:"); ok && inside {
+			return slices.Contains(strings.Fields(flags), "hg")
+		}
+	}
+	t.Fatalf("no mapping holds %#x", at)
+	return false
+}

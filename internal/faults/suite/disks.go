@@ -6,10 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
-
-	"github.com/harbor-mutual/recant/internal/faults/history"
 )
 
 // errNothingToDo means that a fault found nothing to act on, and so does not count.
@@ -112,25 +111,6 @@ func damaging(patterns ...string) func(*episode, string) error {
 	}
 }
 
-// rebuilds counts the times that the unlucky node has set its store aside, once a file of it was spoiled.
-func (r *round) rebuilds() int {
-	text, err := os.ReadFile(r.LogPath(r.unlucky))
-	if err != nil || !r.spoiled {
-		return 0
-	}
-	return bytes.Count(text, []byte("the store is damaged"))
-}
-
-// noteCleanStop drops a stop in which hidden damage came to light, since more than a stop was then at work.
-// rebuilt is what rebuilds returned at the window's start.
-func (r *round) noteCleanStop(from time.Time, rebuilt int, label string, nodes ...string) {
-	if r.rebuilds() > rebuilt {
-		r.logf("  earlier damage came to light, so this was no clean stop")
-		return
-	}
-	r.windows = append(r.windows, history.Window{Kind: history.CleanStop, From: from, To: time.Now(), Nodes: nodes, Label: label})
-}
-
 func (e *episode) spoil(path string) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -143,7 +123,9 @@ func (e *episode) spoil(path string) error {
 	at := e.IntN(used)
 	how := pick(e.Rand, "a flipped bit", "a flipped bit", "a zeroed sector", "truncation", "deletion")
 	e.logf("  %s, at %d of %d bytes in %s", how, at, used, path)
-	e.spoiled = true
+	if strings.HasPrefix(path, e.path(e.unlucky, "data", "store")) {
+		e.damage.excused = e.rebuilds() + 1
+	}
 	patch := []byte{data[at] ^ 1<<e.IntN(8)}
 	switch how {
 	case "truncation":

@@ -150,7 +150,9 @@ func (e *episode) killRepeatedly(victim string) error {
 
 func (e *episode) stopCleanly(victim string) error {
 	e.down[victim] = true
-	return e.Stop(e.ctx, victim)
+	err := e.Stop(e.ctx, victim)
+	e.damage.noteExit(e.rebuilds(), time.Now())
+	return err
 }
 
 // restartInTurn follows the manual: it goes on to the next node once the cluster is whole. Callers of

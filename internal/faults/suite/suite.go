@@ -91,9 +91,9 @@ type round struct {
 	faults  []fault
 	result  *Result
 	windows []history.Window
-	// unlucky is the node whose files may be damaged, and spoiled says that one has been.
+	// unlucky is the node whose files may be damaged.
 	unlucky string
-	spoiled bool
+	damage  hiddenDamage
 	// wanted is the step at which the next fault is aimed, if any.
 	wanted atomic.Pointer[wantedStep]
 }

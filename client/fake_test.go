@@ -58,6 +58,7 @@ type fakeNode struct {
 	// Guarded by cluster.mu.
 	server   *grpc.Server
 	listener *bufconn.Listener
+	conns    []net.Conn
 	thawed   chan struct{} // open while the node is paused
 }
 
@@ -121,9 +122,11 @@ func keyOn(shard uint32) string {
 	}
 }
 
-func (n *fakeNode) start() {
+func (n *fakeNode) start() { n.serve(n) }
+
+func (n *fakeNode) serve(api recantpb.RecantServer) {
 	server := grpc.NewServer(grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(recantpb.MaxMessageBytes))
-	recantpb.RegisterRecantServer(server, n)
+	recantpb.RegisterRecantServer(server, api)
 	listener := bufconn.Listen(1 << 20)
 	n.cluster.with(func() { n.server, n.listener = server, listener })
 	go server.Serve(pausableListener{listener, n}) //nolint:errcheck // it ends when the node is killed
@@ -161,6 +164,9 @@ type pausableListener struct {
 
 func (l pausableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.node.cluster.with(func() { l.node.conns = append(l.node.conns, conn) })
+	}
 	return pausableConn{conn, l.node}, err
 }
 
@@ -225,6 +231,9 @@ func (n *fakeNode) Resolve(ctx context.Context, req *recantpb.ResolveRequest) (*
 }
 
 func (n *fakeNode) Stream(wire recantpb.Recant_StreamServer) error {
+	if err := wire.SendHeader(nil); err != nil {
+		return err
+	}
 	var replying sync.WaitGroup
 	defer replying.Wait()
 	turn := make(chan struct{}, 1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/internal/wait"
@@ -23,17 +24,23 @@ const (
 	// maxStrikes bounds the doubling of probeTimeout. A probe queues behind the link's own data, so
 	// on a slow network a fixed timeout would cut off the same large batch for ever.
 	maxStrikes = 4
+	// drainTime is how long a stopping node works on the calls that it has taken. It takes no probe
+	// meanwhile, so only the clock can end the wait.
+	drainTime = 5 * time.Second
 )
 
 var errClosed = errors.New("the client is closed")
 
-// link is one connection to a node, and lasts until its first failure.
+// link is one connection to a node. At its first failure it is retired: it takes no more calls, and
+// ends once those in flight have their answers.
 type link struct {
 	node *node
 	lane lane
 	conn *grpc.ClientConn
-	ctx  context.Context // ends, with the reason, when the link fails
+	ctx  context.Context // ends, with the reason, when the link does
 	end  context.CancelCauseFunc
+	open context.Context // ends, with the reason, when the link is retired
+	shut context.CancelCauseFunc
 
 	owed    atomic.Int64  // calls that wait for a reply
 	replies atomic.Uint64 // everything heard so far
@@ -50,6 +57,7 @@ func openLink(n *node, which lane) (*link, error) {
 	}
 	l := &link{node: n, lane: which, conn: conn, busy: make(chan struct{}, 1)}
 	l.ctx, l.end = context.WithCancelCause(n.client.ctx)
+	l.open, l.shut = context.WithCancelCause(l.ctx)
 	l.stream.init(l)
 	if !n.client.spawn(l.run) {
 		l.end(errClosed)
@@ -58,17 +66,22 @@ func openLink(n *node, which lane) (*link, error) {
 	return l, nil
 }
 
-// run watches the link until it fails, then fails every call on it.
+// run watches the link until it is retired, waits for what it owes, and fails whatever is left.
 func (l *link) run() {
-	for l.ctx.Err() == nil {
+	for l.open.Err() == nil {
 		select {
-		case <-l.ctx.Done():
+		case <-l.open.Done():
 		case <-l.busy:
 			l.watch()
 		}
 	}
-	l.stream.failAll()
-	_ = l.conn.Close() // fails only if closed twice
+	for began := time.Now(); l.owed.Load() > 0 && time.Since(began) < drainTime; {
+		if !l.node.client.sleep(l.ctx, lateAfter) {
+			break
+		}
+	}
+	l.fail(context.Cause(l.open))
+	l.stream.failAll(nil)
 }
 
 // watch probes the node whenever it is quiet, for as long as it owes a reply.
@@ -76,24 +89,35 @@ func (l *link) watch() {
 	c, strikes := l.node.client, &l.node.strikes[l.lane]
 	for l.owed.Load() > 0 {
 		heard := l.replies.Load()
-		if !c.sleep(l.ctx, lateAfter) {
+		if !c.sleep(l.open, lateAfter) {
 			return
 		}
 		if l.replies.Load() != heard || l.owed.Load() == 0 {
 			continue
 		}
 		timeout := probeTimeout << min(strikes.Load(), maxStrikes)
-		if err := c.probe(l.conn, timeout); !isReply(err) && l.replies.Load() == heard {
+		switch err := c.probe(l.conn, timeout); {
+		case isReply(err) || l.replies.Load() != heard:
+		case status.Code(err) == codes.Unavailable: // Calls on a broken connection fail by themselves.
+			l.retire(err)
+		default:
 			strikes.Add(1)
 			l.fail(fmt.Errorf("no answer to a probe: %s", status.Convert(err).Message()))
 		}
 	}
 }
 
-func (l *link) expect() {
+// expect counts a call as owed, or reports false if the link is retired. It counts before it looks,
+// so that run cannot miss a call that goes ahead.
+func (l *link) expect() bool {
 	if l.owed.Add(1) == 1 {
 		wait.Nudge(l.busy)
 	}
+	if l.open.Err() != nil {
+		l.owed.Add(-1)
+		return false
+	}
+	return true
 }
 
 func (l *link) heard() {
@@ -101,25 +125,28 @@ func (l *link) heard() {
 	l.node.strikes[l.lane].Store(0)
 }
 
-// fail ends the link. The node is marked first, so that the calls which fail with the link are
-// retried elsewhere.
-func (l *link) fail(cause error) {
-	if l.ctx.Err() == nil && !isReply(cause) {
+// retire sends later calls to a new link. It cuts off none, since a stopping node refuses new calls
+// and ends its streams while it still answers the rest. The node is marked first, so that the calls
+// which fail now are retried elsewhere.
+func (l *link) retire(cause error) {
+	if l.open.Err() == nil && !isReply(cause) {
 		l.node.markDown()
 	}
+	l.shut(cause)
+}
+
+// fail ends the link at once.
+func (l *link) fail(cause error) {
+	l.retire(cause)
 	l.end(cause)
 	_ = l.conn.Close() // ends a probe in progress; fails only if closed twice
 }
 
-// failure is the error for a call that the link's end cut short.
+// failure is the error for a call that the link turned away or cut short.
 func (l *link) failure(sent bool) *Error {
-	cause := context.Cause(l.ctx)
+	cause := context.Cause(l.open)
 	if l.node.client.ctx.Err() != nil {
 		cause = errClosed
-	}
-	// A node checks the token before it reads a stream, so with this error nothing on it was applied.
-	if CodeOf(cause) == CodeUnauthenticated && l.stream.replies.Load() == 0 {
-		return recantpb.AsError(cause, CodeUnauthenticated)
 	}
 	return recantpb.Errorf(lostCode(sent), "%s: %s", l.node.addr, status.Convert(cause).Message())
 }

@@ -77,6 +77,7 @@ func (n *node) connect() (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(socketBufferBytes),
 		experimental.WithBufferPool(vtcodec.Pool),
 		grpc.WithDisableRetry(),
+		grpc.WithStatsHandler(deliveryTracker{}),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(codec{}),
@@ -89,7 +90,7 @@ func (n *node) connect() (*grpc.ClientConn, error) {
 func (n *node) link(which lane) (*link, *Error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if l := n.links[which]; l != nil && l.ctx.Err() == nil {
+	if l := n.links[which]; l != nil && l.open.Err() == nil {
 		return l, nil
 	}
 	l, err := openLink(n, which)

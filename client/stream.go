@@ -1,9 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -71,11 +71,8 @@ type request struct {
 
 // stream carries a link's gets and writes. Every part that it accepts gets exactly one answer.
 type stream struct {
-	link    *link
-	wake    chan struct{}
-	replies atomic.Uint64
-	// drained says that the node ended the stream itself, after answering every request that it started.
-	drained atomic.Bool
+	link *link
+	wake chan struct{}
 
 	// encoding is held while callers' buffers are read, so that a caller who gives up can know that
 	// they are its own again. It is taken before mu.
@@ -85,7 +82,6 @@ type stream struct {
 	gets, writes, solo queue
 	pending            map[uint64]request
 	lastID             uint64
-	failed             bool
 }
 
 func (s *stream) init(l *link) {
@@ -105,11 +101,10 @@ func (l *link) submit(p *part) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failed {
+	if !l.expect() {
 		p.done <- answer{part: p, err: l.failure(false)}
 		return
 	}
-	l.expect()
 	q.parts = append(q.parts, p)
 	if len(q.parts) == 1 {
 		wait.Nudge(s.wake)
@@ -124,15 +119,21 @@ func (s *stream) withdraw(p *part) (sent bool) {
 	return p.sent
 }
 
-// run opens the stream and sends on it until the link fails.
+// run opens the stream and sends on it until the link ends.
 func (s *stream) run() {
 	l, c := s.link, s.link.node.client
 	wire, err := recantpb.NewRecantClient(l.conn).Stream(c.authorized(l.ctx))
 	if err != nil {
-		l.fail(err)
+		s.end(err, nil)
 		return
 	}
-	c.spawn(func() { l.fail(s.receive(wire)) })
+	// A node sends its header before it reads. Until then the stream may be one that a stopping node
+	// will never see, and what was sent on it could not be told from what was lost.
+	if header, _ := wire.Header(); header == nil { // receive learns the error
+		s.receive(wire)
+		return
+	}
+	c.spawn(func() { s.receive(wire) })
 
 	maxHold := sharing[l.lane].hold
 	hold := time.NewTimer(maxHold)
@@ -222,15 +223,20 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 	return 0, nil, held
 }
 
-func (s *stream) receive(wire recantpb.Recant_StreamClient) error {
+func (s *stream) receive(wire recantpb.Recant_StreamClient) {
 	l, c := s.link, s.link.node.client
-	for {
+	for first := true; ; first = false {
 		reply, err := wire.Recv()
 		if err != nil {
-			s.drained.Store(CodeOf(err) == CodeUnavailable)
-			return err
+			// A node that drains has answered every request that it started, and a node checks the
+			// token before it reads. So after either error, what has no reply was not applied.
+			var refusal *Error
+			if code := CodeOf(err); code == CodeUnavailable || code == CodeUnauthenticated && first {
+				refusal = recantpb.AsError(err, code)
+			}
+			s.end(err, refusal)
+			return
 		}
-		s.replies.Add(1)
 		l.heard()
 		c.Observe(Version(reply.After))
 		if reply.RoutesEpoch != l.node.epoch.Load() {
@@ -274,16 +280,23 @@ func deliver(parts []*part, reply *recantpb.StreamResponse) {
 	}
 }
 
-// failAll answers every part that is left, once the link has ended.
-func (s *stream) failAll() {
+// end retires the link, and leaves its other calls to finish.
+func (s *stream) end(cause error, refusal *Error) {
+	s.link.retire(cause)
+	s.failAll(refusal)
+}
+
+// failAll answers every part that is left, once the link is retired. If the node has said that it
+// applied none of them, refusal is its error.
+func (s *stream) failAll(refusal *Error) {
 	s.encoding.Lock()
 	defer s.encoding.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.failed = true
 	fail := func(parts []*part) {
+		s.link.owed.Add(-int64(len(parts)))
 		for _, p := range parts {
-			p.done <- answer{part: p, err: s.link.failure(p.sent && !s.drained.Load())}
+			p.done <- answer{part: p, err: cmp.Or(refusal, s.link.failure(p.sent))}
 		}
 	}
 	for _, req := range s.pending {

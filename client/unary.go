@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -129,16 +128,18 @@ func (n *node) invoke(ctx context.Context, method string, req, reply any, opts [
 		return e
 	}
 	var header metadata.MD
-	var reached peer.Peer // filled in only if the request was given to a connection
-	l.expect()
-	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header), grpc.Peer(&reached)}, opts...)...)
+	if !l.expect() {
+		return l.failure(false)
+	}
+	ctx, delivery := trackDelivery(ctx)
+	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header)}, opts...)...)
 	l.owed.Add(-1)
 	for _, text := range header.Get(afterHeader) {
 		if after, err := ParseVersion(text); err == nil {
 			n.client.Observe(after)
 		}
 	}
-	sent, failure := reached.Addr != nil, status.Convert(err)
+	sent, failure := delivery.possible(), status.Convert(err)
 	switch {
 	case isReply(err):
 		l.heard()
@@ -150,7 +151,7 @@ func (n *node) invoke(ctx context.Context, method string, req, reply any, opts [
 	case failure.Code() == codes.Internal && !sent: // gRPC refused to send it, as with a token that is not ASCII
 		return recantpb.Invalidf("%s", failure.Message())
 	case failure.Code() == codes.Unavailable:
-		l.fail(err)
+		l.retire(err)
 	}
 	return recantpb.Errorf(lostCode(sent), "%s: %s", n.addr, failure.Message())
 }

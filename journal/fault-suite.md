@@ -98,6 +98,11 @@ The Go client showed `outcome_unknown` in clean stops: once for a write whose re
 resolve whose retry met a mismatch. After the fixes, the same seeds gave no error in 65. One other failure of the short form, on a
 starved machine before those fixes, is unexplained, because its message was not kept.
 
+It came back in about one rolling restart of 90, because the client closed a connection at its first failure. A stopping node gives three such failures while it
+still answers calls: it ends the stream, refuses a new call, and refuses a probe. The connection is now retired instead, and closed when it owes nothing.
+Also, gRPC silently retries a call that the node says it never took, even with retries disabled, and reports only the refused dial. The stream now sends nothing before the
+node's header, which costs a round trip on each new connection, and unary calls follow gRPC's events. Matching the error's text was considered, and rejected as fragile.
+
 ## Separate machines
 
 The faults came from outside, so their times had to be learned. Each machine sent the others a UDP beat every 20 ms, and told the client's machine whom it heard
@@ -126,4 +131,5 @@ judged as one audit, and a planted cursor that skipped 2 ms was caught in an 18 
 only 3 of 160 updates ever lost a race. With a rival writer beside each chain, it failed 23 keys in 16 s.
 
 Rolling restarts failed twice in one long run. One is a fault of the client. In the other, the restarted node found that a file had been deleted, by a fault
-half a minute earlier, and its rebuild forced elections. The suite now drops a clean stop's window if it had damaged that node and the node rebuilt its store inside the window.
+half a minute earlier, and its rebuild forced elections. The suite first dropped the whole window if it had ever damaged that node. A second reading found that too generous: it also excused
+the stop before the discovery, a rebuild after a damaged log, and any later rebuild in the round. Now a spoiled file of the store excuses one rebuild, and the window still counts until the node's exit.

@@ -30,8 +30,9 @@ whose successor had succeeded. A seeded test with scripted failures broke that o
 outcomes are unknown and only the second write was applied, the retry applies the first after it.
 
 A node that stops at a key's first failure never produces that, so relying on the node was an option. But
-the client cannot check it when the reply is lost. It now sends each key's second write only after the
-first has its result. That deleted the sorting code. The price is a round trip for each repeat of a key.
+the client cannot check it when the reply is lost. It then sent each key's second write only after the
+first had its result. That deleted the sorting code. The price was a round trip for each repeat of a key,
+which [if_previous](interfaces.md#many-writes-to-one-key) later removed.
 
 ## What settles an unknown outcome
 

@@ -1,0 +1,77 @@
+# Single edits, and the gaps between interfaces
+
+The figures come from `recant-bench`, with three nodes on six cores of a 32-core AMD EPYC machine whose load average was 25 to 280. Each is one
+run. They rank the options; [the manual](../docs/interfaces-speed.md) has the current ones.
+
+## Single edits on skewed keys
+
+The goal was three times PostgreSQL, with and without batching. The first run was level with it:
+
+| Edits a second | PostgreSQL | Recant |
+| --- | --- | --- |
+| One editor, and its wait | 556; 1.7 ms | 410; 2.4 ms |
+| A connection each, 48 editors | 8,225 | 7,427 |
+| Batched, with one edit of a key at a time | 9,376 to 9,945 | 6,357 to 6,631 |
+
+I expected a hot spot in the profile. There was none: 23% was system calls, 14% the scheduler, and the cores were a quarter idle. More editors only
+added lost races. The limit is the hottest key, which gets 3.2% of the edits. Each of its edits must read the last one, so the whole rate is at most 31 for
+each read and commit, and those take about 4 ms under load on both systems. Three times PostgreSQL needs 1.3 ms, which is less than either takes when idle.
+
+| Option | Result |
+| --- | --- |
+| Let a contended key skip the 2 ms beat | Reasoned about. At 7,000 small edits a second a node is below the rate at which beats begin |
+| Hold a read until the key's write in flight commits | Reasoned about. It saves only the gap before the next reader, and delays every reader of a busy key |
+| Queue a key's editors in the client | 6,357, against 7,230 when they race |
+| The same, and hand the saved value on in place of a read | Reasoned about. One commit an edit is still at most about 20,000 |
+| Let an editor read the leader's uncommitted value | Rejected unbuilt: a read could then show a change that is later lost. With no contention at all, unbatched edits reached 16,800, so it could not give three times either |
+| **Chain a key's edits in the client** | **54,900** with 1,024 editors, and 29,400 with 256 |
+
+`Update` runs a key's waiting functions in turn, each on the last one's result, and sends the results in one request. No node shows anything uncommitted.
+The client cannot know the versions in advance, so a write may say `if_previous`. The leader turns that into an ordinary `if_version`, and so repeats
+are found as before, with no new rows. A condition on a hash of the value was the alternative; it would have needed a retry row for each write.
+
+The first chains held 32 writes. At 4,096 editors a round took 40 ms, so the hot key was the limit again, at 46,700 with a p99 of 1.3 s. They now hold
+64, the most that a node treats as a person's request. With chains, the top cost was the index by actor: 23% of a node's time, as every edit has a different actor.
+
+A PostgreSQL client could chain too. The fair bound on that is its batched rate on uniform keys, so the manual gives that as well.
+
+## Many writes to one key
+
+The worst gap between interfaces: a batch of 500 patches to one key ran at 46,600 a second as plain gRPC, and at 800 through the Go client or `recant import --replay`.
+The client sent them a round trip apart, [to keep their order](client.md#two-writes-to-one-key) when a reply is lost.
+
+`if_previous` gives that order in a form that the client can rely on: the second write cannot be applied without the first. Up to 128 now travel together,
+and those behind a failure are sent again. That gave 13,000 beside gRPC's 32,000, on a busier machine. Longer runs would close the gap, but each rejection resends the rest.
+
+The seeded test of order failed on my first version. Writes that were held back in different attempts came back in the order of their holding.
+
+## A flood of large reads
+
+A thousand callers under one token each read 30 values of 1 MiB. Ranges are over HTTP, gRPC and the Go client.
+
+| | Another caller's slowest save | A node's heap, GiB | Values a second |
+| --- | --- | --- | --- |
+| At first | 2.5 to 3.9 s | 2.7 to 6.3 | 0 to 94 |
+| Later rounds take turns, a full share is refused early, and waiting replies count in it | 0.3 to 3.1 s | 1.6 to 5.2 | 107 to 882 |
+| The node that builds the values notices, and makes all that caller's reads take turns | 0.03 to 0.15 s | 1.1 to 2.3 | 0 to 184 |
+| **And such a caller reserves memory before its first round** | 0.07 to 0.46 s | 2.1 to 2.6 | 254 to 904 |
+
+I guessed that the admitted reads were the trouble. The profile showed the refused ones: to learn that a read is large, each decompressed a value from every group,
+as foreground work, and all thousand began before any had reserved anything. In the third version those probes filled the caller's own turns, so
+few reads finished. Storing each value's size in its link would make the probe free; that is a change of format, and was not tried.
+
+Most of the heap that remains is garbage, as the collector lets it grow to four times what is live.
+
+## Smaller gaps
+
+- The command line fetched a page, printed it, and only then asked for the next, at half the Go client's rate. It now fetches one ahead.
+- HTTP is two to four times slower than gRPC for large values and long lists. Both ends check every value's JSON. Splicing stored values into a reply unchecked would save the node's
+  part, but the encoder has no call for it. Not tried.
+- A single call costs a node up to three times as much through HTTP or unary gRPC as through the Go client. Two calls in three are forwarded to the leader, and none shares a request.
+- A command takes 13 ms to start, of which no package's set-up is more than 0.4 ms.
+- Nothing grew faster than its job. A read as of a time among ten times as many versions costs less than twice as much.
+
+## One name for a field
+
+Audits named a field `/a/b`, their CSV `a/b`, and conflicts `a.b`, so a name from a summary did not work as a filter. JSON Pointers everywhere would have suited programs, but people type
+and read these names far more often, and the console already turned pointers into dots. Dots won, with the console's rule of quoting a name that holds one.

@@ -23,7 +23,7 @@ each read and commit, and those take about 4 ms under load on both systems. Thre
 | Hold a read until the key's write in flight commits | Reasoned about. It saves only the gap before the next reader, and delays every reader of a busy key |
 | Queue a key's editors in the client | 6,357, against 7,230 when they race |
 | The same, and hand the saved value on in place of a read | Reasoned about. One commit an edit is still at most about 20,000 |
-| Let an editor read the leader's uncommitted value | Rejected unbuilt: a read could then show a change that is later lost. With no contention at all, unbatched edits reached 16,800, so it could not give three times either |
+| Let an editor read the leader's uncommitted value | Rejected unbuilt: a read could then show a change that is later lost. It is the one option that might give three times without batching, as uniform keys gave 14,000 to 28,000 |
 | **Chain a key's edits in the client** | **54,900** with 1,024 editors, and 29,400 with 256 |
 
 `Update` runs a key's waiting functions in turn, each on the last one's result, and sends the results in one request. No node shows anything uncommitted.
@@ -32,6 +32,7 @@ are found as before, with no new rows. A condition on a hash of the value was th
 
 The first chains held 32 writes. At 4,096 editors a round took 40 ms, so the hot key was the limit again, at 46,700 with a p99 of 1.3 s. They now hold
 64, the most that a node treats as a person's request. With chains, the top cost was the index by actor: 23% of a node's time, as every edit has a different actor.
+Recent index rows then moved from a tree to a hash table, and with other changes in between, an edit fell from 96 to 55 µs.
 
 A PostgreSQL client could chain too. The fair bound on that is its batched rate on uniform keys, so the manual gives that as well.
 
@@ -43,6 +44,7 @@ The client sent them a round trip apart, [to keep their order](client.md#two-wri
 `if_previous` gives that order in a form that the client can rely on: the second write cannot be applied without the first. Up to 128 now travel together,
 and those behind a failure are sent again. That gave 13,000 beside gRPC's 32,000, on a busier machine. Longer runs would close the gap, but each rejection resends the rest.
 
+A malformed value that was in flight when a node died left the updates behind it with an unknown outcome, so `Update` now checks each value first.
 The seeded test of order failed on my first version. Writes that were held back in different attempts came back in the order of their holding.
 
 ## A flood of large reads

@@ -75,14 +75,18 @@ func NewLayout(nodes []Node, shards, replicas, groups int) (*Layout, error) {
 
 // ControlSeats returns how many replicas the control group should have.
 func (l *Layout) ControlSeats() int {
-	active := 0
+	active, usable := 0, 0
 	for _, n := range l.Nodes {
 		if n.State == Active {
 			active++
 		}
+		if n.Usable() {
+			usable++
+		}
 	}
 	switch {
-	case active >= largeCluster || l.Replicas() == 5:
+	// A seat that no node can take over would keep its dead holder from ever being removed.
+	case active >= largeCluster && usable >= 5 || l.Replicas() == 5:
 		return 5
 	case active >= 3:
 		return 3

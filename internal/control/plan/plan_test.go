@@ -247,6 +247,21 @@ func TestTheControlGroupGrowsAndShrinksWithTheCluster(t *testing.T) {
 	}
 }
 
+// The other dead nodes keep the cluster large, but cannot take the seat.
+func TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive(t *testing.T) {
+	w := newWorld(t, 8, 3, 3, 8)
+	var last cluster.NodeID
+	for range 4 {
+		last = w.Control[0]
+		w.kill(last)
+		w.settle()
+	}
+	w.set(last, cluster.Removing)
+	if w.settle(); w.Node(last).State != cluster.Removed || len(w.Control) != 3 {
+		t.Errorf("node %d is %s, and the control group is on %v", last, w.Node(last).State, w.Control)
+	}
+}
+
 func TestHotGroupsArePulledApart(t *testing.T) {
 	w := newWorld(t, 6, 6, 3, 24)
 	w.weights = map[cluster.GroupID]int{0: 4, 6: 4, 12: 4} // all led by one node

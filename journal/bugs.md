@@ -58,3 +58,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - In a clean stop the Go client gave `outcome_unknown` when a repeat was refused. It closed a connection on which the node was still answering, and took calls that the node had never accepted for sent. Found by the fault suite's rolling restarts. `client.TestTheEndOfAStreamCutsOffNoOtherCall`, `TestACallThatAStoppingNodeRefusesCutsOffNoOther`, `TestAStoppingNodeMayFinishCallsAfterItRefusesProbes` and `TestACallThatAStoppingNodeNeverTookIsNotUnknown`.
 - When a node refused the token of a new stream, the Go client cut off the other calls on that connection and reported them as `unauthenticated`, which means not applied, though they might have been. Found by reading. `client.TestTheEndOfAStreamCutsOffNoOtherCall`.
 - After a zone was lost from a cluster of eight, removing a dead member of the control group never ended: the other dead nodes counted towards its five seats, and only four nodes could fill them. Found by fault seed 7754. `plan.TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive`.
+- The trace of one rollback made its group look hot, and whole replicas were moved in the middle of the undo. `control.TestABurstInOneGroupMovesNothing`.

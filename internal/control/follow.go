@@ -22,8 +22,9 @@ import (
 const (
 	// stepEvery is the pace of planning, and of pulses from a node that leads a moving group.
 	stepEvery = 200 * time.Millisecond
-	// loadMemory is the time over which a group's load is averaged.
-	loadMemory = 30 * time.Second
+	// loadMemory is the time over which a group's load is averaged. A move copies the group's whole
+	// history, so a burst such as one rollback's trace must not cause one.
+	loadMemory = 10 * time.Minute
 	// A node that cannot reach the control group asks this many others for their layout.
 	consulted = 3
 )

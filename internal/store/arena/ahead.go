@@ -20,9 +20,7 @@ type Log struct {
 func NewLog(size int) *Log {
 	l := new(Log)
 	l.Bytes = Make[byte](l, size)
-	if size >= hugePageBytes { // advice keeps neighbouring mappings apart, and a process may have only so many
-		adviseHugePages(l.Bytes)
-	}
+	advisePages(l.Bytes, true)
 	return l
 }
 

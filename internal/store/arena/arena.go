@@ -21,6 +21,7 @@ func Make[T, Owner any](owner *Owner, n int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("cannot reserve %d bytes for a cache: %v", size, err))
 	}
+	advisePages(memory, false)
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }

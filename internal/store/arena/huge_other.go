@@ -2,6 +2,6 @@
 
 package arena
 
-func adviseHugePages([]byte) {}
+func advisePages([]byte, bool) {}
 
 func populate([]byte) {}

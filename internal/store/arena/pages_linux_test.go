@@ -20,16 +20,16 @@ func TestOnlyALogAsksForHugePages(t *testing.T) {
 	const size = 8 << 20
 	log := arena.NewLog(size)
 	defer runtime.KeepAlive(log)
-	if asksForHugePages(t, arena.Make[byte](log, size)) {
-		t.Error("a table asks for huge pages")
+	if flags := flagsOf(t, arena.Make[byte](log, size)); slices.Contains(flags, "hg") || !slices.Contains(flags, "nh") {
+		t.Errorf("a table does not refuse huge pages: %v", flags)
 	}
-	if !asksForHugePages(t, log.Bytes) {
+	if !slices.Contains(flagsOf(t, log.Bytes), "hg") {
 		t.Error("a log does not ask for huge pages")
 	}
 }
 
-// asksForHugePages reads the advice that the kernel holds for memory's mapping.
-func asksForHugePages(t *testing.T, memory []byte) bool {
+// flagsOf reads the advice that the kernel holds for memory's mapping.
+func flagsOf(t *testing.T, memory []byte) []string {
 	maps, err := os.ReadFile("/proc/self/smaps")
 	if err != nil {
 		t.Fatal(err)
@@ -40,9 +40,9 @@ func asksForHugePages(t *testing.T, memory []byte) bool {
 		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err == nil {
 			inside = from <= at && at < to
 		} else if flags, ok := strings.CutPrefix(line, "VmFlags:"); ok && inside {
-			return slices.Contains(strings.Fields(flags), "hg")
+			return strings.Fields(flags)
 		}
 	}
 	t.Fatalf("no mapping holds %#x", at)
-	return false
+	return nil
 }

@@ -162,3 +162,31 @@ Quiet, 80,000/s, three screening runs each:
 | Own floors (15261eb) | 10.6, 11.4, 8.2 | 13,536; 12,637; 14,504 | 20, 21, 21 | 3 of 3 |
 
 (The gate follows the rate reached, so 11.4 s passed at 78,732/s.)
+
+## 8. The loop, on larger nodes
+
+With six cores a node, 6 million records and 150,000 changes a second, staff waited over 100 ms during the undo while four cores stood idle. One
+goroutine applied all of a node's groups. Section 5's variant, in which followers apply between the loop's turns (b99cb1a), only reorders that work.
+In ced1bd8 the loop hands it to appliers. Quiet screening runs; the first in each row of the left column began on memory that the host had yet to supply.
+
+| Staff p99, ms | Between turns | Appliers |
+| --- | --- | --- |
+| 6 cores, 80,000/s | 24.9, 18.3, 16.2 | 18.7, 16.4 |
+| 18 cores, 150,000/s: worst 10 s | 149, 79 | 54 |
+| The same, during the undo | 120, 46 | 42 |
+| The same, during the bulk merge | 133, 67 | 29 |
+
+The runs on 18 cores lost 26 to 57 s of core time to the host. It is better, and still over the gate.
+
+## 9. The last attempts
+
+| Attempt | Gain |
+| --- | --- |
+| 4 ms beats while the cores have queues | 4% more changes, but over the gate. Dropped |
+| Growing new goroutines' stacks at once | 0.2%. Dropped |
+| Sorting a checkpoint's heads a word at a time (34 to 21 ms in its benchmark), and no fence look-up for a first attempt on the caller's node | With other small changes, CPU a change at 80,000/s went from 66.5-68.2 to 64.8-68.4 µs |
+| Appliers, on six cores | 63.8 and 65.2 µs against 64.8 to 68.4 |
+
+The profile is flat. At 80,000/s: judging writes 16%, applying 12% (a quarter of it compression), reading 8%, gRPC 16%, peer links and the loop 10%,
+checkpoints and compaction 7%, and Go's scheduler 5%. Each value that is read is still copied three times before the kernel copies it.
+A repeated undo costs more than the first, as its trace covers more history, and it is the first gate to fail as the rate rises.

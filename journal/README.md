@@ -13,6 +13,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
 | [membership](membership.md) | Who decides a group's members, and how replicas move safely |
+| [scale](scale.md) | Relays, small parts of batches, and what runs on many machines showed |
 | [time](time.md) | What a version is, and why one wrong clock cannot move it |
 | **Storage** | |
 | [byte-deltas](byte-deltas.md) | Storing edits as byte deltas, not merge patches |

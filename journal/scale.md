@@ -16,8 +16,8 @@ Reading the code showed it before any run. Clients asked the nodes in turn, and 
 | Relay writes too | Only reasoned about. A relay's own repeats would get round the fence between attempts |
 
 Direct calls were never run at 991, so the relays' gain in time is not measured. Calls to one group, and the status, stayed direct, as a star has only N connections.
-That was the wrong guess: a star opens them all at once, and one core cannot finish a thousand handshakes within the 1 s that each is given. Asking 64 at a time,
-one node found all 986 live ones in 9 s, and in 0.7 s once connected. The rollback's home needs the same cure.
+That was the wrong guess: a star opens them all at once, and one core cannot finish a thousand handshakes within the 1 s that each is given. In a trial that asked 64 at a time,
+one node found all 986 live ones in 9 s, and in 0.7 s once connected. The status and the rollback's home both still need that cure.
 
 ## Small parts
 
@@ -31,7 +31,7 @@ These are single runs at peak, on 48 two-core machines with 16 clients:
 | 200 ms | 2 ms | 2 ms | 81,100 | 160 |
 | 200 ms | 10 ms | 8 ms, and from a quarter of the load | 107,700 | 201 |
 
-The guess was that jobs' parts were the main cost. They were a seventh of it. The profile was flat, with a quarter in system calls, and the tunnels took as
+The guess was that jobs' parts were the main cost. Sharing them gained only a seventh. The profile was flat, with a quarter in system calls, and the tunnels took as
 much again as the node. What is left is people's single calls and the replicas' beats. The last row shows that waiting longer buys a third, which is
 far from the goal, and ten reads in a row would then break the staff's gate. It was a trial with other constants, and was not kept.
 

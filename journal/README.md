@@ -19,6 +19,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [byte-deltas](byte-deltas.md) | Storing edits as byte deltas, not merge patches |
 | [storage-values](storage-values.md) | When to store a whole value, and how deltas fold |
 | [storage-checkpoints](storage-checkpoints.md) | Checkpoints, copies between replicas, and damage |
+| [storage-large](storage-large.md) | Data larger than memory, and restarts |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
 | **Audit and undo** | |

@@ -59,3 +59,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - When a node refused the token of a new stream, the Go client cut off the other calls on that connection and reported them as `unauthenticated`, which means not applied, though they might have been. Found by reading. `client.TestTheEndOfAStreamCutsOffNoOtherCall`.
 - After a zone was lost from a cluster of eight, removing a dead member of the control group never ended: the other dead nodes counted towards its five seats, and only four nodes could fill them. Found by fault seed 7754. `plan.TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive`.
 - The trace of one rollback made its group look hot, and whole replicas were moved in the middle of the undo. `control.TestABurstInOneGroupMovesNothing`.
+- On 991 machines the status called up to 62% of the nodes down, though all were up: one core could not finish a thousand handshakes at once in the time that each had. It now asks 64 at a time. `node.TestTheStatusOfAThousandNodesCallsOnlyTheSilentDown`.

@@ -17,7 +17,7 @@ Reading the code showed it before any run. Clients asked the nodes in turn, and 
 
 Direct calls were never run at 991, so the relays' gain in time is not measured. Calls to one group, and the status, stayed direct, as a star has only N connections.
 That was the wrong guess: a star opens them all at once, and one core cannot finish a thousand handshakes within the 1 s that each is given. In a trial that asked 64 at a time,
-one node found all 986 live ones in 9 s, and in 0.7 s once connected. The status and the rollback's home both still need that cure.
+one node found all 986 live ones in 9 s, and in 0.7 s once connected. The status now asks that way. The rollback's home still needs the cure.
 
 ## Small parts
 

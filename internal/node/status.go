@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
@@ -16,11 +16,13 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// reportTimeout is how long a node has to describe itself before the status calls it down.
-// Each node adds to it, for the handshakes.
 const (
+	// reportTimeout is how long a node has to describe itself before the status calls it down.
+	// Each node that is asked beside it adds to that, for the handshakes.
 	reportTimeout        = time.Second
 	reportTimeoutPerNode = 4 * time.Millisecond
+	// askedAtOnce handshakes fit in that time on one core.
+	askedAtOnce = 64
 )
 
 const vouchRisk = "If this node's disk is not the one that it last ran on, or has lost writes, then any write that only " +
@@ -79,7 +81,7 @@ func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.
 // Status asks every node about itself. It goes by the newest layout that any of them has, so it
 // shows a change that another node has just confirmed.
 func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) {
-	reports := o.collect(ctx, o.host.Layout(), nil)
+	reports := collect(ctx, o.host.Layout(), nil, o.report)
 	newest := o.host.Self
 	for i, report := range reports {
 		if report.GetLayoutVersion() > reports[newest-1].GetLayoutVersion() {
@@ -90,25 +92,33 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 		o.control.CatchUpWith(ctx, newest)
 	}
 	layout := o.host.Layout()
-	return combine(layout, o.collect(ctx, layout, reports)), nil
+	return combine(layout, collect(ctx, layout, reports, o.report)), nil
+}
+
+// report returns nil for a node that fails to give one, which is shown as down.
+func (o overseer) report(ctx context.Context, id cluster.NodeID) (report *wire.NodeReport) {
+	_ = o.ask(ctx, id, func(ctx context.Context, nodes wire.NodesClient) (err error) {
+		report, err = nodes.Report(ctx, &recantpb.StatusRequest{})
+		return err
+	})
+	return report
 }
 
 // collect extends the reports, which are by node, to the end of a layout's nodes.
-func (o overseer) collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeReport) []*wire.NodeReport {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(layout.Nodes))*reportTimeoutPerNode)
-	defer cancel()
+func collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeReport, report func(context.Context, cluster.NodeID) *wire.NodeReport) []*wire.NodeReport {
 	reports := make([]*wire.NodeReport, len(layout.Nodes))
-	var wg sync.WaitGroup
+	timeout := reportTimeout + time.Duration(min(len(reports), askedAtOnce))*reportTimeoutPerNode
+	var asks errgroup.Group
+	asks.SetLimit(askedAtOnce)
 	for _, n := range layout.Nodes[copy(reports, have):] {
-		wg.Go(func() {
-			// A node that fails to report is shown as down.
-			_ = o.ask(ctx, n.ID, func(ctx context.Context, nodes wire.NodesClient) (err error) {
-				reports[n.ID-1], err = nodes.Report(ctx, &recantpb.StatusRequest{})
-				return err
-			})
+		asks.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			reports[n.ID-1] = report(ctx, n.ID)
+			return nil
 		})
 	}
-	wg.Wait()
+	_ = asks.Wait() // none fails
 	return reports
 }
 

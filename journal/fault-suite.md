@@ -133,3 +133,25 @@ only 3 of 160 updates ever lost a race. With a rival writer beside each chain, i
 Rolling restarts failed twice in one long run. One is a fault of the client. In the other, the restarted node found that a file had been deleted, by a fault
 half a minute earlier, and its rebuild forced elections. The suite first dropped the whole window if it had ever damaged that node. A second reading found that too generous: it also excused
 the stop before the discovery, a rebuild after a damaged log, and any later rebuild in the round. Now a spoiled file of the store excuses one rebuild, and the window still counts until the node's exit.
+
+## Earlier runs
+
+| Commit | Run | Faults | Result |
+| --- | --- | --- | --- |
+| `cb4dc6c` | Five virtual machines, three clusters | 54 | No violation in 2.2 million changes. The slowest failover was 913 ms. A build with no sync lost 35,296 of 42,524 writes |
+| `9cceae6` | `--privileged --parallel 5 --seed 400`, less its last round, which ran out of time | 482 | `invisible-clean-stop` in two rounds, described above. The slowest failover was 891 ms |
+| `8cffe39` | `--privileged --parallel 3 --seed 701 --faults 75`, with `--cache=4MiB` | 76 | No violation |
+| `8cffe39` | `--parallel 2 --seed 511 --faults 80 --per-round 40 --rollback-keys 80000 --jobs 0 --only kill --only 'power loss'` | 80 | No violation, in 29 rollbacks of up to 26,454 conflicts |
+| `eea3054` | `--parallel 3 --seed 8951 --faults 18 --per-round 6 --only 'rolling restart'` | 18 | No violation |
+
+## The release's check
+
+The last list of promises found one that was too wide: the ten minutes of an idempotency key are measured in versions, so they do depend on the agreed time. That was read from
+the code, and not run.
+
+A rollback's status sometimes passed the workload's 700 ms timeout well after the faults had ended: once in 21 rounds on one machine, and six times on five machines. The status of a finished
+rollback waits up to 5 s for its trace, as the manual says. That this was the wait is inferred; each was answered when asked again.
+
+One run on five machines failed `recovers` (`watch --seed 32105`), and was not repeated. The last page had been out for only 154 ms, so I first took the check's fixed minute to be at fault. But during one
+export on the idle cluster, `recant_background_cores` fell to 0.01 to 0.03 on all five nodes. The two slowest nodes also lost 6 to 9% of their time to the host. Whether late
+timers or late round trips raised the pressure was not measured. The check is unchanged.

@@ -82,6 +82,9 @@ The bugs are in [bugs.md](bugs.md).
 | 212f9ee | 2,156 | No violation. 17 passed the 20 s limit on saturated cores, and passed when run again |
 | da90965 | 5,043 | Seeds 3099 and 4028 failed; both are in `bugs.md` |
 | 833aaf0 | 10,000 | No violation; seed 7485 hung, through the harness (see above) |
+| bcff4d0 | 10,000, and 500 with moves | No violation. Moving seed 220372 passed the 20 s limit twice. Two runs with a longer limit, to tell slow from stuck, ended in 19 and 21 s; the limit was left as it is |
+
+The planted skip of a shard had stopped applying when the audit was rewritten, and nobody noticed, as CI does not run `scripts/planted.sh`. It was planted again in the new code.
 
 ## Real clusters under the race detector
 

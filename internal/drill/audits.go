@@ -35,7 +35,7 @@ type listing struct {
 }
 
 func (d *drill) newListing(q check.Query, pageRows uint32) *listing {
-	l := &listing{Listing: check.Listing{Query: q, Acknowledged: d.log.Acknowledged()}, rows: make([][]check.Row, d.Parts)}
+	l := &listing{Listing: check.Listing{Query: q, Acknowledged: d.log.Acknowledged(), Sent: d.log.Now()}, rows: make([][]check.Row, d.Parts)}
 	l.request.Keys, l.request.From, l.request.To, l.request.Limit = d.names.keys(q.Keys), uint64(q.From), uint64(q.To), pageRows
 	if q.Actor != check.Anyone {
 		l.request.Actors = []string{d.names.actors[q.Actor]}

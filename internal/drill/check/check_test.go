@@ -186,6 +186,28 @@ func TestUndoOfAnUndoPasses(t *testing.T) {
 	}
 }
 
+func TestAnAuditOfOneKeyMayMissOnlyAWriteInFlight(t *testing.T) {
+	for _, inFlight := range []bool{true, false} {
+		s := badDay()
+		last := s.heads[clean].Version
+		s.write(built, clerk)
+		audit := Listing{Query: Query{Keys: []Key{clean}}, Complete: true, AsOf: last - 1, Acknowledged: s.now(), Sent: s.call().Sent}
+		for _, row := range s.export.Rows {
+			if row.Key == clean && row.Version < last {
+				audit.Rows = append(audit.Rows, row)
+			}
+		}
+		s.export = audit
+		if inFlight {
+			s.reads = slices.DeleteFunc(s.reads, func(r Read) bool { return r.Version == last })
+			s.writes[slices.IndexFunc(s.writes, func(w Write) bool { return w.Version == last })].Done = s.call().Done
+		}
+		if v := s.judge(); inFlight && v.Violations() != 0 || !inFlight && v.Counts[LostWrite] != 1 {
+			t.Errorf("in flight %v: %+v", inFlight, v.Examples)
+		}
+	}
+}
+
 func TestObjections(t *testing.T) {
 	for _, test := range []struct {
 		name  string

@@ -40,7 +40,8 @@ func NewRow(c Change, reads []Ref, value []byte) Row {
 // Listing is the pages of one audit, from the first on.
 type Listing struct {
 	Query
-	// Acknowledged is Log.Acknowledged from before the first page was asked for.
+	// Sent and Acknowledged are Log.Now and Log.Acknowledged from before the first page was asked for.
+	Sent         Tick
 	Acknowledged Version
 	AsOf         Version
 	// Rows are those of this log's keys. Last is the version of the last row of any part's.
@@ -56,7 +57,7 @@ func (h *history) checkListings(listings []*Listing) {
 	timelines := h.timelines(listings)
 	inParallel(len(listings), func(i int) {
 		l := listings[i]
-		end := l.coveredUpTo()
+		end := l.coveredUpTo(h.knownBefore(l))
 		shown := 0
 		for n, row := range l.Rows {
 			if (n == 0 || h.checkOrder(l.Rows[n-1], row)) && h.checkRow(l, row) && row.Version < end {
@@ -69,13 +70,29 @@ func (h *history) checkListings(listings []*Listing) {
 	})
 }
 
+// knownBefore returns the highest version that the listing's cut must cover. An audit of some keys asks
+// only their groups, where a write may still be in flight below a version that another has acknowledged.
+func (h *history) knownBefore(l *Listing) (known Version) {
+	if len(l.Keys) == 0 {
+		return l.Acknowledged
+	}
+	for _, k := range l.Keys {
+		for _, c := range h.changes.of(k) {
+			if c.Done < l.Sent {
+				known = max(known, c.Version)
+			}
+		}
+	}
+	return known
+}
+
 // coveredUpTo returns the version below which the listing must hold every match.
-func (l *Listing) coveredUpTo() Version {
+func (l *Listing) coveredUpTo(known Version) Version {
 	switch {
 	case l.Complete && l.To != 0:
-		return min(l.To, max(l.AsOf, l.Acknowledged)+1)
+		return min(l.To, max(l.AsOf, known)+1)
 	case l.Complete:
-		return max(l.AsOf, l.Acknowledged) + 1
+		return max(l.AsOf, known) + 1
 	case len(l.Rows) > 0:
 		return max(l.Last, l.Rows[len(l.Rows)-1].Version)
 	}

@@ -32,7 +32,7 @@ const (
 )
 
 // floors are the parts of the node's cores that each class keeps under any pressure.
-var floors = [classCount]float64{Query: 0.08, Rollback: 0.11, Trace: 0.2, Export: 0.045, Copy: 0.15, Upkeep: 0.005}
+var floors = [classCount]float64{Query: 0.08, Rollback: 0.16, Trace: 0.2, Export: 0.045, Copy: 0.15, Upkeep: 0.005}
 
 // weights are the classes' relative shares of the spare time.
 var weights = [classCount]time.Duration{Query: 16, Rollback: 12, Trace: 12, Export: 3, Copy: 12, Upkeep: 1}

@@ -53,6 +53,14 @@ func (s *spare) adjust(pressed bool) {
 	}
 }
 
+// Relax says that the node has had next to no requests. Delays then come from the network or the
+// host, and holding background work back would spare nobody.
+func (b *Budget) Relax() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spare.cores = mostSpare * b.spare.total
+}
+
 // Trips is the round trips to one peer.
 type Trips struct{ quickest, since atomic.Int64 }
 

@@ -69,6 +69,7 @@ type Host struct {
 	// The rest belongs to the loop.
 	ticks   int
 	touched []*Replica
+	work    uint64 // of all replicas, at the last tick
 	errands chan *errand
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int

@@ -190,3 +190,16 @@ The runs on 18 cores lost 26 to 57 s of core time to the host. It is better, and
 The profile is flat. At 80,000/s: judging writes 16%, applying 12% (a quarter of it compression), reading 8%, gRPC 16%, peer links and the loop 10%,
 checkpoints and compaction 7%, and Go's scheduler 5%. Each value that is read is still copied three times before the kernel copies it.
 A repeated undo costs more than the first, as its trace covers more history, and it is the first gate to fail as the rate rises.
+
+## 10. The fifth undo
+
+Full runs of 12980d5, with every answer checked, held every gate but one. An undo had become so quick that the drill needed five to fill a quarter of its run, and the fifth traces 50 s of history.
+The screening runs had mostly been too short to reach it.
+
+| Offered | Slowest undo, s | Gate, s | Staff p99, ms | All gates |
+| --- | --- | --- | --- | --- |
+| 75,000 | 12.4, 8.0, 8.4 | 11.9 to 12.0 | 16, 16, 18 | 2 of 3 |
+| 80,000 | 14.5, 11.4, 11.7 | 11.3 | 19, 18, 18 | 0 of 3 |
+
+Its slices ran at their floor while the cores had time to spare, so the floor rose from 11% to 16%. One run of that at 80,000, on a machine that was compiling and running other drills, made only 39,430 a
+second; `baseline` made 42,114 at peak just after it, against its usual 75,000. The four runs at 75,000 were all on contended hosts, so the gain is unproven; the manual has them.

@@ -60,5 +60,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - After a zone was lost from a cluster of eight, removing a dead member of the control group never ended: the other dead nodes counted towards its five seats, and only four nodes could fill them. Found by fault seed 7754. `plan.TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive`.
 - The trace of one rollback made its group look hot, and whole replicas were moved in the middle of the undo. `control.TestABurstInOneGroupMovesNothing`.
 - On 991 machines the status called up to 62% of the nodes down, though all were up: one core could not finish a thousand handshakes at once in the time that each had. It now asks 64 at a time. `node.TestTheStatusOfAThousandNodesCallsOnlyTheSilentDown`.
-- On five idle virtual machines a long audit ran at its floor, and failed `recovers`: the network's jitter counted as load. A node with next to no requests now keeps all its spare time. `replica.TestJitterHoldsBackgroundWorkBackOnlyOnANodeWithRequests`.
+- On five idle virtual machines a long audit ran at its floor, and failed `recovers`: the network's jitter counted as load. Only the wait for a core now counts. `budget.TestTheSpareTimeFollowsTheWaitForACoreAndNothingElse`.
 - Probably not a bug of the system: once, the drill said that an audit had lost a key's last change. Its checker made an audit of one key cover the highest version acknowledged by any group, though a lower one may still be in flight in that key's group. Delaying one group's proposals gave the same complaint, with `as_of` below the change; the first case's logs were lost. `check.TestAnAuditOfOneKeyMayMissOnlyAWriteInFlight`.

@@ -1,12 +1,12 @@
 // Package budget keeps background work from starving writes. Go has no goroutine priorities, so
 // audits, traces, reverts and copies run in slices of about a millisecond, and a node hands out
 // only so much slice time a second. Each class has a floor of its own, so that its work finishes. The
-// spare time beyond that shrinks when requests start to queue, and is divided fairly between classes and callers.
+// spare time beyond that shrinks when threads wait for a core, and is divided fairly between classes and callers.
 package budget
 
 import (
 	"context"
-	"runtime"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -56,26 +56,28 @@ const (
 	floorSaves, spareSaves = time.Second, 10 * time.Millisecond
 	// For coldFor after a slice has mostly waited for the disk, coldSlots times as many slices may run.
 	coldFor, coldSlots = 100 * time.Millisecond, 6
-	// Meanwhile a person's page costs about coldQueryCost times as much. People ask no less often for
-	// that, so their floor must cover as many pages, or these would queue without end.
-	coldQueryCost = 4
+	// A person's page costs more when it needs the disk, and people ask no less often for that. So
+	// for coldFor after such a slice their floor is coldQueryFloor, or pages would queue without end.
+	coldQueryFloor = 0.2
 	// accountLife is how long a caller's past use counts against it once it is idle.
 	accountLife = time.Second
 )
 
 // Budget is one node's allowance for background work.
 type Budget struct {
+	cores float64
 	slots int
+	pace  pace
 	bulk  bulkGate
 
-	mu        sync.Mutex
-	floors    [classCount]allowance
-	spare     spare
-	running   int
-	waiting   []*Job
-	wakeSet   bool
-	coldUntil time.Time
-	accounts  map[accountKey]*account
+	mu                          sync.Mutex
+	floors                      [classCount]allowance
+	spare                       spare
+	running                     int
+	waiting                     []*Job
+	wakeSet                     bool
+	coldUntil, queriesColdUntil time.Time
+	accounts                    map[accountKey]*account
 	// level is the use of the account that was served last. An idle account cannot fall far below it.
 	level time.Duration
 }
@@ -92,11 +94,11 @@ type account struct {
 
 // New returns a budget of at most half the node's cores.
 func New(cores int) *Budget {
-	b := &Budget{slots: max(1, cores/2), accounts: map[accountKey]*account{}}
+	b := &Budget{cores: float64(cores), slots: max(1, cores/2), accounts: map[accountKey]*account{}}
 	for class, part := range floors {
 		b.floors[class] = allowance{cores: part * float64(cores), saves: floorSaves}
 	}
-	b.spare.total, b.spare.allowance = float64(cores), allowance{cores: float64(cores) * mostSpare / 2, saves: spareSaves}
+	b.spare = spare{allowance: allowance{cores: mostSpare * float64(cores), saves: spareSaves}, total: float64(cores)}
 	b.bulk.slots, b.bulk.queues = cores, map[string]*bulkQueue{}
 	return b
 }
@@ -132,7 +134,7 @@ func (j *Job) Step(ctx context.Context) error {
 		if used := time.Since(j.began); used < sliceLength {
 			if used > j.yielded+yieldEvery {
 				j.disk.stop() // the goroutine may go on in another thread
-				j.began, j.yielded = j.began.Add(giveWay()), used
+				j.began, j.yielded = j.began.Add(j.budget.pace.giveWay()), used
 				j.disk.start()
 			}
 			return nil
@@ -145,7 +147,7 @@ func (j *Job) Step(ctx context.Context) error {
 	j.budget.enqueue(j)
 	select {
 	case <-j.granted:
-		runtime.Gosched() // whatever became runnable during the last slice goes first
+		j.budget.pace.giveWay() // whatever became runnable during the last slice goes first
 		j.began, j.yielded, j.disk.waited = time.Now(), 0, 0
 		j.disk.start()
 		return nil
@@ -173,12 +175,27 @@ func (j *Job) Pause() {
 	if j.disk.waited > used {
 		b.coldUntil = now.Add(coldFor)
 	}
-	if j.key.class == Query && now.Before(b.coldUntil) {
-		used /= coldQueryCost
+	if j.key.class == Query {
+		b.setQueryFloor(now, j.disk.waited > used)
+	}
+	if now.Sub(b.spare.adjusted) >= adjustEvery {
+		b.spare.adjust(now, b.pace.pressed() || b.bulk.behind.Swap(false))
+		maps.DeleteFunc(b.accounts, func(_ accountKey, a *account) bool { return now.Sub(a.lastUsed) > accountLife })
 	}
 	j.payer.charge(now, used)
 	b.running--
 	b.dispatch()
+}
+
+func (b *Budget) setQueryFloor(now time.Time, cold bool) {
+	if cold {
+		b.queriesColdUntil = now.Add(coldFor)
+	}
+	part := floors[Query]
+	if now.Before(b.queriesColdUntil) {
+		part = coldQueryFloor
+	}
+	b.floors[Query].cores = part * b.cores
 }
 
 func (b *Budget) enqueue(j *Job) {
@@ -191,7 +208,6 @@ func (b *Budget) enqueue(j *Job) {
 	j.account.used = max(j.account.used, b.level-sliceLength)
 	j.account.lastUsed = time.Now()
 	b.waiting = append(b.waiting, j)
-	b.keepAdjusting()
 	b.dispatch()
 }
 

@@ -30,10 +30,14 @@ func work(t *testing.T, b *Budget, keys ...accountKey) []time.Duration {
 	return worked
 }
 
+// never, as the time of its last adjustment, fixes the spare time.
+var never = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // fixed returns a budget with that much spare time, and next to no floors.
 func fixed(cores float64) *Budget {
 	b := New(2)
-	b.slots, b.spare.cores, b.spare.adjusting = 1, cores, true
+	b.cores = 1e-6
+	b.slots, b.spare.cores, b.spare.adjusted = 1, cores, never
 	for class := range b.floors {
 		b.floors[class].cores = 1e-6
 	}
@@ -64,7 +68,7 @@ func TestARollbackOutweighsAnExport(t *testing.T) {
 func TestUnderPressureEachClassGetsItsOwnFloorAndNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(2)
-		b.spare.cores, b.spare.adjusting = 1e-6, true
+		b.spare.cores, b.spare.adjusted = 1e-6, never
 		keys := []accountKey{{Rollback, ""}, {Trace, ""}, {Export, ""}, {Upkeep, ""}}
 		for i, worked := range work(t, b, keys...) {
 			if want := time.Duration(2 * floors[keys[i].class] * float64(10*time.Second+floorSaves)); !near(worked, want) {
@@ -74,20 +78,31 @@ func TestUnderPressureEachClassGetsItsOwnFloorAndNoOthers(t *testing.T) {
 	})
 }
 
-func TestTheSpareTimeFollowsPressureBetweenItsBounds(t *testing.T) {
-	s := spare{total: 10, allowance: allowance{cores: 5}}
-	for range 100 {
-		s.adjust(true)
-	}
-	if s.cores < 0.05 || s.cores > 0.055 {
-		t.Errorf("under pressure it is %v cores, not the least of 0.05", s.cores)
-	}
-	for range 1000 {
-		s.adjust(false)
-	}
-	if s.cores != 5 {
-		t.Errorf("at ease it is %v cores, not half of 10", s.cores)
-	}
+func TestTheSpareTimeFollowsTheWaitForACoreAndNothingElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(10)
+		// The slices come irregularly, as between calls over a jittery network.
+		spareAfter := func(wait time.Duration) float64 {
+			job := b.Start(Export, "")
+			for i := range 1000 {
+				for range 8 {
+					b.pace.note(wait)
+				}
+				if err := job.Step(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				job.Pause()
+				time.Sleep(time.Duration(i%30) * time.Millisecond)
+			}
+			return b.SpareCores()
+		}
+		if cores := spareAfter(2 * pressedWait); cores != 0.05 {
+			t.Errorf("under pressure it is %v cores, not the least of 0.05", cores)
+		}
+		if cores := spareAfter(pressedWait / 2); cores != 5 {
+			t.Errorf("at ease it is %v cores, not half of 10", cores)
+		}
+	})
 }
 
 func TestBatchesPastTheQueuesBoundAreRefusedAtOnce(t *testing.T) {

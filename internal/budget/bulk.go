@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -26,7 +27,8 @@ const (
 // Callers take turns, so a job that sends more waits longer for it, and others do not.
 type bulkGate struct {
 	slots int
-	pace  pace
+	// behind says that a turn has waited for long since the spare time was last adjusted.
+	behind atomic.Bool
 
 	mu sync.Mutex
 	// Invariant: nothing waits unless every slot is busy. Batches that return from Aside can make busy
@@ -71,11 +73,11 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node was too busy to start on the batch in time")
 		}
 		if time.Since(began) > longBulkWait {
-			b.spare.pressed.Store(true)
+			g.behind.Store(true)
 		}
 	}
 	defer g.leave()
-	return g.pace.run(work)
+	return b.pace.run(work)
 }
 
 // Aside is for the work in Bulk. It lends that work's slot while it does something that mostly waits for the disk.

@@ -8,13 +8,14 @@ import (
 func TestBatchesRestOnlyWhileTheCoresHaveQueues(t *testing.T) {
 	const worked = 500 * time.Microsecond
 	var p pace
-	restAfterMany := func(waited time.Duration) (rest time.Duration) {
+	restAfterMany := func(waited time.Duration) time.Duration {
 		for range 100 {
-			rest = p.restAfter(worked, waited)
+			p.note(waited)
 		}
-		return rest
+		return p.restAfter(worked)
 	}
-	if rest := p.restAfter(worked, time.Minute); rest > 0 {
+	p.note(time.Minute)
+	if rest := p.restAfter(worked); rest > 0 {
 		t.Errorf("one long pause brings a rest of %v", rest)
 	}
 	slight, long := restAfterMany(calmWait+waitPerRest), restAfterMany(time.Second)

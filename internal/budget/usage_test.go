@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,4 +44,30 @@ func TestPeoplesPagesKeepUpWhenTheyNeedTheDisk(t *testing.T) {
 			t.Errorf("%v of pages took %v", allowed, took)
 		}
 	})
+}
+
+func TestAFloodOfPagesGetsOnlyItsFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		cold Class
+		part float64
+	}{"cold pages": {Query, coldQueryFloor}, "cached pages beside a cold scrub": {Upkeep, floors[Query]}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(2)
+			b.spare.cores, b.spare.adjusted = 1e-6, never
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go func() {
+				for job := b.Start(c.cold, ""); job.Step(ctx) == nil; time.Sleep(coldFor / 2) {
+					job.disk.waited, job.began = sliceLength, job.began.Add(-sliceLength)
+					job.Pause()
+				}
+			}()
+			worked := work(t, b, accountKey{Query, "flood"})[0]
+			if want := time.Duration(2 * c.part * float64(10*time.Second+floorSaves)); !near(worked, want) {
+				t.Errorf("%s: they took %v, not %v", name, worked, want)
+			}
+			cancel()
+			time.Sleep(coldFor)
+		})
+	}
 }

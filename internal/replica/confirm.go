@@ -5,9 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/peer"
@@ -21,10 +19,6 @@ const readWork = 256
 // groups that this node leads and all the reads that are waiting. Peers answer outside their loop.
 type probes struct {
 	sent atomic.Uint64
-	// sentAt holds the recent probes' times, by nonce.
-	sentAt [64]atomic.Int64
-	// trips holds a *budget.Trips for each peer.
-	trips sync.Map
 	// fullPeers holds the peers whose last answer said that their disk is nearly full.
 	fullPeers sync.Map
 }
@@ -93,7 +87,6 @@ func (l *leadership) confirms(probe uint64) bool {
 
 func (h *Host) sendProbes() {
 	nonce, probes := h.probes.sent.Add(1), termsByNode{}
-	h.probes.timeOf(nonce).Store(int64(time.Since(h.opened)))
 	for _, r := range h.Replicas() {
 		l := r.lead.Load()
 		if l == nil {
@@ -122,7 +115,6 @@ func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
 }
 
 func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
-	h.timeProbe(from, answer.Nonce)
 	if answer.DiskFull {
 		h.probes.fullPeers.Store(from, nil)
 	} else if h.probes.diskFull(from) {
@@ -139,15 +131,4 @@ func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
 			l.confirmed.fire()
 		}
 	}
-}
-
-func (p *probes) timeOf(nonce uint64) *atomic.Int64 { return &p.sentAt[nonce%uint64(len(p.sentAt))] }
-
-// timeProbe tells the budget about a probe's round trip, which meets every queue that a person's request does.
-func (h *Host) timeProbe(from cluster.NodeID, nonce uint64) {
-	trips, ok := h.probes.trips.Load(from)
-	if !ok {
-		trips, _ = h.probes.trips.LoadOrStore(from, new(budget.Trips))
-	}
-	h.Budget.NoteTrip(trips.(*budget.Trips), time.Since(h.opened)-time.Duration(h.probes.timeOf(nonce).Load()))
 }

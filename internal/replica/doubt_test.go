@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/peer"
@@ -44,7 +43,7 @@ func rebooted(t *testing.T) *Replica {
 	peers, err := peer.New(peer.Config{Identity: identities[0], View: view, Clock: clock, Wall: time.Now})
 	check(err)
 	h, err := Open(Config{
-		Self: 1, View: view, Clock: clock, Peers: peers, Store: st, Budget: budget.New(2), Log: slog.New(slog.DiscardHandler),
+		Self: 1, View: view, Clock: clock, Peers: peers, Store: st, Log: slog.New(slog.DiscardHandler),
 		WAL: wal.Options{FS: disk, Dir: "/log", MarkFS: disk, MarkPath: "/mark", FileBytes: 1 << 20},
 	})
 	check(err)

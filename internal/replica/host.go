@@ -58,7 +58,6 @@ type Host struct {
 	journal  *journal
 	probes   probes
 	beats    beats
-	opened   time.Time
 	disk     diskSpace
 	stopping atomic.Bool
 	// proposedBytes counts the fragments that are proposed and not yet applied.
@@ -69,7 +68,6 @@ type Host struct {
 	// The rest belongs to the loop.
 	ticks   int
 	touched []*Replica
-	work    uint64 // of all replicas, at the last tick
 	errands chan *errand
 	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
 	reluctantUntil int
@@ -83,7 +81,7 @@ func Open(c Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
+	h := &Host{Config: c, tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
 	h.errands = make(chan *errand, queuedErrands)
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {

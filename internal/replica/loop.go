@@ -16,9 +16,6 @@ import (
 
 const tickEvery = 50 * time.Millisecond
 
-// idleWork in a tick is about 300 reads or changes a second.
-const idleWork = 4 << 10
-
 // loop owns all Raft state. It never waits for a sync or for the network.
 func (h *Host) loop(ctx context.Context) error {
 	ticker := time.NewTicker(tickEvery)
@@ -64,15 +61,9 @@ func (h *Host) loop(ctx context.Context) error {
 func (h *Host) tick() {
 	h.ticks++
 	h.beats.tick()
-	var work uint64
 	for _, r := range h.Replicas() {
 		r.tick()
-		work += r.Work()
 	}
-	if work-h.work <= idleWork {
-		h.Budget.Relax()
-	}
-	h.work = work
 	if h.ticks%heartbeatTicks == 0 {
 		h.poll()
 		h.wantProbe() // makes up for a lost probe, and brings news of full disks

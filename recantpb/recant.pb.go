@@ -2130,7 +2130,7 @@ type AuditResponse struct {
 	Changes []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	Cursor  string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Up to 16 more cursors. Exactly `ahead_rows` changes lie between each and the one before, the first
-	// of which is `cursor`. There are none if the audit is nearly over, or if finding them takes too long.
+	// of which is `cursor`. There are none if the audit is nearly over, or if its matches are far apart.
 	Ahead         []string `protobuf:"bytes,4,rep,name=ahead,proto3" json:"ahead,omitempty"`
 	AheadRows     uint32   `protobuf:"varint,5,opt,name=ahead_rows,json=aheadRows,proto3" json:"ahead_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields

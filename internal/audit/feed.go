@@ -37,16 +37,16 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 			return nil, err
 		}
 	}
-	groups := filterOf(query).Compile().Groups(a.router.Layout())
+	q := a.inquire(by, query)
 	giveUp := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for pause := firstLook; ; pause, fromNow = min(2*pause, slowestLook), false {
-		if position.AsOf, err = a.router.Now(ctx, groups, max(by.After, position.AsOf)); err != nil {
+		if position.AsOf, err = a.router.Now(ctx, q.groups, max(by.After, position.AsOf)); err != nil {
 			return nil, err
 		}
 		if fromNow {
 			position.Version = position.AsOf + 1
 		}
-		changes, more, err := a.search(ctx, by.Subject, query, groups, position)
+		changes, more, err := q.page(ctx, position, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,7 @@ package audit
 import (
 	"cmp"
 
-	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
@@ -16,29 +16,28 @@ const (
 	maxRowPathBytes = 64 << 10
 )
 
-// rowOf returns a change with its value, and with what the query asks of the value before.
-func rowOf(past *store.Past, c *change.Change, query *wire.AuditWants) (*recantpb.Change, error) {
+// addValues gives a row its value, and what the query asks of the value before.
+func addValues(past *store.Past, row *recantpb.Change, query *wire.AuditWants) (err error) {
 	if !query.Before && !query.Fields {
-		value, err := past.Value(c.Version)
-		return c.Proto(value), err
+		row.Value, err = past.Value(hlc.Timestamp(row.Version))
+		return err
 	}
-	before, after, err := valuesAround(past, c)
+	before, after, err := valuesAround(past, hlc.Timestamp(row.Prev), hlc.Timestamp(row.Version))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	row := c.Proto(after)
-	if query.Before {
+	if row.Value = after; query.Before {
 		row.Before = before
 	}
 	if query.Fields {
 		row.Fields, row.FieldsOmitted = changedFields(before, after)
 	}
-	return row, nil
+	return nil
 }
 
-func valuesAround(past *store.Past, c *change.Change) (before, after []byte, err error) {
-	before, errBefore := past.Value(c.Prev)
-	after, err = past.Value(c.Version)
+func valuesAround(past *store.Past, prev, version hlc.Timestamp) (before, after []byte, err error) {
+	before, errBefore := past.Value(prev)
+	after, err = past.Value(version)
 	return before, after, cmp.Or(errBefore, err)
 }
 

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"google.golang.org/protobuf/testing/protocmp"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/apijson"
@@ -245,5 +248,51 @@ func TestAPageEndsWithTheRowThatPassesItsBytes(t *testing.T) {
 	}
 	if !slices.Equal(got, want) || !slices.Equal(lengths, []int{50, 10, 62}) {
 		t.Errorf("pages of %v rows; the values are right: %t", lengths, slices.Equal(got, want))
+	}
+}
+
+// A cursor says where the next pages end, which holds only while the limit, the rows' sizes and the
+// matches' density stay as they were. Here they all change.
+func TestPagesAreFullWhateverTheirCursorsExpect(t *testing.T) {
+	c, r := nodetest.Start(t, 3).Dial(), rand.New(rand.NewPCG(1, 0))
+	for batch := range 60 {
+		var writes []client.Write
+		for i := range 250 {
+			prefix, size := "a", 1
+			if batch/10%3 == 1 && i > 0 {
+				prefix = "b"
+			} else if batch == 33 {
+				size = 60_000
+			}
+			writes = append(writes, put(fmt.Sprint(prefix, batch%20, "/", i), fmt.Sprintf(`"%0*d"`, size, batch)))
+		}
+		write(t, c, writes...)
+	}
+	for _, prefix := range []string{"", "a"} {
+		read := func(limit func() uint32) (all []*pb.Change) {
+			for query := (&pb.AuditRequest{Prefix: prefix, Before: true}); all == nil || query.Cursor != ""; {
+				query.Limit = limit()
+				page, err := c.AuditPage(t.Context(), query)
+				check(t, err)
+				rows, bytes := len(page.Changes), (&pb.AuditResponse{Changes: page.Changes}).SizeVT()
+				if rows == 0 || rows > int(query.Limit) || rows < int(query.Limit) && bytes <= pb.MaxPageBytes && page.Cursor != "" {
+					t.Fatalf("a page has %d of %d rows, in %d bytes", rows, query.Limit, bytes)
+				}
+				all, query.Cursor = append(all, page.Changes...), page.Cursor
+			}
+			return all
+		}
+		want := read(func() uint32 { return 100 }) // these cursors expect nothing
+		for _, others := range [][]uint32{{250}, {1, 201, 251, 3000}} {
+			got := read(func() uint32 {
+				if r.IntN(4) > 0 {
+					return 250
+				}
+				return others[r.IntN(len(others))]
+			})
+			if len(got) < 10_000 || !slices.EqualFunc(got, want, func(a, b *pb.Change) bool { return proto.Equal(a, b) }) {
+				t.Errorf("under %q, with limits of %v: %d changes are not history's %d", prefix, others, len(got), len(want))
+			}
+		}
 	}
 }

@@ -21,10 +21,22 @@ var errNoRow = errors.New("a group gave no row for a change that it had found")
 // fill returns the rows of the first matches, up to the one that passes MaxPageBytes. A row's size
 // is known only once it has been read, so fill asks for as many as the sizes so far suggest, and
 // again until there is no gap. So it reads hardly any that it does not return.
-func (a *Audits) fill(ctx context.Context, caller string, req *recantpb.AuditRequest, matches []match) ([]*recantpb.Change, error) {
-	class := budget.ClassOfPage(req.Limit)
+func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change, error) {
 	rows, sizes := make([]*recantpb.Change, len(matches)), make([]int, len(matches))
-	for read, readBytes, usual := 0, 0, guessedRowBytes; ; usual = readBytes / read {
+	read, readBytes := 0, 0
+	keep := func(at int, row *recantpb.Change) {
+		rows[at], sizes[at] = row, row.SizeVT()
+		read, readBytes = read+1, readBytes+sizes[at]
+	}
+	for at, m := range matches {
+		if m.row != nil {
+			keep(at, m.row)
+		}
+	}
+	for usual := guessedRowBytes; ; {
+		if read > 0 {
+			usual = readBytes / read
+		}
 		reqs, places := map[cluster.GroupID]*wire.AuditWants{}, map[cluster.GroupID][]int{}
 		end := 0
 		for bytes := 0; end < len(matches) && bytes <= recantpb.MaxPageBytes; end++ {
@@ -34,7 +46,7 @@ func (a *Audits) fill(ctx context.Context, caller string, req *recantpb.AuditReq
 			bytes += usual
 			g := matches[end].group
 			if reqs[g] == nil {
-				reqs[g] = &wire.AuditWants{Caller: caller, Class: uint32(class), Before: req.Before, Fields: req.Fields}
+				reqs[g] = &wire.AuditWants{Caller: q.caller, Class: uint32(q.class()), Before: q.req.Before, Fields: q.req.Fields}
 			}
 			reqs[g].Versions, places[g] = append(reqs[g].Versions, matches[end].version), append(places[g], end)
 			reqs[g].MaxBytes += 2 * uint32(usual)
@@ -42,7 +54,7 @@ func (a *Audits) fill(ctx context.Context, caller string, req *recantpb.AuditReq
 		if len(reqs) == 0 {
 			return rows[:end], nil
 		}
-		parts, err := a.read[class].CallAll(ctx, reqs)
+		parts, err := q.read[q.class()].CallAll(ctx, reqs)
 		if err != nil {
 			return nil, err
 		}
@@ -51,9 +63,7 @@ func (a *Audits) fill(ctx context.Context, caller string, req *recantpb.AuditReq
 				return nil, errNoRow
 			}
 			for i, row := range part.Changes {
-				at := places[g][i]
-				rows[at], sizes[at] = row, row.SizeVT()
-				read, readBytes = read+1, readBytes+sizes[at]
+				keep(places[g][i], row)
 			}
 		}
 	}
@@ -65,29 +75,40 @@ func (a *Audits) readRows(ctx context.Context, r *replica.Replica, req *wire.Aud
 	}
 	job := a.budget.Start(budget.Class(req.Class), req.Caller)
 	defer job.Pause()
-	g := r.Store()
-	rows, past, size := &wire.AuditRows{Changes: make([]*recantpb.Change, 0, len(req.Versions))}, g.Past(), 0
-	versions := make([]hlc.Timestamp, len(req.Versions))
+	rows := make([]*recantpb.Change, len(req.Versions))
 	for i, version := range req.Versions {
-		versions[i] = hlc.Timestamp(version)
+		if err := job.Step(ctx); err != nil {
+			return nil, err
+		}
+		c, err := r.Store().Change(hlc.Timestamp(version))
+		if err != nil {
+			return nil, err
+		}
+		rows[i] = c.Proto(nil)
 	}
-	for i, version := range versions {
+	rows, err := withValues(ctx, job, r.Store(), rows, req)
+	return &wire.AuditRows{Changes: rows}, err
+}
+
+// withValues completes the first rows, up to the one that passes the query's bytes, and returns them.
+func withValues(ctx context.Context, job *budget.Job, g *store.Group, rows []*recantpb.Change, query *wire.AuditWants) ([]*recantpb.Change, error) {
+	past, size := g.Past(), 0
+	for i, row := range rows {
 		if err := job.Step(ctx); err != nil {
 			return nil, err
 		}
 		if i%store.PrefetchBatch == 0 {
-			g.PrefetchValues(versions[i:min(i+store.PrefetchBatch, len(versions))])
+			versions := make([]hlc.Timestamp, min(store.PrefetchBatch, len(rows)-i))
+			for j := range versions {
+				versions[j] = hlc.Timestamp(rows[i+j].Version)
+			}
+			g.PrefetchValues(versions)
 		}
-		c, err := g.Change(version)
-		if err != nil {
+		if err := addValues(past, row, query); err != nil {
 			return nil, err
 		}
-		row, err := rowOf(past, c, req)
-		if err != nil {
-			return nil, err
-		}
-		if rows.Changes, size = append(rows.Changes, row), size+row.SizeVT(); size > int(req.MaxBytes) {
-			break
+		if size += row.SizeVT(); size > int(query.MaxBytes) {
+			return rows[:i+1], nil
 		}
 	}
 	return rows, nil

@@ -44,9 +44,8 @@ func (a *Audits) Summarize(ctx context.Context, by records.Author, req *recantpb
 	if err != nil {
 		return nil, err
 	}
-	layout := a.router.Layout()
-	groups := filterOf(req.Audit).Compile().Groups(layout)
-	position, err := a.start(ctx, by.After, req.Audit, groups, nil)
+	q := a.inquire(by, req.Audit)
+	position, _, err := q.start(ctx, by.After, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +53,7 @@ func (a *Audits) Summarize(ctx context.Context, by records.Author, req *recantpb
 	var mu sync.Mutex
 	counting, ctx := errgroup.WithContext(ctx)
 	counting.SetLimit(parallelCounts)
-	for g, query := range queriesByGroup(layout, req.Audit, groups) {
+	for g, query := range q.queriesByGroup() {
 		counting.Go(func() error {
 			for covered := max(req.Audit.From, 1) - 1; covered < cut; {
 				part, err := a.count.Call(ctx, g, &wire.SummaryPart{Caller: by.Subject, Query: query, By: wanted, After: covered, UpTo: cut})
@@ -143,7 +142,7 @@ func (n *counter) add(past *store.Past, c *change.Change) error {
 		t.add(n.hour, c.Version)
 	}
 	if t := n.tallies[ByField]; t != nil {
-		before, after, err := valuesAround(past, c)
+		before, after, err := valuesAround(past, c.Prev, c.Version)
 		if err != nil {
 			return err
 		}

@@ -11,11 +11,14 @@ import (
 // Source is one group's sorted rows, fetched a batch at a time.
 type Source[Row any] struct {
 	Group cluster.GroupID
-	// WantRows and WantBytes size the next batch.
+	// WantRows and WantBytes size the next batch. It need not go past Bound, if there is one.
 	WantRows, WantBytes int
-	// Rows are fetched and not yet merged. Done says that no more follow them.
+	Bound               *Row
+	// Rows are the last batch. Done says that no more follow them.
 	Rows []Row
 	Done bool
+	// Reached is a place up to which the group has no other row. Fetch may move it past the batch's last.
+	Reached *Row
 }
 
 // Merge builds one page from several groups' sorted rows.
@@ -28,42 +31,60 @@ type Merge[Row any] struct {
 
 // Page returns the first rows of all the groups, and whether more follow. It never passes a group
 // that has not answered, and fetches little more than it returns.
+//
+// The rows in hand show where the page ends at the latest. Each round asks all the groups that are
+// short of that place at once, so the number of rounds hardly depends on the number of groups.
 func (m Merge[Row]) Page(ctx context.Context, groups []cluster.GroupID, limit int) (rows []Row, more bool, err error) {
-	var empty, ready []*Source[Row] // ready is sorted by first row, the least last
+	var behind []*Source[Row]
 	for _, g := range groups {
 		share := limit / len(groups)
-		empty = append(empty, &Source[Row]{Group: g, WantRows: share + share/4 + 2, WantBytes: 2 * recantpb.MaxPageBytes / len(groups)})
+		behind = append(behind, &Source[Row]{Group: g, WantRows: share + share/4 + 2, WantBytes: 2 * recantpb.MaxPageBytes / len(groups)})
 	}
-	place := func(s *Source[Row]) {
-		if len(s.Rows) > 0 {
-			i, _ := slices.BinarySearchFunc(ready, s, func(a, b *Source[Row]) int { return m.Compare(b.Rows[0], a.Rows[0]) })
-			ready = slices.Insert(ready, i, s)
-		} else if !s.Done {
-			s.WantRows = min(2*s.WantRows, limit-len(rows)+1)
-			empty = append(empty, s)
+	for len(behind) > 0 {
+		if err := m.Fetch(ctx, behind); err != nil {
+			return nil, false, err
+		}
+		batches := [][]Row{rows}
+		for _, s := range behind {
+			batches = append(batches, s.Rows)
+			if n := len(s.Rows); n > 0 && (s.Reached == nil || m.Compare(*s.Reached, s.Rows[n-1]) < 0) {
+				s.Reached = &s.Rows[n-1]
+			}
+		}
+		rows = m.merge(batches)
+		length := m.pageLength(rows, limit)
+		rows, more = rows[:length], more || length < len(rows)
+		behind = slices.DeleteFunc(behind, func(s *Source[Row]) bool {
+			return s.Done || more && s.Reached != nil && m.Compare(*s.Reached, rows[length-1]) >= 0
+		})
+		for _, s := range behind {
+			if s.WantRows = min(2*s.WantRows, limit+1); more {
+				s.Bound = &rows[length-1]
+			}
 		}
 	}
-	for bytes := 0; ; {
-		full := len(rows) == limit || bytes > recantpb.MaxPageBytes
-		switch {
-		case full && len(ready) > 0:
-			return rows, true, nil
-		case len(empty) > 0:
-			fetched := empty
-			if err := m.Fetch(ctx, fetched); err != nil {
-				return nil, false, err
-			}
-			empty = nil
-			for _, s := range fetched {
-				place(s)
-			}
-		case len(ready) == 0:
-			return rows, false, nil
-		default:
-			s := ready[len(ready)-1]
-			rows, bytes = append(rows, s.Rows[0]), bytes+m.Size(s.Rows[0])
-			s.Rows, ready = s.Rows[1:], ready[:len(ready)-1]
-			place(s)
-		}
+	return rows, more, nil
+}
+
+func (m Merge[Row]) pageLength(rows []Row, limit int) (length int) {
+	for bytes := 0; length < min(len(rows), limit) && bytes <= recantpb.MaxPageBytes; length++ {
+		bytes += m.Size(rows[length])
 	}
+	return length
+}
+
+// merge joins sorted batches, two at a time.
+func (m Merge[Row]) merge(batches [][]Row) []Row {
+	if len(batches) == 1 {
+		return batches[0]
+	}
+	a, b := m.merge(batches[:len(batches)/2]), m.merge(batches[len(batches)/2:])
+	rows := make([]Row, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if m.Compare(a[0], b[0]) > 0 {
+			a, b = b, a
+		}
+		rows, a = append(rows, a[0]), a[1:]
+	}
+	return append(append(rows, a...), b...)
 }

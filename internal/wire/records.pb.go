@@ -371,13 +371,17 @@ func (x *ScanRows) GetNext() string {
 
 // AuditPart asks a group which of its changes in (after, up_to] match a query.
 type AuditPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Class         uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
-	Query         *recantpb.AuditRequest `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
-	After         uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Caller string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Class  uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
+	Query  *recantpb.AuditRequest `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	After  uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo   uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	Limit  uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The first matches come with their rows, up to the one that passes this.
+	RowBytes uint32 `protobuf:"varint,7,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// Asks the group to give up where matches are far apart.
+	DenseOnly     bool `protobuf:"varint,8,opt,name=dense_only,json=denseOnly,proto3" json:"dense_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,13 +458,29 @@ func (x *AuditPart) GetLimit() uint32 {
 	return 0
 }
 
+func (x *AuditPart) GetRowBytes() uint32 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *AuditPart) GetDenseOnly() bool {
+	if x != nil {
+		return x.DenseOnly
+	}
+	return false
+}
+
 // AuditMatches has a key for each version, in ascending order.
 type AuditMatches struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The group has no other match up to this version.
-	Covered       uint64 `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
+	Covered       uint64             `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
+	Rows          []*recantpb.Change `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	GaveUp        bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +534,20 @@ func (x *AuditMatches) GetCovered() uint64 {
 		return x.Covered
 	}
 	return 0
+}
+
+func (x *AuditMatches) GetRows() []*recantpb.Change {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *AuditMatches) GetGaveUp() bool {
+	if x != nil {
+		return x.GaveUp
+	}
+	return false
 }
 
 // AuditWants asks a group for the rows of some of its changes, in ascending order.
@@ -756,18 +790,23 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\"K\n" +
 	"\bScanRows\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xa9\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xe5\x01\n" +
 	"\tAuditPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x17.recant.v1.AuditRequestR\x05query\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x05 \x01(\x06R\x04upTo\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"X\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
+	"\trow_bytes\x18\a \x01(\rR\browBytes\x12\x1d\n" +
+	"\n" +
+	"dense_only\x18\b \x01(\bR\tdenseOnly\"\x98\x01\n" +
 	"\fAuditMatches\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
-	"\acovered\x18\x03 \x01(\x06R\acovered\"\xa3\x01\n" +
+	"\acovered\x18\x03 \x01(\x06R\acovered\x12%\n" +
+	"\x04rows\x18\x04 \x03(\v2\x11.recant.v1.ChangeR\x04rows\x12\x17\n" +
+	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\"\xa3\x01\n" +
 	"\n" +
 	"AuditWants\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
@@ -817,13 +856,14 @@ var file_internal_wire_records_proto_depIdxs = []int32{
 	9,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
 	10, // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
 	11, // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	12, // 3: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	11, // 4: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 3: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
+	12, // 4: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	11, // 5: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_records_proto_init() }

@@ -1,0 +1,159 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/cursor"
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// batchTime is when a group that is finding few matches reports how far it has come.
+	batchTime = 2 * time.Second
+	// A match is dense if finding it cost less than reading its value will: denseLooks other changes.
+	// A group allows for a gap of denseGap changes besides.
+	denseLooks, denseGap = 16, 256
+	// leastRowBytes is the smallest share of a page's bytes that a group gets.
+	leastRowBytes = 64 << 10
+	// boundedGrowth is how many times more a group is asked for if it knows where to stop.
+	boundedGrowth = 4
+)
+
+// match is a change's place in history, and its row if that has been read.
+type match struct {
+	version uint64
+	key     string
+	group   cluster.GroupID
+	row     *recantpb.Change
+}
+
+func inHistoryOrder(a, b match) int {
+	if a.version != b.version {
+		return cmp.Compare(a.version, b.version)
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+// search says how far to look for matches.
+type search struct {
+	upTo  hlc.Timestamp
+	limit int
+	// withRows is for a search that will keep all that it finds. Others have to fetch more than they
+	// keep, and something from every group, so they leave the values for later.
+	withRows bool
+	// denseOnly ends the search early where matches are far apart.
+	denseOnly bool
+}
+
+// search returns the first matches after a position, and whether more follow.
+func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (matches []match, more bool, err error) {
+	// Another group may have a change at the cursor's own version, so that version is searched again.
+	last := match{version: uint64(position.Version), key: position.Key}
+	start, end := max(q.req.From, last.version, 1)-1, uint64(s.upTo)
+
+	queries, covered := q.queriesByGroup(), map[cluster.GroupID]uint64{}
+	ask := func(source *route.Source[match]) *wire.AuditPart {
+		part := &wire.AuditPart{
+			Caller: q.caller, Class: uint32(q.class()), Query: queries[source.Group], DenseOnly: s.denseOnly,
+			After: max(start, covered[source.Group]), UpTo: end, Limit: uint32(source.WantRows),
+		}
+		switch {
+		case s.withRows:
+			part.Query.Before, part.Query.Fields = q.req.Before, q.req.Fields
+			part.Limit, part.RowBytes = uint32(s.limit+2), uint32(max(source.WantBytes, leastRowBytes))
+		case source.Bound != nil:
+			part.UpTo, part.Limit = min(end, source.Bound.version), uint32(min(boundedGrowth*source.WantRows, s.limit+1))
+		}
+		return part
+	}
+	matches, more, err = route.Merge[match]{
+		Compare: inHistoryOrder,
+		Size:    func(m match) int { return len(m.key) },
+		Fetch: func(ctx context.Context, sources []*route.Source[match]) error {
+			reqs := make(map[cluster.GroupID]*wire.AuditPart, len(sources))
+			for _, source := range sources {
+				reqs[source.Group] = ask(source)
+			}
+			parts, err := q.finder(s).CallAll(ctx, reqs)
+			for _, part := range parts {
+				if part.GaveUp {
+					end = min(end, part.Covered)
+				}
+			}
+			for _, source := range sources {
+				part := parts[source.Group]
+				source.Rows, covered[source.Group] = matchesAfter(last, source.Group, part), part.GetCovered()
+				source.Reached, source.Done = &match{version: part.GetCovered() + 1}, part.GetCovered() >= end
+			}
+			return err
+		},
+	}.Page(ctx, q.groups, s.limit)
+	return slices.DeleteFunc(matches, func(m match) bool { return m.version > end }), more, err
+}
+
+// finder returns the method for a search. Those that read rows or look ahead take longer, so they have their own.
+func (q inquiry) finder(s search) *route.Method[*wire.AuditPart, *wire.AuditMatches] {
+	if s.withRows || s.denseOnly {
+		return q.findMany
+	}
+	return q.find[q.class()]
+}
+
+func matchesAfter(last match, g cluster.GroupID, part *wire.AuditMatches) []match {
+	matches := make([]match, 0, len(part.GetVersions()))
+	for i, version := range part.GetVersions() {
+		m := match{version: version, key: part.Keys[i], group: g}
+		if i < len(part.Rows) {
+			m.row = part.Rows[i]
+		}
+		if inHistoryOrder(m, last) > 0 {
+			matches = append(matches, m)
+		}
+	}
+	return matches
+}
+
+func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditMatches, error) {
+	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
+	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
+		return nil, err
+	}
+	job := a.budget.Start(budget.Class(req.Class), req.Caller)
+	defer job.Pause()
+	matcher := filterOf(req.Query).Compile()
+	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
+	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
+		if err != nil {
+			return nil, err
+		}
+		if matcher.Matches(c) {
+			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, c.Key)
+			if req.RowBytes > 0 {
+				found.Rows = append(found.Rows, c.Proto(nil))
+			}
+		}
+		seen++
+		found.GaveUp = req.DenseOnly && seen > denseGap+denseLooks*len(found.Keys)
+		if found.GaveUp || len(found.Keys) == int(req.Limit) || seen%1024 == 0 && time.Since(began) > batchTime {
+			found.Covered = uint64(c.Version)
+			break
+		}
+	}
+	if len(found.Rows) == 0 {
+		return found, nil
+	}
+	var err error
+	found.Rows, err = withValues(ctx, job, r.Store(), found.Rows, &wire.AuditWants{Before: req.Query.Before, Fields: req.Query.Fields, MaxBytes: req.RowBytes})
+	return found, err
+}

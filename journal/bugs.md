@@ -62,3 +62,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - On 991 machines the status called up to 62% of the nodes down, though all were up: one core could not finish a thousand handshakes at once in the time that each had. It now asks 64 at a time. `node.TestTheStatusOfAThousandNodesCallsOnlyTheSilentDown`.
 - On five idle virtual machines a long audit ran at its floor, and failed `recovers`: the network's jitter counted as load. Only the wait for a core now counts. `budget.TestTheSpareTimeFollowsTheWaitForACoreAndNothingElse`.
 - Probably not a bug of the system: once, the drill said that an audit had lost a key's last change. Its checker made an audit of one key cover the highest version acknowledged by any group, though a lower one may still be in flight in that key's group. Delaying one group's proposals gave the same complaint, with `as_of` below the change; the first case's logs were lost. `check.TestAnAuditOfOneKeyMayMissOnlyAWriteInFlight`.
+- With one replica for each shard, removing a dead member of the control group never ended if fewer than three nodes lived: its seat waited for an heir, or was on its way to one that had died too. Removing a dead node that had shards was accepted, and could never end; it is now refused. `sim.TestWithOneReplicaADeadNodeIsRemovedOrTheRemovalIsRefused`.

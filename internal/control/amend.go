@@ -121,8 +121,28 @@ var statesByAction = map[recantpb.NodeAction]cluster.State{
 
 // ChangeNode starts or calls off a drain or a removal, once for each request. The action must be one of the three.
 func (c *Control) ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error) {
+	if action != recantpb.NodeAction_NODE_ACTION_UNDRAIN {
+		if err := c.checkSoleCopies(ctx, name); err != nil {
+			return nil, err
+		}
+	}
 	state := &wire.NodeState{Name: name, State: string(statesByAction[action])}
 	return c.progressAfter(ctx, name, &wire.Amendment{Change: &wire.Amendment_SetState{SetState: state}, Request: requestID(request, name, action)})
+}
+
+// checkSoleCopies refuses to empty a node whose shards nobody can copy, which would never end.
+func (c *Control) checkSoleCopies(ctx context.Context, name string) error {
+	layout := c.host.Layout()
+	n, err := layout.Named(name)
+	if err != nil || layout.Replicas() > 1 {
+		return err
+	}
+	held := slices.DeleteFunc(layout.GroupsOn(n.ID), func(g cluster.GroupID) bool { return g == cluster.ControlGroup })
+	if _, err = c.router.Now(ctx, held, 0); err != nil && ctx.Err() == nil {
+		return recantpb.Invalidf("node %s has the only replica of its shards, and %s; start it first, or restore a backup",
+			name, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)
+	}
+	return err
 }
 
 // Node says how far a node has come, by the newest layout.

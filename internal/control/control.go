@@ -32,6 +32,7 @@ const (
 
 // Control is one node's part in it.
 type Control struct {
+	router   *route.Router
 	host     *replica.Host
 	identity *cluster.Identity
 	records  *records.Records
@@ -43,7 +44,7 @@ type Control struct {
 
 // New offers the control group's methods to peers. It must be called before the node runs.
 func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs *records.Records) *Control {
-	c := &Control{host: host, identity: identity, records: recs}
+	c := &Control{router: rt, host: host, identity: identity, records: recs}
 	c.pulse = route.Register(rt, "control.Pulse", route.Leader, c.takePulse)
 	c.amend = route.Register(rt, "control.Amend", route.Leader|route.Writes, c.takeAmendment)
 	wire.RegisterLayoutsServer(host.Peers.Services(), layoutServer{view: host.View})

@@ -366,3 +366,28 @@ func TestEveryNodesStatusShowsAChangeAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestWithOneReplicaADeadNodeIsRemovedOrTheRemovalIsRefused(t *testing.T) {
+	t.Run("it has only a seat in the control group", func(t *testing.T) {
+		runScenario(t, withGroups(oneGroup(1), 4, 1), func(s *scenario) {
+			s.replaceAfter(5)
+			status := s.awaitRest()
+			seated := holders(status.Control, s.except(holders(status.Groups[0], s.machines)...))[0]
+			s.destroy(append(s.except(holders(status.Control, s.machines)...), seated)...)
+			s.change(remove, seated)
+		})
+	})
+	t.Run("it has shards", func(t *testing.T) {
+		runScenario(t, withGroups(oneGroup(1), 3, 3), func(s *scenario) {
+			s.awaitRest()
+			dead := s.machines[2]
+			dead.kill()
+			err := s.machines[0].ask(remove, dead)
+			if recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID || !strings.Contains(err.Error(), "only replica") {
+				t.Errorf("the removal gave %v", err)
+			}
+			dead.start()
+			s.requireNodeState(dead, "active")
+		})
+	})
+}

@@ -30,10 +30,12 @@ func (p *planner) repair() {
 // fitControl gives the control group as many seats as the cluster's size calls for, one at a time.
 func (p *planner) fitControl() {
 	const g = cluster.ControlGroup
-	if !p.canRepair(g) {
-		return
-	}
+	joining := p.Moves[g].Joining
+	lost := slices.IndexFunc(joining, func(id cluster.NodeID) bool { return !p.Node(id).Usable() })
 	switch seats := p.ControlSeats(); {
+	case len(p.Control) > seats && lost >= 0: // there may be no node to take over its move
+		p.place(g, cluster.Without(p.Control, joining[lost]))
+	case !p.canRepair(g):
 	case len(p.Control) < seats:
 		if id, _ := p.target(p.Control, repairCopies); id != 0 {
 			p.place(g, append(slices.Clone(p.Control), id))

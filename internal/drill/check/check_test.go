@@ -1,8 +1,10 @@
 package check
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/drill/policy"
@@ -204,6 +206,8 @@ func TestAnAuditOfOneKeyMayMissOnlyAWriteInFlight(t *testing.T) {
 		}
 		if v := s.judge(); inFlight && v.Violations() != 0 || !inFlight && v.Counts[LostWrite] != 1 {
 			t.Errorf("in flight %v: %+v", inFlight, v.Examples)
+		} else if asOf := fmt.Sprintf("as_of is %016x", audit.AsOf); !inFlight && !strings.Contains(v.Examples[0].Detail, asOf) {
+			t.Errorf("%q does not say that its %s", v.Examples[0].Detail, asOf)
 		}
 	}
 }

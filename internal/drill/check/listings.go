@@ -65,7 +65,11 @@ func (h *history) checkListings(listings []*Listing) {
 			}
 		}
 		if want := h.count(&l.Query, end, timelines[l.Actor]); shown < want {
-			h.add(LostWrite, h.firstMissing(l, end), "an audit showed %d of the %d changes that it covers, and not this one", shown, want)
+			missing := h.firstMissing(l, end)
+			h.add(LostWrite, missing.ref(), "an audit showed %d of the %d changes that it covers, and not this one. "+
+				"It asked %+v at tick %d, when %016x had been acknowledged, and its as_of is %016x. "+
+				"The change was sent at tick %d, and known at tick %d",
+				shown, want, l.Query, l.Sent, l.Acknowledged, l.AsOf, missing.Sent, missing.Done)
 		}
 	})
 }
@@ -171,9 +175,9 @@ func (h *history) count(q *Query, end Version, timeline []Version) (n int) {
 }
 
 // firstMissing searches all of history, so it gives up once there are examples enough.
-func (h *history) firstMissing(l *Listing, end Version) Ref {
+func (h *history) firstMissing(l *Listing, end Version) *Change {
 	if !h.wantsExample(LostWrite) {
-		return Ref{}
+		return &Change{}
 	}
 	shown := make(map[Ref]bool, len(l.Rows))
 	for _, row := range l.Rows {
@@ -181,8 +185,8 @@ func (h *history) firstMissing(l *Listing, end Version) Ref {
 	}
 	for place := range h.changes.items {
 		if c := h.at(place); c.Version < end && l.matches(c) && !shown[c.ref()] {
-			return c.ref()
+			return c
 		}
 	}
-	return Ref{}
+	return &Change{}
 }

@@ -127,10 +127,12 @@ func (d *drill) killAndRestart(ctx context.Context) (*FaultReport, error) {
 	d.story.say("The first reverts are in. kill -9 %s", strings.Join(fault.Nodes, ", "))
 
 	interrupted := sleep(ctx, downTime)
+	var starts errgroup.Group // together, since a node that starts alone waits for its peers
 	for _, name := range fault.Nodes {
-		if err := processes.Start(context.WithoutCancel(ctx), name, 0); err != nil {
-			return nil, fmt.Errorf("starting %s again: %w", name, err)
-		}
+		starts.Go(func() error { return processes.Start(context.WithoutCancel(ctx), name, 0) })
+	}
+	if err := starts.Wait(); err != nil {
+		return nil, fmt.Errorf("after the kill: %w", err)
 	}
 	d.story.say("Started %s again", strings.Join(fault.Nodes, ", "))
 	fault.AtS, fault.BackS = fault.at.Sub(d.start).Seconds(), time.Since(d.start).Seconds()

@@ -52,7 +52,7 @@ func (l *listing) of(part int) *check.Listing {
 
 // nextPage adds a page to the listing, and returns how many rows it had.
 func (d *drill) nextPage(ctx context.Context, c *client.Client, l *listing) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := d.cluster.allow(ctx, patience)
 	defer cancel()
 	page, err := c.AuditPage(ctx, &l.request)
 	if err != nil {

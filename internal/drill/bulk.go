@@ -45,7 +45,7 @@ func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx co
 func (d *drill) eachChunk(ctx context.Context, what string, work func(ctx context.Context, keys []check.Key) error) error {
 	total := d.names.keyCount()
 	return d.inBulk(ctx, what, (total+bulkRecords-1)/bulkRecords, func(ctx context.Context, i int) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := d.cluster.allow(ctx, patience)
 		defer cancel()
 		return work(ctx, keyRange(i*bulkRecords, min(bulkRecords, total-i*bulkRecords)))
 	})

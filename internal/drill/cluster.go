@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/local"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -31,6 +33,7 @@ type cluster struct {
 	dialed                                          []*client.Client
 	// refused counts the reads and writes that a node turned away as overloaded, each time.
 	refused refusals
+	dumps   rate.Sometimes
 }
 
 // open starts or finds the cluster and connects to it. The caller must call stop even if it fails.
@@ -44,7 +47,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 	if err != nil {
 		return err
 	}
-	config.RetryFor = patience
+	config.RetryFor, c.dumps.Interval = patience, dumpEvery
 	config.DialOptions = append(slices.Clip(config.DialOptions), c.refused.dialOption())
 	if c.admin, err = c.dial(ctx, config); err != nil {
 		return err
@@ -126,7 +129,7 @@ func (c *cluster) remove(keepLogs bool) (err error) {
 }
 
 func (c *cluster) status(ctx context.Context) (*recantpb.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := c.allow(ctx, patience)
 	defer cancel()
 	status, err := c.admin.Service().Status(ctx, &recantpb.StatusRequest{})
 	if err != nil {

@@ -100,7 +100,7 @@ func (d *drill) cleanUp(failed bool) error {
 		d.story.epilogue = d.keptClusterAdvice()
 		return nil
 	case started && failed:
-		d.story.say("The nodes' logs are kept in %s", dir)
+		d.story.say("The nodes' logs, and their goroutines if a call was very late, are kept in %s", dir)
 	}
 	return d.cluster.remove(started && failed)
 }
@@ -179,7 +179,7 @@ func (d *drill) connect(ctx context.Context) error {
 	d.mix = newMix(d.Options)
 	d.mix.staff = &session{client: d.cluster.staff, log: d.log, names: d.names, data: data}
 	d.mix.jobs = &session{client: d.cluster.jobs, log: d.log, names: d.names, data: data}
-	d.mix.badRun = run
+	d.mix.cluster, d.mix.badRun = d.cluster, run
 	d.badKeys, err = d.pickBadKeys(status.Shards, d.mix.random())
 	return err
 }

@@ -32,6 +32,7 @@ const (
 // mix is the traffic of staff and jobs, the bad job among them.
 type mix struct {
 	*Options
+	cluster     *cluster
 	staff, jobs *session
 	spread      *spread
 	meters      *meters
@@ -45,7 +46,7 @@ type mix struct {
 	badDone atomic.Int64
 }
 
-// newMix returns a mix with each job at a random record. It needs sessions and meters before it starts.
+// newMix returns a mix with each job at a random record. It needs a cluster, sessions and meters before it starts.
 func newMix(o *Options) *mix {
 	m := &mix{Options: o, spread: newSpread(o.Records+rateTables, o.BadChanges)}
 	r := m.random()
@@ -113,7 +114,7 @@ func (m *mix) buildOn(e *edit, source check.Ref) {
 
 // visit is one person's work: ten reads, the last of the record to change, and a save.
 func (m *mix) visit(ctx context.Context, due time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := m.cluster.allow(ctx, patience)
 	defer cancel()
 	r := m.random()
 	target := m.steer(m.staffKey(r), &m.spread.staff, r)
@@ -199,7 +200,7 @@ func (m *mix) recentKeys(r *rand.Rand, count int) (check.Actor, []check.Key) {
 
 // chunk is one turn of a job: it reads some records and what else their edits need, and rewrites them.
 func (m *mix) chunk(ctx context.Context, r *rand.Rand) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := m.cluster.allow(ctx, patience)
 	defer cancel()
 	by, keys := m.nextChunk(r)
 	sources := make([][]check.Key, len(keys))

@@ -23,7 +23,7 @@ type MergeReport struct {
 
 // mergeAll merges every edited conflict of an undo that can be merged, amid the mix.
 func (d *drill) mergeAll(ctx context.Context, u *undo) error {
-	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
+	ctx, cancel := d.cluster.allow(ctx, d.undoPatience())
 	defer cancel()
 	d.story.say("%s merges the edited records in bulk", operatorName)
 	m, leave := &check.Merge{Call: check.Call{Sent: d.log.Now()}}, d.meters.enter(merging)

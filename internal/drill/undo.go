@@ -32,7 +32,7 @@ func (d *drill) undoPatience() time.Duration {
 
 // rollBack undoes the bad job or, if of is not nil, that rollback. It returns with the whole conflict list.
 func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
-	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
+	ctx, cancel := d.cluster.allow(ctx, d.undoPatience())
 	defer cancel()
 	u := &undo{Rollback: check.Rollback{Actor: badJob, StartedBy: operator, Acknowledged: d.log.Acknowledged()}}
 	what, selector := d.names.actors[badJob], &recantpb.Selector{Actors: []string{d.names.actors[badJob]}, Run: d.mix.badRun}
@@ -151,7 +151,7 @@ var outcomes = map[recantpb.Outcome]check.Outcome{
 
 // readReport fetches a rollback's outcomes, conflicts and counts, once all writing has stopped.
 func (d *drill) readReport(ctx context.Context, u *undo) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, d.undoPatience())
+	ctx, cancel := d.cluster.allow(ctx, d.undoPatience())
 	defer cancel()
 	u.Outcomes, err = dealt(ctx, d.team, func(byPart [][]check.KeyOutcome) error {
 		for entry, err := range d.cluster.operator.RollbackKeys(ctx, &recantpb.ListRollbackKeysRequest{Id: u.id, Limit: recantpb.MaxPageRows}) {

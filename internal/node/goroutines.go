@@ -1,0 +1,36 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+)
+
+// DumpGoroutines writes this process's stacks to a file in dir, like ones once, and returns its path.
+func DumpGoroutines(dir string) (path string, _ error) {
+	path = filepath.Join(dir, "goroutines.txt")
+	file, err := os.Create(path)
+	if err != nil {
+		return path, err
+	}
+	return path, errors.Join(pprof.Lookup("goroutine").WriteTo(file, 1), file.Close())
+}
+
+// DumpOnSignal calls DumpGoroutines at each SIGUSR1, for the rest of the process's life.
+func DumpOnSignal(dir string, log *slog.Logger) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() {
+		for range signals {
+			if path, err := DumpGoroutines(dir); err != nil {
+				log.Warn("could not write the goroutines", "error", err)
+			} else {
+				log.Info("wrote the goroutines", "file", path)
+			}
+		}
+	}()
+}

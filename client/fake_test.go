@@ -21,6 +21,8 @@ import (
 
 const fakeNodes = 3 // each leads one shard at first
 
+const lostTurn = 7
+
 // fakeCluster is three gRPC servers over one map, on in-memory connections. Its hooks produce the
 // replies that a real cluster gives only at bad moments.
 type fakeCluster struct {
@@ -41,6 +43,8 @@ type fakeCluster struct {
 	delay func(req *recantpb.StreamRequest) time.Duration
 	// hangUp, if set, ends the stream that next brings a request, which is not started.
 	hangUp error
+	// lostOffer, if set, is what the next read for an update gets. It was never committed.
+	lostOffer *recantpb.Record
 }
 
 type fakeRequest struct {
@@ -268,6 +272,11 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 	switch {
 	case len(keys)+len(writes) > recantpb.MaxBatchItems || req.SizeVT() > recantpb.MaxBatchBytes:
 		reply.Reply = &recantpb.StreamResponse_Error{Error: recantpb.Errorf(client.CodeTooLarge, "the batch is too large")}
+	case req.GetGet().GetForUpdate() && f.lostOffer != nil:
+		reply.Reply = &recantpb.StreamResponse_Get{Get: &recantpb.GetResponse{Records: []*recantpb.Record{f.lostOffer}}}
+		f.lostOffer = nil
+	case req.GetGet().GetDeclinedTurn() == lostTurn:
+		reply.Reply = &recantpb.StreamResponse_Error{Error: recantpb.Errorf(client.CodeVersionMismatch, "the leader has changed")}
 	case keys != nil:
 		reply.Reply = &recantpb.StreamResponse_Get{Get: f.get(keys)}
 	default:
@@ -318,7 +327,7 @@ func (n *fakeNode) write(w *recantpb.Write) *recantpb.WriteResult {
 	}
 	version := f.repeats[string(w.IdempotencyKey)]
 	if apply && version == 0 {
-		if !w.Overwrite && w.IfVersion != f.records[w.Key].GetVersion() {
+		if w.Turn == lostTurn || !w.Overwrite && w.IfVersion != f.records[w.Key].GetVersion() {
 			return &recantpb.WriteResult{Error: recantpb.Errorf(client.CodeVersionMismatch, "the record has changed")}
 		}
 		f.version++

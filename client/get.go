@@ -11,11 +11,17 @@ import (
 // Get reads a key's newest version. If the key is absent it fails with CodeNotFound, and the
 // record has the deletion's version, if there was one.
 func (c *Client) Get(ctx context.Context, key string) (Record, error) {
-	var records [1]Record
-	if err := c.get(ctx, interactive, []string{key}, records[:]); err != nil {
+	record, err := c.getOne(ctx, purpose{}, key)
+	if err != nil {
 		return Record{}, err
 	}
-	return present(records[0])
+	return present(recordOf(record))
+}
+
+func (c *Client) getOne(ctx context.Context, why purpose, key string) (*recantpb.Record, error) {
+	var records [1]*recantpb.Record
+	err := c.get(ctx, interactive, why, []string{key}, records[:])
+	return records[0], err
 }
 
 // GetAsOf is Get for a moment in the past.
@@ -42,17 +48,17 @@ func present(record Record) (Record, error) {
 // GetMany reads any number of keys, each as Get would, and returns their records in order. An
 // absent key has a nil Value. The records are not one snapshot; [Client.Read] gives that.
 func (c *Client) GetMany(ctx context.Context, keys []string) ([]Record, error) {
-	records := make([]Record, len(keys))
+	records := make([]*recantpb.Record, len(keys))
 	for start := 0; start < len(keys); start += recantpb.MaxBatchItems {
 		end := min(start+recantpb.MaxBatchItems, len(keys))
-		if err := c.get(ctx, laneFor(len(keys)), keys[start:end], records[start:end]); err != nil {
+		if err := c.get(ctx, laneFor(len(keys)), purpose{}, keys[start:end], records[start:end]); err != nil {
 			return nil, err
 		}
 	}
-	return records, nil
+	return recordsOf(records), nil
 }
 
-func (c *Client) get(ctx context.Context, which lane, keys []string, records []Record) error {
+func (c *Client) get(ctx context.Context, which lane, why purpose, keys []string, records []*recantpb.Record) error {
 	todo := make([]int, len(keys))
 	for i, key := range keys {
 		if err := checkKeySize(key); err != nil {
@@ -65,6 +71,7 @@ func (c *Client) get(ctx context.Context, which lane, keys []string, records []R
 		split := c.newSplitter(len(todo))
 		for _, i := range todo {
 			p := split.add(i, keys[i])
+			p.purpose = why
 			p.keys = append(slices.Grow(p.keys, cap(p.index)-len(p.keys)), keys[i])
 		}
 		todo = todo[:0]
@@ -76,7 +83,7 @@ func (c *Client) get(ctx context.Context, which lane, keys []string, records []R
 					e = a.records[j].Error
 				}
 				if e == nil {
-					records[i] = recordOf(a.records[j])
+					records[i] = a.records[j]
 					continue
 				}
 				todo = append(todo, i)

@@ -36,6 +36,7 @@ var sharing = [laneCount]struct {
 // part is the share of one call that goes to one destination: keys to get, or writes.
 type part struct {
 	destination
+	purpose
 	keys   []string
 	writes []*recantpb.Write
 	index  []int // each item's place in the call
@@ -78,15 +79,15 @@ type stream struct {
 	// they are its own again. It is taken before mu.
 	encoding sync.Mutex
 
-	mu                 sync.Mutex
-	gets, writes, solo queue
-	pending            map[uint64]request
-	lastID             uint64
+	mu                        sync.Mutex
+	gets, turns, writes, solo queue
+	pending                   map[uint64]request
+	lastID                    uint64
 }
 
 func (s *stream) init(l *link) {
 	s.link, s.wake, s.pending = l, make(chan struct{}, 1), map[uint64]request{}
-	s.gets.window, s.writes.window = getWindow, writeWindow
+	s.gets.window, s.turns.window, s.writes.window = getWindow, getWindow, writeWindow
 }
 
 func (l *link) submit(p *part) {
@@ -94,9 +95,12 @@ func (l *link) submit(p *part) {
 	s := &l.stream
 	p.link = l
 	q := &s.writes
-	if p.detour != nil || l.lane == bulk && (!p.bulk || len(p.index) > recantpb.MaxForegroundItems) {
+	switch {
+	case p.detour != nil || p.alone || l.lane == bulk && (!p.bulk || len(p.index) > recantpb.MaxForegroundItems):
 		q = &s.solo
-	} else if p.keys != nil {
+	case p.forUpdate:
+		q = &s.turns
+	case p.keys != nil:
 		q = &s.gets
 	}
 	s.mu.Lock()
@@ -180,7 +184,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 	}
 	req := &recantpb.StreamRequest{Id: id, After: s.link.node.client.after.Load(), Bulk: parts[0].bulk}
 	if keys != nil {
-		req.Call = &recantpb.StreamRequest_Get{Get: &recantpb.GetRequest{Keys: keys}}
+		req.Call = &recantpb.StreamRequest_Get{Get: &recantpb.GetRequest{Keys: keys, ForUpdate: parts[0].forUpdate, DeclinedTurn: parts[0].declinedTurn}}
 	} else {
 		req.Call = &recantpb.StreamRequest_Write{Write: &recantpb.WriteRequest{Writes: writes}}
 	}
@@ -192,7 +196,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, q := range [...]*queue{&s.gets, &s.writes, &s.solo} {
+	for _, q := range [...]*queue{&s.gets, &s.turns, &s.writes, &s.solo} {
 		if q.window > 0 && q.inFlight >= q.window && !overdue {
 			held = held || len(q.parts) > 0
 			continue
@@ -303,7 +307,7 @@ func (s *stream) failAll(refusal *Error) {
 		fail(req.parts)
 	}
 	clear(s.pending)
-	for _, q := range [...]*queue{&s.gets, &s.writes, &s.solo} {
+	for _, q := range [...]*queue{&s.gets, &s.turns, &s.writes, &s.solo} {
 		fail(q.parts)
 		q.parts = nil
 	}

@@ -17,11 +17,11 @@ var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this o
 // version. w gives the key, and any Reads, Run, Reason and Actor. change gets nil if the key is
 // absent. If it returns an error, nothing is saved and Update returns that error.
 //
-// Updates of one key through one client do not race. They share a read, each change gets the result
-// of the one before it, and their saves travel together, each a version of its own. So change may
-// be given a value that then fails to be saved, as when another client wins the key. Its result or
-// error is then dropped and it runs again, for up to RetryFor. It must be quick, have no other
-// effects, leave its argument as it is, and not call Update.
+// Updates of one key do not race. Clients take turns at the key's leader, and one client's updates
+// share a turn. Each change gets the result of the one before it, without waiting for that to commit,
+// and makes a version of its own. So change may be given a value that then fails to be saved, as when
+// a node dies. Its result or error is then dropped and it runs again, for up to RetryFor. It must be
+// quick, have no other effects, leave its argument as it is, and not call Update.
 func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) ([]byte, error)) (Version, error) {
 	if w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IdempotencyKey != "" {
 		return 0, recantpb.Invalidf("an update takes only Key, Reads, Run, Reason and Actor")
@@ -103,9 +103,12 @@ func (l *lines) take(key string, left []*update) []*update {
 // serveLine reads a key after its updates were called, so what it shows is fresh for each of them.
 func (c *Client) serveLine(key string) {
 	for line := c.lines.take(key, nil); len(line) > 0; line = c.lines.take(key, line) {
-		var record [1]Record
-		if err := c.get(c.ctx, interactive, []string{key}, record[:]); err == nil {
-			line = c.serveRound(record[0], line)
+		record, err := c.getOne(c.ctx, purpose{forUpdate: true}, key)
+		if raced(err) { // It shared a request, which cannot wait for one key's turn.
+			record, err = c.getOne(c.ctx, purpose{forUpdate: true, alone: true}, key)
+		}
+		if err == nil {
+			line = c.serveRound(record, line)
 		} else {
 			for ; len(line) > 0; line = line[1:] {
 				line[0].result <- Result{Err: err}
@@ -114,19 +117,27 @@ func (c *Client) serveLine(key string) {
 	}
 }
 
+// purpose is what a get has to do with a turn to update its key. It is zero for a plain read.
+type purpose struct {
+	forUpdate    bool
+	declinedTurn uint64
+	alone        bool // in a request of its own
+}
+
 // serveRound has updates change a record in turn, until their writes fill a request, and saves
 // them. It returns the updates that did not fit.
-func (c *Client) serveRound(record Record, line []*update) (rest []*update) {
+func (c *Client) serveRound(record *recantpb.Record, line []*update) (rest []*update) {
 	var chain []Write
 	// Update i was given the result of the chain's first builtOn[i] writes.
 	builtOn := []int{0}
-	for value, size := record.Value, 0; len(builtOn) <= len(line) && len(chain) < recantpb.MaxForegroundItems && size < maxSharedBytes; {
+	for value, size := recordOf(record).Value, 0; len(builtOn) <= len(line) && len(chain) < recantpb.MaxForegroundItems && size < maxSharedBytes; {
 		if w := line[len(builtOn)-1].ask(c.ctx, value); w != nil {
 			chain, value, size = append(chain, *w), w.Value, size+len(w.Value)
 		}
 		builtOn = append(builtOn, len(chain))
 	}
-	served, results := line[:len(builtOn)-1], c.writeChain(record.Version, chain)
+	served, results := line[:len(builtOn)-1], c.writeChain(record, chain)
+	var unproven []*update
 	for i, u := range served {
 		switch n := builtOn[i]; {
 		case builtOn[i+1] > n:
@@ -135,11 +146,24 @@ func (c *Client) serveRound(record Record, line []*update) (rest []*update) {
 			u.result <- Result{Err: recantpb.Errorf(CodeUnavailable, "%v", errClosed)}
 		case n > 0 && results[n-1].Err != nil:
 			u.result <- Result{Err: errChainBroken}
-		default: // The value that it declined was real.
+		case n == 0 && (len(chain) == 0 || results[0].Err != nil):
+			unproven = append(unproven, u)
+		default: // The value that it declined was real, as it was saved or a write was applied on top of it.
 			u.result <- Result{}
 		}
 	}
+	if decline := func() { c.decline(record, unproven) }; unproven != nil && !c.spawn(decline) {
+		decline() // the client is closed, so this fails at once
+	}
 	return line[len(served):]
+}
+
+// decline ends a turn, and asks the leader whether the record that some updates declined was real.
+func (c *Client) decline(record *recantpb.Record, updates []*update) {
+	_, err := c.getOne(c.ctx, purpose{declinedTurn: record.Turn, alone: true}, record.Key)
+	for _, u := range updates {
+		u.result <- Result{Err: err}
+	}
 }
 
 // ask returns the update's write for a value, or nil.
@@ -157,15 +181,15 @@ func (u *update) ask(ctx context.Context, value []byte) *Write {
 	}
 }
 
-// writeChain applies writes to one key, the first only to the version given and each other only to
+// writeChain applies writes to one key, the first only to the record given and each other only to
 // the one before it.
-func (c *Client) writeChain(base Version, chain []Write) []Result {
+func (c *Client) writeChain(base *recantpb.Record, chain []Write) []Result {
 	b, wave := c.newBatch(interactive, chain, ""), make([]int, len(chain))
 	for i := range wave {
 		wave[i] = i
 	}
 	if b.chained = true; len(chain) > 0 {
-		b.items[0].message.IfVersion = uint64(base)
+		b.items[0].message.IfVersion, b.items[0].message.Turn = base.Version, base.Turn
 	}
 	b.applyWave(c.ctx, wave)
 	return b.results

@@ -285,3 +285,23 @@ func TestAnUpdateThatIsGivenUpSaysWhetherItMayApply(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpdateRunsAgainIfItsOfferIsLost(t *testing.T) {
+	for _, verdict := range []error{nil, errors.ErrUnsupported} {
+		f := startFake(t)
+		c := dial(t, f.config())
+		version := mustPut(t, c, "k", "1")
+		f.with(func() {
+			f.lostOffer = &recantpb.Record{Key: "k", Version: uint64(version), Value: []byte("9"), Turn: lostTurn}
+		})
+		var given []string
+		_, err := c.Update(t.Context(), client.Write{Key: "k"}, func(old []byte) ([]byte, error) {
+			given = append(given, string(old))
+			value, _ := addOne(old)
+			return value, verdict
+		})
+		if !errors.Is(err, verdict) || fmt.Sprint(given) != "[9 1]" || slices.Contains(f.appliedValues(), "10") {
+			t.Errorf("it was given %v, applied %v and returned %v", given, f.appliedValues(), err)
+		}
+	}
+}

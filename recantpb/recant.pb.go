@@ -833,6 +833,8 @@ type Record struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Only from a Get without as_of: the rollbacks in which the key has an open conflict.
 	OpenConflicts []string `protobuf:"bytes,6,rep,name=open_conflicts,json=openConflicts,proto3" json:"open_conflicts,omitempty"`
+	// Only from a Get with for_update.
+	Turn          uint64 `protobuf:"fixed64,7,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,10 +911,24 @@ func (x *Record) GetOpenConflicts() []string {
 	return nil
 }
 
+func (x *Record) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	AsOf  uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Takes a turn to update each of up to 64 keys. The records may not be committed, and may never be:
+	// use one only to build a write that carries its `turn`. One key waits for its turn. Of several, one
+	// that would have to wait gets CODE_VERSION_MISMATCH.
+	ForUpdate bool `protobuf:"varint,3,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	// Ends this turn of the one key with no write. The key gets CODE_VERSION_MISMATCH unless the
+	// record that came with the turn is now known to have been real.
+	DeclinedTurn  uint64 `protobuf:"fixed64,4,opt,name=declined_turn,json=declinedTurn,proto3" json:"declined_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +973,20 @@ func (x *GetRequest) GetKeys() []string {
 func (x *GetRequest) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
+	}
+	return 0
+}
+
+func (x *GetRequest) GetForUpdate() bool {
+	if x != nil {
+		return x.ForUpdate
+	}
+	return false
+}
+
+func (x *GetRequest) GetDeclinedTurn() uint64 {
+	if x != nil {
+		return x.DeclinedTurn
 	}
 	return 0
 }
@@ -1029,7 +1059,9 @@ type Write struct {
 	IfChanged bool `protobuf:"varint,20,opt,name=if_changed,json=ifChanged,proto3" json:"if_changed,omitempty"`
 	// Only if the item just before this one, which must be for the same key, is applied. With no
 	// other condition, the version that item makes takes the place of if_version.
-	IfPrevious    bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
+	IfPrevious bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
+	// Ends a turn from a Get with for_update. The write gets CODE_VERSION_MISMATCH if the leader has changed since.
+	Turn          uint64 `protobuf:"fixed64,22,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1185,13 @@ func (x *Write) GetIfPrevious() bool {
 		return x.IfPrevious
 	}
 	return false
+}
+
+func (x *Write) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 type WriteRequest struct {
@@ -7648,20 +7687,24 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"1\n" +
 	"\x03Ref\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xaf\x01\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\xc3\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12%\n" +
-	"\x0eopen_conflicts\x18\x06 \x03(\tR\ropenConflicts\"5\n" +
+	"\x0eopen_conflicts\x18\x06 \x03(\tR\ropenConflicts\x12\x12\n" +
+	"\x04turn\x18\a \x01(\x06R\x04turn\"y\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\":\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1d\n" +
+	"\n" +
+	"for_update\x18\x03 \x01(\bR\tforUpdate\x12#\n" +
+	"\rdeclined_turn\x18\x04 \x01(\x06R\fdeclinedTurn\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\x80\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\x94\x03\n" +
 	"\x05Write\x12\x1d\n" +
 	"\x02op\x18\x01 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7679,7 +7722,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\n" +
 	"if_changed\x18\x14 \x01(\bR\tifChanged\x12\x1f\n" +
 	"\vif_previous\x18\x15 \x01(\bR\n" +
-	"ifPrevious\"8\n" +
+	"ifPrevious\x12\x12\n" +
+	"\x04turn\x18\x16 \x01(\x06R\x04turn\"8\n" +
 	"\fWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.recant.v1.WriteR\x06writes\"O\n" +
 	"\vWriteResult\x12\x18\n" +

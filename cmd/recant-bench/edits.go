@@ -33,13 +33,14 @@ type style struct {
 	shared bool
 	// queued editors of one key wait for each other in this process, so none loses a race.
 	queued bool
-	// chained editors call Update, which saves the waiting edits of one key in one request.
-	chained bool
+	// update editors call Update, so they take turns at a key's leader. A shared client also saves the
+	// waiting edits of one key in one request.
+	update bool
 }
 
 var styles = map[string]style{
 	"separate": {}, "separate-queued": {queued: true}, "shared": {shared: true}, "shared-queued": {shared: true, queued: true},
-	"chained": {shared: true, chained: true},
+	"separate-update": {update: true}, "shared-update": {shared: true, update: true},
 }
 
 // editsRun is one timed run.
@@ -83,8 +84,8 @@ type edits struct {
 func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writer) error {
 	records := positive(flags, "records", 1_000_000, "the `number` of records")
 	duration := flags.Duration("duration", 10*time.Second, "the length of each run")
-	list := flags.String("runs", "separate:48,shared:48,chained:1024",
-		"a `list` of STYLE:EDITORS[:uniform], where a style is separate, shared, either with -queued, or chained")
+	list := flags.String("runs", "separate:48,separate-update:128,shared-update:1024",
+		"a `list` of STYLE:EDITORS[:uniform], where a style is separate or shared, alone or with -queued or -update")
 	return func(ctx context.Context, c *cluster, out io.Writer) error {
 		runs, err := parseRuns(*list)
 		if err != nil {
@@ -154,7 +155,7 @@ func (e *edits) time(ctx context.Context, run editsRun, d time.Duration) (t timi
 			e.turns[key].Lock()
 			defer e.turns[key].Unlock()
 		}
-		if s.chained {
+		if s.update {
 			return 1, who.update(ctx, key)
 		}
 		return 1, who.edit(ctx, key)

@@ -24,6 +24,8 @@ type judge struct {
 	allowed string
 	// previous is the version that the call's last write to this group made, or zero if it was rejected.
 	previous uint64
+	// term is the leader's.
+	term uint64
 
 	change       change.Change
 	delta, value []byte
@@ -68,6 +70,9 @@ func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *
 	}
 	if write.IfChanged && j.leavesAsIs(write, head) {
 		return 0, recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version), nil
+	}
+	if write.Turn != 0 && !turn(write.Turn).isOf(j.term) {
+		return 0, errTurnLapsed, nil
 	}
 	if rejection := checkCondition(write, head); rejection != nil {
 		return 0, rejection, nil

@@ -23,15 +23,14 @@ const maxRoundBytes = 16 << 20
 // Each group may fetch four keys' worth, so that one record of a few dozen kilobytes costs no second round.
 const firstRoundKeyBytes = 16 << 10
 
-// Get reads each key on its own: linearizably, or as of a time.
+// Get reads each key on its own: linearizably, as of a time, or for an update.
 func (s *Records) Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
-	asOf := hlc.Timestamp(req.AsOf)
-	if asOf != 0 {
-		if err := s.router.Clock().Admit(ctx, asOf); err != nil {
+	if req.AsOf != 0 {
+		if err := s.router.Clock().Admit(ctx, hlc.Timestamp(req.AsOf)); err != nil {
 			return nil, err
 		}
 	}
-	return &recantpb.GetResponse{Records: s.fetch(ctx, req.Keys, s.byGroup(req.Keys), asOf)}, nil
+	return &recantpb.GetResponse{Records: s.fetch(ctx, req, s.byGroup(req.Keys))}, nil
 }
 
 // Read reads keys from one snapshot.
@@ -41,7 +40,7 @@ func (s *Records) Read(ctx context.Context, after hlc.Timestamp, req *recantpb.R
 	if err != nil {
 		return nil, err
 	}
-	records := s.fetch(ctx, req.Keys, todo, asOf)
+	records := s.fetch(ctx, &recantpb.GetRequest{Keys: req.Keys, AsOf: uint64(asOf)}, todo)
 	for _, record := range records {
 		if record.Error != nil {
 			return nil, record.Error
@@ -69,9 +68,9 @@ func (s *Records) byGroup(keys []string) map[cluster.GroupID][]int {
 }
 
 // fetch returns a record or an error for each key.
-func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.GroupID][]int, asOf hlc.Timestamp) []*recantpb.Record {
-	method := s.readNow
-	if asOf != 0 {
+func (s *Records) fetch(ctx context.Context, req *recantpb.GetRequest, todo map[cluster.GroupID][]int) []*recantpb.Record {
+	keys, method := req.Keys, s.readNow
+	if req.AsOf != 0 {
 		method = s.readPast
 	}
 	records := make([]*recantpb.Record, len(keys))
@@ -90,7 +89,10 @@ func (s *Records) fetch(ctx context.Context, keys []string, todo map[cluster.Gro
 		}
 		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
 		for g, items := range todo {
-			reqs[g] = &wire.Reads{Keys: make([]string, len(items)), AsOf: uint64(asOf), MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: bulk}
+			reqs[g] = &wire.Reads{
+				Keys: make([]string, len(items)), AsOf: req.AsOf, MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: bulk,
+				ForUpdate: req.ForUpdate, Alone: len(keys) == 1, DeclinedTurn: req.DeclinedTurn,
+			}
 			if ticket != nil {
 				if reqs[g].Caller = ticket.Caller(); !large && len(keys) > 1 {
 					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(max(len(items), 4)*firstRoundKeyBytes)), true
@@ -140,38 +142,56 @@ var errReplyTooLarge = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 
 // readFromGroup reads keys from the start of the list until their values pass the request's size.
 func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
+	if req.ForUpdate {
+		return s.offer(ctx, r, req)
+	}
 	asOf := hlc.Timestamp(req.AsOf)
 	var scratch *Scratch // not for a read of the past, whose slower attempt may outlast the call
 	var err error
-	if asOf == 0 {
-		_, err = r.Confirm(ctx)
-		asOf, scratch = hlc.Max, scratchOf(ctx)
-	} else {
+	switch {
+	case asOf != 0:
 		err = s.router.Reach(ctx, r, asOf)
+	case req.DeclinedTurn != 0:
+		err = s.decline(ctx, r, req.Keys[0], turn(req.DeclinedTurn))
+	default:
+		_, err = r.Confirm(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if asOf == 0 {
+		asOf, scratch = hlc.Max, scratchOf(ctx)
+	}
 	resp := &recantpb.GetResponse{}
-	read := func() (err error) {
-		resp.Records, err = s.readKeys(r, req, asOf, scratch)
+	return resp, s.paced(ctx, req, func() (err error) {
+		resp.Records, err = s.readKeys(req, int(req.MaxBytes), func(i int) (store.Record, error) {
+			if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
+				s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
+			}
+			return r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
+		})
+		if req.AsOf == 0 && s.mark != nil {
+			s.mark(r.ID(), resp.Records)
+		}
 		return err
-	}
-	if req.Bulk || s.appetites.greedy(req.Caller) {
-		return resp, s.budget.Bulk(budget.ForCaller(ctx, req.Caller), read)
-	}
-	return resp, read()
+	})
 }
 
-func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timestamp, scratch *Scratch) ([]*recantpb.Record, error) {
+// paced runs a read at once if it is a person's, and otherwise when the budget allows.
+func (s *Records) paced(ctx context.Context, req *wire.Reads, read func() error) error {
+	if req.Bulk || s.appetites.greedy(req.Caller) {
+		return s.budget.Bulk(budget.ForCaller(ctx, req.Caller), read)
+	}
+	return read()
+}
+
+// readKeys gets each key's record from recordAt, until their values pass maxBytes.
+func (s *Records) readKeys(req *wire.Reads, maxBytes int, recordAt func(i int) (store.Record, error)) ([]*recantpb.Record, error) {
 	records := make([]recantpb.Record, len(req.Keys))
 	read := make([]*recantpb.Record, 0, len(records))
 	size := 0
-	for i := 0; i < len(records) && size <= int(req.MaxBytes); i++ {
-		if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
-			s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
-		}
-		stored, err := r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
+	for i := 0; i < len(records) && size <= maxBytes; i++ {
+		stored, err := recordAt(i)
 		if err != nil {
 			return nil, err
 		}
@@ -185,9 +205,6 @@ func (s *Records) readKeys(r *replica.Replica, req *wire.Reads, asOf hlc.Timesta
 	}
 	if !req.Bulk {
 		s.appetites.note(req.Caller, size)
-	}
-	if req.AsOf == 0 && s.mark != nil {
-		s.mark(r.ID(), read)
 	}
 	return read, nil
 }

@@ -46,6 +46,7 @@ type Records struct {
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
 	appetites   appetites
+	turns       turns
 	mark        func(cluster.GroupID, []*recantpb.Record)
 }
 

@@ -118,7 +118,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 	}
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
-	err := r.Update(ctx, priority, func(w *store.Writer) error {
+	proposal, err := r.Propose(ctx, priority, func(w *store.Writer) error {
 		if req.Bulk {
 			r.Store().Prefetch(keys)
 		}
@@ -128,7 +128,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		if err := j.retries.fence(ctx, req); err != nil {
 			return err
 		}
-		j.previous = req.Previous
+		j.previous, j.term = req.Previous, r.LeadTerm()
 		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
 			judge := j.write
 			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
@@ -146,7 +146,16 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 		}
 		return nil
 	})
-	return resp, err
+	// The next editor of a key builds on this proposal, and need not wait for its commit.
+	for _, write := range req.Writes {
+		if write.Turn != 0 {
+			s.turns.end(write.Key, turn(write.Turn).ticket())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp, proposal.Wait(ctx)
 }
 
 // rejectAfterFailure is not remembered, as the caller may send the write again on its own.

@@ -45,8 +45,12 @@ func (c Caller) checkReadKey(key string) error {
 
 // Get reads each key on its own. A key that is refused gets an error, and the others are read.
 func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
-	return serve(ctx, s, c, readRule("get", req.AsOf), func() (*recantpb.GetResponse, error) {
-		if err := checkCount("keys", len(req.Keys), recantpb.MaxBatchItems); err != nil {
+	r := readRule("get", req.AsOf)
+	if req.ForUpdate || req.DeclinedTurn != 0 {
+		r = updateRule
+	}
+	return serve(ctx, s, c, r, func() (*recantpb.GetResponse, error) {
+		if err := checkGet(req); err != nil {
 			return nil, err
 		}
 		var all []*recantpb.Record // made at the first refusal, which is rare
@@ -73,6 +77,19 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 		countItems(s.metrics, "get", resp.Records)
 		return resp, nil
 	})
+}
+
+// updateRule counts as reading the present, since a leader that has lost its majority soon stops leading.
+var updateRule = rule{name: "get_for_update", anyOf: writeRule.anyOf, present: true}
+
+func checkGet(req *recantpb.GetRequest) error {
+	switch {
+	case req.DeclinedTurn != 0:
+		return require(len(req.Keys) == 1 && req.AsOf == 0 && !req.ForUpdate, "declined_turn takes one key, and neither as_of nor for_update")
+	case req.ForUpdate:
+		return cmp.Or(require(req.AsOf == 0, "for_update cannot go with as_of"), checkCount("keys", len(req.Keys), recantpb.MaxForegroundItems))
+	}
+	return checkCount("keys", len(req.Keys), recantpb.MaxBatchItems)
 }
 
 // fillGaps puts read, in order, into the nil elements of all.

@@ -146,7 +146,11 @@ type Reads struct {
 	// Whose turn a bulk read takes.
 	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Strict leaves out the record that passes max_bytes, even if it is the first.
-	Strict        bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
+	Strict bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
+	// As in GetRequest. Alone says that the caller asked for no other key, and so can wait for its turn.
+	ForUpdate     bool   `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	Alone         bool   `protobuf:"varint,8,opt,name=alone,proto3" json:"alone,omitempty"`
+	DeclinedTurn  uint64 `protobuf:"fixed64,9,opt,name=declined_turn,json=declinedTurn,proto3" json:"declined_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +225,27 @@ func (x *Reads) GetStrict() bool {
 		return x.Strict
 	}
 	return false
+}
+
+func (x *Reads) GetForUpdate() bool {
+	if x != nil {
+		return x.ForUpdate
+	}
+	return false
+}
+
+func (x *Reads) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *Reads) GetDeclinedTurn() uint64 {
+	if x != nil {
+		return x.DeclinedTurn
+	}
+	return 0
 }
 
 // ScanPart asks a group for its records under a prefix, from a key on.
@@ -772,14 +797,18 @@ const file_internal_wire_records_proto_rawDesc = "" +
 	"\bfollowed\x18\x06 \x03(\rR\bfollowed\x12\x12\n" +
 	"\x04call\x18\a \x01(\x06R\x04call\x12\x18\n" +
 	"\arepeats\x18\b \x01(\rR\arepeats\x12\x1a\n" +
-	"\bprevious\x18\x14 \x01(\x06R\bprevious\"\x91\x01\n" +
+	"\bprevious\x18\x14 \x01(\x06R\bprevious\"\xeb\x01\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x16\n" +
 	"\x06caller\x18\x05 \x01(\tR\x06caller\x12\x16\n" +
-	"\x06strict\x18\x06 \x01(\bR\x06strict\"\xac\x01\n" +
+	"\x06strict\x18\x06 \x01(\bR\x06strict\x12\x1d\n" +
+	"\n" +
+	"for_update\x18\a \x01(\bR\tforUpdate\x12\x14\n" +
+	"\x05alone\x18\b \x01(\bR\x05alone\x12#\n" +
+	"\rdeclined_turn\x18\t \x01(\x06R\fdeclinedTurn\"\xac\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x13\n" +

@@ -20,8 +20,8 @@ import (
 // errDeclined has the code of a failed condition, since that is what it is.
 var errDeclined = pb.Errorf(pb.Code_CODE_VERSION_MISMATCH, "the update's function declined")
 
-// updateTogether has several callers update a key at once, so that their writes travel as one chain. A rival
-// writes to it meanwhile, so that chains break.
+// updateTogether has several callers update a key at once, so that their writes travel as one chain. Two more
+// take turns with them from another client, and plain writes come in between, so that chains break.
 func (c *caller) updateTogether(ctx context.Context, key string) {
 	var callers sync.WaitGroup
 	for range 1 + c.IntN(5) {
@@ -29,6 +29,8 @@ func (c *caller) updateTogether(ctx context.Context, key string) {
 		callers.Go(func() { other.update(ctx, key) })
 	}
 	for range 2 {
+		rival := c.newCaller(c.doors.Load().byRival)
+		callers.Go(func() { rival.update(ctx, key) })
 		c.next.hasty = true
 		c.write(ctx, []*pb.Write{c.overwrite(key)}, false)
 	}

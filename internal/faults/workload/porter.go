@@ -24,17 +24,18 @@ const membersPause = 50 * time.Millisecond
 type doorSet struct {
 	all []*door
 	// byNode has each node's gRPC door.
-	byNode   []*door
-	byClient *door
+	byNode []*door
+	// byRival is a second Go client, which only updates.
+	byClient, byRival *door
 }
 
 // porter opens a run's doors, keeps them in step with the cluster's members, and closes them.
 type porter struct {
 	*run
-	dial      func(ctx context.Context, address string) (net.Conn, error)
-	transport *http.Transport
-	opened    []io.Closer
-	byClient  *door
+	dial              func(ctx context.Context, address string) (net.Conn, error)
+	transport         *http.Transport
+	opened            []io.Closer
+	byClient, byRival *door
 	// ofNode has a node's gRPC door, and then its HTTP door if it has one.
 	ofNode map[Node][]*door
 }
@@ -61,14 +62,16 @@ func (p *porter) open(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Patience)
 	defer cancel()
-	c, err := client.Dial(ctx, client.Config{
-		Addrs: addrs, Token: p.Token, TLS: p.TLS, RetryFor: patientTimeout * 2 / 3,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(p.dial)},
-	})
-	if err != nil {
-		return fmt.Errorf("dialing the cluster: %w", err)
+	for _, d := range []**door{&p.byClient, &p.byRival} {
+		c, err := client.Dial(ctx, client.Config{
+			Addrs: addrs, Token: p.Token, TLS: p.TLS, RetryFor: patientTimeout * 2 / 3,
+			DialOptions: []grpc.DialOption{grpc.WithContextDialer(p.dial)},
+		})
+		if err != nil {
+			return fmt.Errorf("dialing the cluster: %w", err)
+		}
+		p.opened, *d = append(p.opened, c), &door{api: clientAPI{c.Service(), c}, kind: "client", client: c}
 	}
-	p.opened, p.byClient = append(p.opened, c), &door{api: clientAPI{c.Service(), c}, kind: "client", client: c}
 	return p.use(p.Nodes)
 }
 
@@ -95,7 +98,7 @@ func (p *porter) use(nodes []Node) error {
 		byNode, byHTTP = append(byNode, p.ofNode[n][0]), append(byHTTP, p.ofNode[n][1:]...)
 	}
 	// The client has two doors' share of the callers, as a node has.
-	p.doors.Store(&doorSet{all: slices.Concat(byNode, byHTTP, []*door{p.byClient, p.byClient}), byNode: byNode, byClient: p.byClient})
+	p.doors.Store(&doorSet{all: slices.Concat(byNode, byHTTP, []*door{p.byClient, p.byClient}), byNode: byNode, byClient: p.byClient, byRival: p.byRival})
 	for n, doors := range p.ofNode {
 		for _, d := range doors {
 			d.gone.Store(!slices.Contains(nodes, n))

@@ -29,8 +29,11 @@ func start(t *testing.T, nodes int) *site {
 	return &site{t, c, c.Dial()}
 }
 
-func restore(t *testing.T, b *backup.Backup, nodes int) *site {
+func restore(t *testing.T, b *backup.Backup, nodes int) *site { return regroup(t, b, nodes, 0) }
+
+func regroup(t *testing.T, b *backup.Backup, nodes, groups int) *site {
 	c := nodetest.StartWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		o.Groups = groups
 		return b.Restore(t.Context(), o, &backup.Progress{})
 	})
 	return &site{t, c, c.Dial()}

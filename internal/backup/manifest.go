@@ -65,8 +65,11 @@ func (g *group) end() store.Place {
 	if len(g.History) == 0 {
 		return store.Place{}
 	}
-	last := g.History[len(g.History)-1]
-	return store.Place{Stamp: hlc.Timestamp(last.UpTo), Chain: store.Hash(last.Chain)}
+	return g.History[len(g.History)-1].end()
+}
+
+func (r run) end() store.Place {
+	return store.Place{Stamp: hlc.Timestamp(r.UpTo), Chain: store.Hash(r.Chain)}
 }
 
 // Cut returns the moment of the backup. As text, it is the backup's ID.

@@ -38,6 +38,9 @@ func newDecoder() *zstd.Decoder {
 }
 
 func (b *Backup) read(ctx context.Context, p piece) ([]byte, error) {
+	if err := ctx.Err(); err != nil { // a folder does not look
+		return nil, err
+	}
 	stored, err := b.shelf.Get(ctx, p.name(), maxPieceBytes)
 	if err != nil {
 		return nil, err

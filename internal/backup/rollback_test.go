@@ -89,11 +89,15 @@ func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
 	if t.Logf("%d backups fell among the reverts", len(backups)); len(backups) == 0 {
 		t.Fatal("no backup fell among the reverts")
 	}
-	for i, nodes := range []int{5, 1} {
-		b := backups[i*(len(backups)-1)]
-		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+	first, last := backups[0], backups[len(backups)-1]
+	for _, into := range []struct {
+		*backup.Backup
+		nodes, groups int
+	}{{first, 5, 12}, {last, 1, 12}, {first, 3, 36}, {last, 1, 60}} {
+		b := into.Backup
+		t.Run(fmt.Sprint(into.nodes, " nodes and ", into.groups, " groups"), func(t *testing.T) {
 			t.Logf("%d of %d reverts precede the cut", slices.IndexFunc(reverts, func(c *recantpb.Change) bool { return c.Version > uint64(b.Cut()) }), len(reverts))
-			restored := restore(t, b, nodes)
+			restored := regroup(t, b, into.nodes, into.groups)
 			status := must(restored.WaitRollback(ctx, id, nil))
 			history := restored.history("", 0)
 			wantCausal(t, history)

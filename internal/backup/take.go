@@ -13,7 +13,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/backup/shelf"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -147,11 +146,10 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 		if err != nil {
 			return err
 		}
-		end, count, err := t.progress.follow(at, page.Data)
-		if err != nil {
+		if at, err = at.Follow(page.Data, func(hlc.Timestamp, []byte) { changes++; t.progress.Changes.Add(1) }); err != nil {
 			return err
 		}
-		at, content, changes = end, append(content, page.Data...), changes+count
+		content = append(content, page.Data...)
 		if changes > 0 && (len(content) >= pieceBytes || at.Stamp == t.Cut()) {
 			p, err := t.put(ctx, content)
 			if err != nil {
@@ -166,13 +164,6 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 			"one of them has been altered, so keep both and run recant verify", g)
 	}
 	return nil
-}
-
-// follow is Place.Follow, and counts the changes.
-func (p *Progress) follow(at store.Place, fragments []byte) (end store.Place, changes uint64, err error) {
-	end, err = at.Follow(fragments, func(hlc.Timestamp, []byte) { changes++ })
-	p.Changes.Add(changes)
-	return end, changes, err
 }
 
 func (t *taker) put(ctx context.Context, content []byte) (piece, error) {

@@ -31,8 +31,9 @@ A node serves HTTP on PORT (default %d), gRPC on PORT+1 and its peers on PORT+2,
 is loopback. A shard's replicas go to different machines and zones. A node with no zone is its own, and
 its machine is its HOST unless named.
 
-The number of groups cannot change, and a cluster stops gaining from more nodes at about that number.
-If it will grow to more than twice its size, set --groups to the most nodes that you expect.`, adminTokenFile, defaultPort),
+A cluster stops gaining from more nodes at about its number of groups. Raising that number later keeps
+all history, but takes "recant restore --groups" and a stop. So if it will grow to more than twice its
+size, set --groups to the most nodes that you expect.`, adminTokenFile, defaultPort),
 		Example: `  recant init --dir harbor --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
   scp -rp harbor/n1 db1.example.com:/var/lib/recant/
   ssh db1.example.com recant node --dir /var/lib/recant/n1`,
@@ -115,7 +116,7 @@ func (a *app) initCluster(create node.InitFunc, o node.InitOptions) error {
 			rows = append(rows, []string{n.Name, n.Zone, n.HTTP, n.GRPC, n.Peer, filepath.Join(o.Dir, n.Name)})
 		}
 		a.printTable(rows)
-		a.notef("It has %s, for good, and writes get no faster beyond that many nodes. If it may outgrow that, create it anew with --groups.",
+		a.notef("It has %s, and writes get no faster beyond that many nodes. Choose more now with --groups, or later with a stop and `recant restore --groups`.",
 			counted(len(layout.Groups), "group"))
 		a.notef("Move each folder, which holds secret keys, to its machine, and there run: recant node --dir FOLDER")
 		settings := fmt.Sprintf("RECANT_ADDR=%s RECANT_TOKEN=$(cat %s)", shellWord(layout.Nodes[0].GRPC), shellWord(tokenFile))

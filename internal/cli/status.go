@@ -48,7 +48,8 @@ func (a *app) printCautions(status *recantpb.StatusResponse) {
 		a.printf("\nTwo or more replicas share a machine for %s, for want of other machines.\n", counted(crowded, "shard"))
 	}
 	if groups := len(status.Groups); len(status.Nodes) >= groups {
-		a.printf("\nThe cluster has %s, so no more nodes than that can lead. Further ones only take over replicas.\n", counted(groups, "group"))
+		a.printf("\nThe cluster has %s, so no more nodes than that can lead. Further ones only take over replicas.\n"+
+			"`recant restore --groups` makes a cluster with more, and keeps all history.\n", counted(groups, "group"))
 	}
 	if slices.ContainsFunc(status.Nodes, func(n *recantpb.NodeStatus) bool { return !n.Up && !n.Dead }) {
 		a.printf("\nA node's replicas are rebuilt elsewhere once it has been down for %s.\n", time.Duration(status.Settings.GetReplaceAfterS())*time.Second)

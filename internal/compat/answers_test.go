@@ -94,7 +94,11 @@ var unstored = []string{
 	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of",
 }
 
-func clearUnstored(reply protoreflect.Message) {
+func (s *site) clearUnstored(reply protoreflect.Message) {
+	unstored := unstored
+	if s.regrouped {
+		unstored = append(slices.Clip(unstored), "Rollback.groups")
+	}
 	check(protorange.Range(reply, func(path protopath.Values) error {
 		if last := path.Index(-1); last.Step.Kind() == protopath.FieldAccessStep {
 			if field := last.Step.FieldDescriptor(); slices.Contains(unstored, strings.TrimPrefix(string(field.FullName()), "recant.v1.")) {
@@ -113,13 +117,13 @@ func (s *site) wantAsWritten(n *notes) {
 		req, want := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
 		check(protojson.Unmarshal(a.Request, req))
 		check(protojson.Unmarshal(a.Reply, want))
-		clearUnstored(want)
+		s.clearUnstored(want)
 		for i, conn := range s.conns {
 			got := dynamicpb.NewMessage(method.Output())
 			if err := conn.Invoke(s.as(s.token), fullName(a.Method), req, got); err != nil {
 				s.t.Fatalf("n%d, %s %s: %v", i+1, a.Method, a.Request, err)
 			}
-			if clearUnstored(got); !proto.Equal(want, got) {
+			if s.clearUnstored(got); !proto.Equal(want, got) {
 				s.t.Fatalf("n%d, %s %s (-written +now):\n%s", i+1, a.Method, a.Request, cmp.Diff(want, got, protocmp.Transform()))
 			}
 		}

@@ -107,15 +107,24 @@ func checkArchive(t *testing.T, archive string) {
 		s.wantAsWritten(n)
 		s.carryOn(n)
 	})
-	with("the backup", time.Minute, func(t *testing.T, dir string, n *notes) {
-		b, restored := must(backup.Open(t.Context(), backups(dir), 0, n.Key)), filepath.Join(dir, "restored")
-		_, token, err := b.Restore(t.Context(), node.InitOptions{Dir: restored, Nodes: members()}, new(backup.Progress))
-		check(err)
-		s := start(t, restored, token, store.Options{})
-		s.wantAsWritten(n)
-		s.wantRepeatsRecognized(n)
-		s.carryOn(n)
-	})
+	for name, groups := range map[string]int{"the backup": 0, "the backup in more groups": 14} {
+		with(name, time.Minute, func(t *testing.T, dir string, n *notes) {
+			s := restore(t, must(backup.Open(t.Context(), backups(dir), 0, n.Key)), groups)
+			s.wantAsWritten(n)
+			s.wantRepeatsRecognized(n)
+			s.carryOn(n)
+		})
+	}
+}
+
+// restore starts a cluster from a backup, with its groups or else with so many.
+func restore(t *testing.T, b *backup.Backup, groups int) *site {
+	dir := t.TempDir()
+	_, token, err := b.Restore(t.Context(), node.InitOptions{Dir: dir, Nodes: members(), Groups: groups}, new(backup.Progress))
+	check(err)
+	s := start(t, dir, token, store.Options{})
+	s.regrouped = groups != 0
+	return s
 }
 
 func backups(dir string) shelf.Shelf {

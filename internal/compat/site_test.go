@@ -44,6 +44,8 @@ type site struct {
 	conns []*grpc.ClientConn
 	// crash ends every node at once.
 	crash func()
+	// regrouped says that the cluster has more groups than the one that gave the answers.
+	regrouped bool
 }
 
 // start runs the folders in dir as after a reboot, and waits until every replica takes part.

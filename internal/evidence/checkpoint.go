@@ -75,16 +75,19 @@ func OpenCheckpoint(text []byte, key string) (*Checkpoint, error) {
 }
 
 // openOwn is OpenCheckpoint for one that is to be held against this cluster's history.
-func (n *Notary) openOwn(ctx context.Context, text []byte, key string) (*Checkpoint, error) {
+// It also returns, for each of the checkpoint's groups, those that hold its shards here.
+func (n *Notary) openOwn(ctx context.Context, text []byte, key string) (*Checkpoint, [][]cluster.GroupID, error) {
 	c, err := OpenCheckpoint(text, key)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if layout := n.router.Layout(); c.Shards != layout.Shards || len(c.Groups) != len(layout.Groups) {
-		return nil, recantpb.Invalidf("the checkpoint is of %d shards in %d groups, and this cluster has %d in %d",
+	layout := n.router.Layout()
+	heirs, ok := layout.Heirs(len(c.Groups))
+	if c.Shards != layout.Shards || !ok {
+		return nil, nil, recantpb.Invalidf("the checkpoint is of %d shards in %d groups, and this cluster has %d in %d",
 			c.Shards, len(c.Groups), layout.Shards, len(layout.Groups))
 	}
-	return c, n.router.Clock().Admit(ctx, hlc.Timestamp(c.Cut))
+	return c, heirs, n.router.Clock().Admit(ctx, hlc.Timestamp(c.Cut))
 }
 
 // CreateCheckpoint signs a checkpoint that covers every write acknowledged before the call. It hashes
@@ -95,8 +98,11 @@ func (n *Notary) CreateCheckpoint(ctx context.Context, by records.Author, req *r
 	previous := &Checkpoint{Groups: make([]Chain, len(layout.Groups))}
 	if len(req.Previous) > 0 {
 		var err error
-		if previous, err = n.openOwn(ctx, req.Previous, n.signer.PublicKey()); err != nil {
+		if previous, _, err = n.openOwn(ctx, req.Previous, n.signer.PublicKey()); err != nil {
 			return nil, err
+		}
+		if len(previous.Groups) != len(layout.Groups) {
+			return nil, recantpb.Invalidf("a checkpoint of fewer groups cannot be extended")
 		}
 	}
 	cut, err := n.router.Now(ctx, layout.AllGroups(), max(by.After, hlc.Timestamp(previous.Cut)))

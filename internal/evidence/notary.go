@@ -26,17 +26,19 @@ const (
 
 // Notary signs checkpoints and manifests, and checks history against checkpoints.
 type Notary struct {
-	signer *Signer
-	watch  *Watch
-	router *route.Router
-	digest *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
-	change *route.Method[*evidencepb.Place, *recantpb.Change]
+	signer  *Signer
+	watch   *Watch
+	router  *route.Router
+	digest  *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
+	history *route.Method[*evidencepb.HistoryRequest, *evidencepb.History]
+	change  *route.Method[*evidencepb.Place, *recantpb.Change]
 }
 
 // NewNotary registers its methods with the watch's router.
 func NewNotary(signer *Signer, watch *Watch) *Notary {
 	n := &Notary{signer: signer, watch: watch, router: watch.router}
 	n.digest = route.Register(n.router, "evidence.Digest", route.AnyReplica, n.serveDigest)
+	n.history = route.Register(n.router, "evidence.History", route.AnyReplica, n.serveHistory)
 	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)
 	return n
 }
@@ -67,6 +69,17 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 		}
 	}
 	return &evidencepb.Digest{End: placeProto(at), Changes: seen.Changes, Sum: uint64(seen.Sum), Moment: uint64(seen.Moment)}, nil
+}
+
+func (n *Notary) serveHistory(ctx context.Context, r *replica.Replica, req *evidencepb.HistoryRequest) (*evidencepb.History, error) {
+	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
+	if err := n.router.Reach(ctx, r, span.UpTo); err != nil {
+		return nil, err
+	}
+	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
+	defer job.Pause()
+	fragment, _, err := r.Store().History(span, math.MaxInt, int(req.MaxBytes), func() error { return job.Step(ctx) })
+	return &evidencepb.History{Fragment: fragment}, err
 }
 
 func serveChange(_ context.Context, r *replica.Replica, at *evidencepb.Place) (*recantpb.Change, error) {

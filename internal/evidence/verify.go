@@ -3,7 +3,9 @@ package evidence
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/route"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -24,20 +27,24 @@ const (
 	replicaPause    = 400 * time.Millisecond
 )
 
-// Verify has every replica hash its stored history, and compares the results with a checkpoint. A
+type replicaID struct {
+	group cluster.GroupID
+	node  cluster.NodeID
+}
+
+// Verify hashes every replica's stored history, and compares the results with a checkpoint. A
 // replica that cannot answer is listed, and the history is then not called intact.
 func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.VerifyRequest) (*recantpb.Verification, error) {
-	checkpoint, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.PublicKey()))
+	checkpoint, heirs, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.PublicKey()))
 	if err != nil {
 		return nil, err
 	}
-	layout := n.router.Layout()
-	checks := make([][]*replicaCheck, len(layout.Groups))
+	checks := make([][]*check, len(heirs))
 	var groups errgroup.Group
 	groups.SetLimit(parallelGroups)
-	for _, g := range layout.AllGroups() {
+	for g := range heirs {
 		groups.Go(func() error {
-			checks[g] = n.checkGroup(ctx, by.Subject, g, checkpoint.Groups[g])
+			checks[g] = n.checkGroup(ctx, by.Subject, heirs[g], checkpoint.Groups[g])
 			return ctx.Err()
 		})
 	}
@@ -47,43 +54,66 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 	return report(n.router.Layout(), checkpoint, checks), nil
 }
 
-// checkGroup checks a group's replicas, and then any that it has gained meanwhile. One that it has
-// lost need not have answered.
-func (n *Notary) checkGroup(ctx context.Context, caller string, g cluster.GroupID, chain Chain) (checks []*replicaCheck) {
-	for asked := []cluster.NodeID(nil); ; {
-		members := n.router.Layout().Established(g)
-		pending := cluster.Without(members, asked...)
-		if len(pending) == 0 {
-			return slices.DeleteFunc(checks, func(c *replicaCheck) bool {
-				return c.err != nil && c.first == nil && !slices.Contains(members, c.node)
-			})
+// checkGroup checks one of a checkpoint's groups against the replicas of its heirs, and then any that
+// they have gained meanwhile. One that they have lost need not have answered.
+func (n *Notary) checkGroup(ctx context.Context, caller string, heirs []cluster.GroupID, chain Chain) (checks []*check) {
+	for ctx.Err() == nil {
+		layout, covered := n.router.Layout(), map[replicaID]bool{}
+		lost := func(r replicaID) bool { return !slices.Contains(layout.Established(r.group), r.node) }
+		checks = slices.DeleteFunc(checks, func(c *check) bool { return c.err != nil && c.first == nil && slices.ContainsFunc(c.replicas, lost) })
+		for _, c := range checks {
+			for _, r := range c.replicas {
+				covered[r] = true
+			}
 		}
-		var replicas sync.WaitGroup
-		for _, id := range pending {
-			check := &replicaCheck{notary: n, caller: caller, group: g, node: id}
-			checks, asked = append(checks, check), append(asked, id)
-			replicas.Go(func() { check.err = check.run(ctx, chain) })
+		before := len(checks)
+		var running sync.WaitGroup
+		for replicas := pickReplicas(layout, heirs, covered); replicas != nil; replicas = pickReplicas(layout, heirs, covered) {
+			c := &check{notary: n, caller: caller, replicas: replicas}
+			checks = append(checks, c)
+			running.Go(func() { c.err = c.run(ctx, chain) })
 		}
-		replicas.Wait()
+		if running.Wait(); len(checks) == before {
+			break
+		}
 	}
+	return checks
 }
 
-func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*replicaCheck) *recantpb.Verification {
+// pickReplicas returns a replica of each group, as many as it can of them not yet covered, and covers
+// them. It returns nil if all were.
+func pickReplicas(layout *cluster.Layout, groups []cluster.GroupID, covered map[replicaID]bool) (replicas []replicaID) {
+	before := len(covered)
+	for _, g := range groups {
+		members := slices.Sorted(slices.Values(layout.Established(g))) // so that a node's replicas tend to be checked together
+		next := slices.IndexFunc(members, func(id cluster.NodeID) bool { return !covered[replicaID{g, id}] })
+		r := replicaID{g, members[max(next, 0)]}
+		replicas, covered[r] = append(replicas, r), true
+	}
+	if len(covered) == before {
+		return nil
+	}
+	return replicas
+}
+
+func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check) *recantpb.Verification {
 	v := &recantpb.Verification{Cut: uint64(checkpoint.Cut)}
+	checked := map[replicaID]bool{}
 	for _, group := range checks {
 		var changes uint64
 		for _, c := range group {
-			node, shards := layout.Node(c.node).Name, layout.Describe(c.group)
 			changes = max(changes, c.changes)
 			if c.first != nil {
-				c.first.Node, c.first.Shards = node, shards
 				v.Alterations = append(v.Alterations, c.first)
 			}
-			if c.err != nil {
-				reason := recantpb.AsError(c.err, recantpb.Code_CODE_UNAVAILABLE).Message
-				v.Unchecked = append(v.Unchecked, &recantpb.UncheckedReplica{Node: node, Shards: shards, Reason: reason})
-			} else {
-				v.ReplicasChecked++
+			for _, r := range c.replicas {
+				if c.err == nil {
+					checked[r] = true
+					continue
+				}
+				v.Unchecked = append(v.Unchecked, &recantpb.UncheckedReplica{
+					Node: layout.Node(r.node).Name, Shards: layout.Describe(r.group), Reason: recantpb.AsError(c.err, recantpb.Code_CODE_UNAVAILABLE).Message,
+				})
 			}
 		}
 		v.Changes += changes
@@ -91,16 +121,16 @@ func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*replicaC
 	slices.SortStableFunc(v.Alterations, func(a, b *recantpb.Alteration) int {
 		return cmp.Compare(max(a.Version, a.After), max(b.Version, b.After))
 	})
-	v.Intact = len(v.Alterations) == 0 && len(v.Unchecked) == 0
+	v.ReplicasChecked, v.Intact = uint32(len(checked)), len(v.Alterations) == 0 && len(v.Unchecked) == 0
 	return v
 }
 
-// replicaCheck is the verification of one replica.
-type replicaCheck struct {
-	notary *Notary
-	caller string
-	group  cluster.GroupID
-	node   cluster.NodeID
+// check is the verification of one copy of a group's history: one replica or, if the group has been
+// divided since the checkpoint, one replica of each heir.
+type check struct {
+	notary   *Notary
+	caller   string
+	replicas []replicaID
 
 	changes uint64
 	first   *recantpb.Alteration
@@ -108,7 +138,7 @@ type replicaCheck struct {
 }
 
 // run starts each span from the checkpoint's own hash, so an altered span hides nothing after it.
-func (c *replicaCheck) run(ctx context.Context, chain Chain) error {
+func (c *check) run(ctx context.Context, chain Chain) error {
 	for i, want := range chain {
 		start := chain[:i].End()
 		end, found, err := c.digest(ctx, start, hlc.Timestamp(want.UpTo))
@@ -127,34 +157,65 @@ func (c *replicaCheck) run(ctx context.Context, chain Chain) error {
 	return nil
 }
 
-func (c *replicaCheck) digest(ctx context.Context, at store.Place, upTo hlc.Timestamp) (store.Place, tally, error) {
+func (c *check) digest(ctx context.Context, at store.Place, upTo hlc.Timestamp) (store.Place, tally, error) {
+	if len(c.replicas) > 1 {
+		return c.digestMerged(ctx, at, upTo)
+	}
 	var found tally
-	for failures := 0; at.Stamp < upTo; {
-		d, err := c.notary.digest.CallOn(ctx, c.node, c.group, &evidencepb.DigestRequest{Start: placeProto(at), UpTo: uint64(upTo), Caller: c.caller})
-		if err == nil {
-			at, found, failures = placeOf(d.End), found.plus(tallyOf(d)), 0
-			continue
-		}
-		if failures++; failures == replicaAttempts || !wait.Sleep(ctx, replicaPause) {
+	for at.Stamp < upTo {
+		d, err := persist(ctx, c.notary.digest, c.replicas[0], &evidencepb.DigestRequest{Start: placeProto(at), UpTo: uint64(upTo), Caller: c.caller})
+		if err != nil {
 			return at, found, err
 		}
+		at, found = placeOf(d.End), found.plus(tallyOf(d))
 	}
 	return at, found, nil
 }
 
-func (c *replicaCheck) explain(ctx context.Context, after hlc.Timestamp, want span, found tally) *recantpb.Alteration {
+func persist[Req, Resp route.Message](ctx context.Context, method *route.Method[Req, Resp], r replicaID, req Req) (Resp, error) {
+	for attempt := 1; ; attempt++ {
+		resp, err := method.CallOn(ctx, r.node, r.group, req)
+		if err == nil || attempt == replicaAttempts || !wait.Sleep(ctx, replicaPause) {
+			return resp, err
+		}
+	}
+}
+
+func (c *check) explain(ctx context.Context, after hlc.Timestamp, want span, found tally) *recantpb.Alteration {
 	a := &recantpb.Alteration{After: uint64(after), UpTo: uint64(want.UpTo), Kind: unlocated}
+	a.Node, a.Shards = c.name(c.replicas)
 	if want.Tally == nil {
 		return a
 	}
 	kind, version := want.Tally.locate(found, after, hlc.Timestamp(want.UpTo))
-	if kind == altered || kind == inserted {
-		stored, err := c.notary.change.CallOn(ctx, c.node, c.group, &evidencepb.Place{Stamp: uint64(version)})
-		if err != nil { // there is no such change, so the quotient fell in the span by chance
-			return a
-		}
-		a.Key, a.Actor = stored.Key, stored.Actor
+	if kind != altered && kind != inserted {
+		a.Kind, a.Version = kind, uint64(version)
+		return a
 	}
-	a.Kind, a.Version = kind, uint64(version)
+	// If there is no such change, the quotient fell in the span by chance.
+	for i, r := range c.replicas {
+		if stored, err := c.notary.change.CallOn(ctx, r.node, r.group, &evidencepb.Place{Stamp: uint64(version)}); err == nil {
+			a.Kind, a.Version, a.Key, a.Actor = kind, uint64(version), stored.Key, stored.Actor
+			a.Node, a.Shards = c.name(c.replicas[i : i+1])
+			break
+		}
+	}
 	return a
+}
+
+// name returns the nodes and the shards of some replicas of neighbouring groups, one of which is at fault.
+func (c *check) name(replicas []replicaID) (nodes, shards string) {
+	layout := c.notary.router.Layout()
+	var names []string
+	for _, r := range replicas {
+		names = append(names, layout.Node(r.node).Name)
+	}
+	slices.Sort(names)
+	shards = layout.Describe(replicas[0].group)
+	if len(replicas) > 1 {
+		first, _ := layout.ShardRange(replicas[0].group)
+		_, last := layout.ShardRange(replicas[len(replicas)-1].group)
+		shards = fmt.Sprintf("shards %d-%d", first, last)
+	}
+	return strings.Join(slices.Compact(names), " or "), shards
 }

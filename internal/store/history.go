@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -38,22 +37,11 @@ type Place struct {
 	Chain Hash
 }
 
-// Follow returns the place that fragments from History lead to. Unless each is nil, it is given every
-// change's version and bytes, which last until the next.
+// Follow returns the place that fragments from History lead to. It calls each as Extend does.
 func (p Place) Follow(fragments []byte, each func(version hlc.Timestamp, encoded []byte)) (Place, error) {
-	steps, stamp, err := parseEntry(nil, fragments, p.Stamp)
+	changes, stamp, err := Unpack(fragments, p.Stamp)
 	if err != nil {
 		return Place{}, err
 	}
-	chain := hashChain{sum: p.Chain}
-	for i := range steps {
-		if steps[i].kind != stepChange {
-			return Place{}, errors.New("a run of history holds a row")
-		}
-		chain.extend(steps[i].version, &steps[i].records)
-		if each != nil {
-			each(steps[i].version, chain.buf[len(chain.sum):])
-		}
-	}
-	return Place{stamp, chain.sum}, nil
+	return Place{stamp, p.Chain.Extend(changes, each)}, nil
 }

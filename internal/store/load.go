@@ -1,11 +1,6 @@
 package store
 
-import (
-	"errors"
-	"slices"
-
-	"github.com/harbor-mutual/recant/internal/hlc"
-)
+import "github.com/harbor-mutual/recant/internal/hlc"
 
 // Load applies fragments as the next entry of a group that has no log yet. Replicas that load the same
 // entries can start as one group.
@@ -16,14 +11,10 @@ func (g *Group) Load(fragments []byte) error {
 
 // LoadRows loads a page from Pin.Rows, which may be empty, with a stamp above the given one.
 func (g *Group) LoadRows(page []byte, above hlc.Timestamp) error {
-	fragment := append(make([]byte, fragmentHeaderBytes, fragmentHeaderBytes+len(page)), page...)
-	finishFragment(fragment, max(above, g.Applied().Stamp)+1)
-	steps, _, err := parseEntry(nil, fragment, 0)
-	if err != nil {
+	if err := EachRow(page, func(Table, Row) error { return nil }); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(steps, func(s step) bool { return s.kind != stepSetRow }) {
-		return errors.New("a page of rows holds something else")
-	}
+	fragment := append(make([]byte, fragmentHeaderBytes, fragmentHeaderBytes+len(page)), page...)
+	finishFragment(fragment, max(above, g.Applied().Stamp)+1)
 	return g.Load(fragment)
 }

@@ -135,8 +135,7 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 		if err := pace(); err != nil {
 			return nil, "", err
 		}
-		s := step{kind: stepSetRow, table: Table(name[0]), key: []byte(name[1:]), value: []byte(p.rows.Value)}
-		page = s.append(page)
+		page = AppendRow(page, Table(name[0]), Row{name[1:], []byte(p.rows.Value)})
 		full = len(page) >= maxRowPageBytes || xxhash.Sum64String(name)%rowsPerPage == 0
 	}
 	return page, "", p.group.notice(p.rows.Err())

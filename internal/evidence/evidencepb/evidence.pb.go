@@ -144,6 +144,119 @@ func (x *DigestRequest) GetCaller() string {
 	return ""
 }
 
+// HistoryRequest asks for a page of a replica's history, as it is stored.
+type HistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo          uint64                 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Caller        string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fragment      []byte                 `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *History) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
 type Digest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	End           *Place                 `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
@@ -156,7 +269,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +281,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +294,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{2}
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Digest) GetEnd() *Place {
@@ -225,7 +338,14 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x1f\n" +
 	"\vmax_changes\x18\x03 \x01(\x04R\n" +
 	"maxChanges\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"v\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\"p\n" +
+	"\x0eHistoryRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x16\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\"%\n" +
+	"\aHistory\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\fR\bfragment\"v\n" +
 	"\x06Digest\x12(\n" +
 	"\x03end\x18\x01 \x01(\v2\x16.recant.evidence.PlaceR\x03end\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x10\n" +
@@ -244,11 +364,13 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
-	(*Place)(nil),         // 0: recant.evidence.Place
-	(*DigestRequest)(nil), // 1: recant.evidence.DigestRequest
-	(*Digest)(nil),        // 2: recant.evidence.Digest
+	(*Place)(nil),          // 0: recant.evidence.Place
+	(*DigestRequest)(nil),  // 1: recant.evidence.DigestRequest
+	(*HistoryRequest)(nil), // 2: recant.evidence.HistoryRequest
+	(*History)(nil),        // 3: recant.evidence.History
+	(*Digest)(nil),         // 4: recant.evidence.Digest
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
 	0, // 0: recant.evidence.DigestRequest.start:type_name -> recant.evidence.Place
@@ -271,7 +393,7 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

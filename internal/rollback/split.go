@@ -1,0 +1,155 @@
+package rollback
+
+import (
+	"fmt"
+	"math/bits"
+	"strings"
+
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Splitter shares a group's rows of store.Rollbacks among its heirs, the groups that its keys are
+// divided into. Cursors are versions or keys, and "all mine up to here are done" is as true of each
+// heir as it was of the group. So whatever was under way carries on.
+type Splitter struct {
+	heirs  int
+	heirOf func(key string) int
+	give   func(heir int, row store.Row)
+	// decided counts each heir's outcomes in the pass whose rows are being read.
+	decided map[int]*pb.Tally
+}
+
+// NewSplitter returns a splitter that passes each heir's rows to give.
+func NewSplitter(heirs int, heirOf func(key string) int, give func(heir int, row store.Row)) *Splitter {
+	return &Splitter{heirs, heirOf, give, map[int]*pb.Tally{}}
+}
+
+// Split takes the group's rows in order. It refuses one that it does not know, rather than lose it.
+func (s *Splitter) Split(row store.Row) error {
+	id, _, _ := strings.Cut(row.Key, "/")
+	under := func(prefix string) bool { return strings.HasPrefix(row.Key, prefix) }
+	switch {
+	case under(table.SuspensionRow("")), under(table.DocketIndex), row.Key == table.FenceRow(id):
+		for heir := range s.heirs {
+			s.give(heir, row)
+		}
+		return nil
+	case row.Key == table.SettledRow(id):
+		return s.splitSettled(row)
+	case under(table.SkipRows(id)):
+		return s.splitSkips(id, row)
+	}
+	switch p := (&pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true}))}); {
+	case under(table.TraceRows(p)), row.Key == table.FiledRow(p):
+		s.give(s.heirOf(recordPrefix+id), row)
+		return nil
+	case under(table.DocketRows(p)):
+		docket := table.DocketRows(p)
+		return trace.EachKey(store.Row{Key: row.Key[len(docket):], Value: row.Value}, func(key string, spans store.Row) {
+			s.give(s.heirOf(key), store.Row{Key: docket + spans.Key, Value: spans.Value})
+		})
+	case under(table.DecisionRows(p)):
+		return s.splitDecisions(row)
+	case row.Key == table.TallyRow(p):
+		return s.splitTally(row)
+	}
+	return fmt.Errorf("this build cannot divide the rollback row %q", row.Key)
+}
+
+func (s *Splitter) giveMessage(heir int, name string, m interface{ MarshalVT() ([]byte, error) }) {
+	if value, _ := m.MarshalVT(); len(value) > 0 { // none of these has a field that can fail
+		s.give(heir, store.Row{Key: name, Value: value})
+	}
+}
+
+// partOf returns an heir's element of parts, which it makes if need be.
+func partOf[T any](parts map[int]*T, heir int) *T {
+	if parts[heir] == nil {
+		parts[heir] = new(T)
+	}
+	return parts[heir]
+}
+
+func (s *Splitter) splitDecisions(row store.Row) error {
+	whole, parts := &pb.Decisions{}, map[int]*pb.Decisions{}
+	if err := whole.UnmarshalVT(row.Value); err != nil {
+		return err
+	}
+	listsOf := func(d *pb.Decisions) [4]*[]string {
+		return [...]*[]string{&d.Edited, &d.Overtaken, &d.Reverted, &d.AlreadyUndone}
+	}
+	for i, keys := range listsOf(whole) {
+		for _, key := range *keys {
+			list := listsOf(partOf(parts, s.heirOf(key)))[i]
+			*list = append(*list, key)
+		}
+	}
+	for heir, part := range parts {
+		tally := partOf(s.decided, heir)
+		tally.Conflict += uint64(len(part.Edited) + len(part.Overtaken))
+		tally.Reverted += uint64(len(part.Reverted))
+		tally.AlreadyUndone += uint64(len(part.AlreadyUndone))
+		s.giveMessage(heir, row.Key, part)
+	}
+	return nil
+}
+
+// splitTally comes after its pass's decisions. Those do not say how many targets each key had, so the
+// targets are shared in proportion to the keys. Their sum stays exact.
+func (s *Splitter) splitTally(row store.Row) error {
+	whole := &pb.Tally{}
+	if err := whole.UnmarshalVT(row.Value); err != nil {
+		return err
+	}
+	defer clear(s.decided)
+	targetsLeft, keysLeft := whole.GetTargets(), keysIn(whole)
+	for heir := range s.heirs {
+		part := partOf(s.decided, heir)
+		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
+		if keys := keysIn(part); keys > keysLeft {
+			return fmt.Errorf("the rollback row %q counts fewer keys than were decided", row.Key)
+		} else if keys > 0 {
+			high, low := bits.Mul64(targetsLeft, keys)
+			part.Targets, _ = bits.Div64(high, low, keysLeft)
+			targetsLeft, keysLeft = targetsLeft-part.Targets, keysLeft-keys
+		}
+		s.giveMessage(heir, row.Key, part)
+	}
+	if keysLeft > 0 {
+		return fmt.Errorf("the rollback row %q counts more keys than were decided", row.Key)
+	}
+	return nil
+}
+
+func keysIn(t *pb.Tally) uint64 { return t.GetReverted() + t.GetConflict() + t.GetAlreadyUndone() }
+
+// splitSettled leaves the counts with the first heir, as only their sums over all groups are ever read.
+func (s *Splitter) splitSettled(row store.Row) error {
+	whole := &pb.Settled{}
+	if err := whole.UnmarshalVT(row.Value); err != nil {
+		return err
+	}
+	s.give(0, row)
+	for heir := 1; heir < s.heirs; heir++ {
+		s.giveMessage(heir, row.Key, &pb.Settled{Next: whole.GetNext(), Done: whole.GetDone(), SettledAt: whole.GetSettledAt()})
+	}
+	return nil
+}
+
+func (s *Splitter) splitSkips(job string, row store.Row) error {
+	whole, parts := &pb.Skips{}, map[int]*pb.Skips{}
+	if err := whole.UnmarshalVT(row.Value); err != nil {
+		return err
+	}
+	for _, skip := range whole.GetKeys() {
+		part := partOf(parts, s.heirOf(skip.GetKey()))
+		part.Keys = append(part.Keys, skip)
+	}
+	for heir, part := range parts {
+		s.giveMessage(heir, table.SkipRows(job)+part.Keys[len(part.Keys)-1].GetKey(), part)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// Packed is a change as its leader encoded it. Its records rest only on earlier versions of its own key,
+// so a key's changes can move to another group byte for byte.
+type Packed step
+
+// Version returns the change's version.
+func (c *Packed) Version() hlc.Timestamp { return c.version }
+
+// Key returns the change's key, which aliases the fragment.
+func (c *Packed) Key() string { return viewString(c.key) }
+
+// Unpack returns the changes in fragments from History, which must all be above a stamp, and the
+// stamp that they reach.
+func Unpack(fragments []byte, after hlc.Timestamp) (changes []*Packed, reached hlc.Timestamp, err error) {
+	steps, reached, err := parseEntry(nil, fragments, after)
+	changes = make([]*Packed, len(steps))
+	for i := range steps {
+		if steps[i].kind != stepChange {
+			return nil, 0, errors.New("a run of history holds a row")
+		}
+		changes[i] = (*Packed)(&steps[i])
+	}
+	return changes, reached, err
+}
+
+// Pack returns one fragment with the given stamp and changes, which are in order.
+func Pack(changes []*Packed, stamp hlc.Timestamp) []byte {
+	fragment := make([]byte, fragmentHeaderBytes)
+	for _, c := range changes {
+		fragment = (*step)(c).append(fragment)
+	}
+	finishFragment(fragment, stamp)
+	return fragment
+}
+
+// Extend returns the hash chain after some changes. Unless each is nil, it is given every change's
+// version and bytes, which last until the next.
+func (h Hash) Extend(changes []*Packed, each func(version hlc.Timestamp, encoded []byte)) Hash {
+	chain := hashChain{sum: h}
+	for _, c := range changes {
+		chain.extend(c.version, &c.records)
+		if each != nil {
+			each(c.version, chain.buf[len(chain.sum):])
+		}
+	}
+	return chain.sum
+}
+
+// EachRow visits the rows in a page from Pin.Rows, until visit fails. Their values alias the page.
+func EachRow(page []byte, visit func(Table, Row) error) error {
+	for r := codec.NewReader(page); r.More(); {
+		s := readStep(&r)
+		if r.Failed() || s.kind != stepSetRow {
+			return errors.New("a page of rows holds something else")
+		}
+		if err := visit(s.table, Row{string(s.key), s.value}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendRow adds a row to a page for LoadRows.
+func AppendRow(page []byte, t Table, row Row) []byte {
+	s := step{kind: stepSetRow, table: t, key: []byte(row.Key), value: row.Value}
+	return s.append(page)
+}

@@ -15,7 +15,7 @@ import (
 
 // Decode reads a JSON object into the struct at form, and refuses fields that it lacks.
 // An empty body is an empty object, and a null field is an absent one.
-func Decode(body []byte, form any) error {
+func Decode(body []byte, form any, opts ...json.Options) error {
 	body = bytes.TrimLeft(body, " \t\r\n")
 	if len(body) == 0 {
 		return nil
@@ -23,7 +23,7 @@ func Decode(body []byte, form any) error {
 	if body[0] != '{' {
 		return recantpb.Invalidf("expected a JSON object")
 	}
-	if err := json.Unmarshal(body, form, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(body, form, append(opts, json.RejectUnknownMembers(true))...); err != nil {
 		return explain(err)
 	}
 	return nil

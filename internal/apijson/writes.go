@@ -55,10 +55,16 @@ func (f *write) proto(op recantpb.Op, key string) (*recantpb.Write, error) {
 	return w, nil
 }
 
+// valuesMayRepeatNames leaves that check to the service, which makes it for every transport. For a large
+// value it is a quarter of a write's cost.
+var valuesMayRepeatNames = json.WithUnmarshalers(json.UnmarshalFromFunc(func(dec *jsontext.Decoder, value *jsontext.Value) error {
+	return json.UnmarshalDecode(dec, value, jsontext.AllowDuplicateNames(true), json.WithUnmarshalers(nil))
+}))
+
 // DecodeWrite decodes the body of a single write, whose op and key are given apart from it.
 func DecodeWrite(op recantpb.Op, key string, body []byte) (*recantpb.Write, error) {
 	var form write
-	if err := Decode(body, &form); err != nil {
+	if err := Decode(body, &form, valuesMayRepeatNames); err != nil {
 		return nil, err
 	}
 	return form.proto(op, key)

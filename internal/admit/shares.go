@@ -39,6 +39,9 @@ func (l limit) allows(more, caller, node int64) bool {
 
 // Shares is what each caller has in flight on a node. Its zero value is ready for use.
 type Shares struct {
+	// AdmitLarge, if set, may refuse a request of over freeBytes before it is decoded.
+	AdmitLarge func(caller string) error
+
 	mu    sync.Mutex
 	total holding
 	// callers has an entry for each caller with a request in flight.
@@ -99,6 +102,16 @@ func (t *Ticket) Hold(size int64) error {
 	}
 	s.callers[t.caller], s.total, t.held = has.plus(1, more), s.total.plus(1, more), t.held.plus(1, more)
 	return nil
+}
+
+// Receive is Hold for the bytes of a request that has yet to be decoded.
+func (t *Ticket) Receive(size int64) error {
+	if admit := t.shares.AdmitLarge; admit != nil && size > freeBytes && t.held.bytes == 0 {
+		if err := admit(t.caller); err != nil {
+			return err
+		}
+	}
+	return t.Hold(size)
 }
 
 // HoldReply counts a reply of records or changes at its true size. Only reads have such replies, so

@@ -99,7 +99,7 @@ func New(cores int) *Budget {
 		b.floors[class] = allowance{cores: part * float64(cores), saves: floorSaves}
 	}
 	b.spare = spare{allowance: allowance{cores: mostSpare * float64(cores), saves: spareSaves}, total: float64(cores)}
-	b.bulk.slots, b.bulk.queues = cores, map[string]*bulkQueue{}
+	b.bulk.slots, b.bulk.queues = cores, map[Lane]*bulkQueue{}
 	return b
 }
 

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// maxBulkWaiting turns are about a quarter of a second's work for each slot.
+	// maxBulkWaiting turns are about a quarter of a second's work for each slot. It bounds what Admit
+	// does not: bursts, and batches that other nodes let in.
 	maxBulkWaiting = 512
 	// maxAsidePerSlot batches can wait for the disk, which is enough to keep it busy.
 	maxAsidePerSlot = 4
-	bulkRetryMs     = 100
 	// longBulkWait for a turn means that jobs are falling behind, so background work must give way.
 	longBulkWait = 10 * time.Millisecond
 )
@@ -24,7 +24,7 @@ const (
 // when a processor has nothing to run, so without one kept free, a person's request is not even
 // noticed until a burst of batches has been worked off.
 //
-// Callers take turns, so a job that sends more waits longer for it, and others do not.
+// Lanes take turns, so a job that sends more waits longer for it, and others do not.
 type bulkGate struct {
 	slots int
 	// behind says that a turn has waited for long since the spare time was last adjusted.
@@ -35,31 +35,37 @@ type bulkGate struct {
 	// exceed the slots.
 	busy, waiting, aside int
 	// rota has each of queues once, in the order of their next turns. No queue is empty.
-	rota   []*bulkQueue
-	queues map[string]*bulkQueue
+	rota    []*bulkQueue
+	queues  map[Lane]*bulkQueue
+	backlog backlog
 }
 
 type bulkQueue struct {
-	caller string
+	lane Lane
 	// Each turn is sent nil with a slot, or its refusal.
 	turns []chan error
 }
 
-type callerKey struct{}
-
-// ForCaller returns a context whose batches take a caller's turns. All other work shares one caller's.
-func ForCaller(ctx context.Context, caller string) context.Context {
-	return context.WithValue(ctx, callerKey{}, caller)
+// Lane is a queue of turns. A caller's reads and writes have one each, so that neither can starve
+// the other, and a write does not wait behind the reads that will bring more writes.
+type Lane struct {
+	Caller string
+	Reads  bool
 }
 
-var errBulkFull = &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "this node has too many batches waiting", RetryAfterMs: bulkRetryMs}
+type laneKey struct{}
+
+// InLane returns a context whose batches take a lane's turns. All other work shares one lane.
+func InLane(ctx context.Context, lane Lane) context.Context {
+	return context.WithValue(ctx, laneKey{}, lane)
+}
 
 // Bulk runs about a millisecond's work for a job's batch, in its turn. If too many wait already, the
-// newest of the caller who has most waiting is refused with the code "overloaded".
+// newest of the longest lane is refused with the code "overloaded".
 func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 	g := &b.bulk
-	caller, _ := ctx.Value(callerKey{}).(string)
-	if turn := g.enter(caller); turn != nil {
+	lane, _ := ctx.Value(laneKey{}).(Lane)
+	if turn := g.enter(lane); turn != nil {
 		began := time.Now()
 		select {
 		case err := <-turn:
@@ -67,7 +73,7 @@ func (b *Budget) Bulk(ctx context.Context, work func() error) error {
 				return err
 			}
 		case <-ctx.Done():
-			if !g.withdraw(caller, turn) && <-turn == nil {
+			if !g.withdraw(lane, turn) && <-turn == nil {
 				g.leave()
 			}
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node was too busy to start on the batch in time")
@@ -99,27 +105,29 @@ func (b *Budget) Aside(wait func()) {
 }
 
 // enter takes a slot and returns nil, or returns a turn to wait for.
-func (g *bulkGate) enter(caller string) chan error {
+func (g *bulkGate) enter(lane Lane) chan error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.busy < g.slots {
 		g.busy++
 		return nil
 	}
-	q := g.queues[caller]
+	q := g.queues[lane]
 	if q == nil {
-		q = &bulkQueue{caller: caller}
-		g.queues[caller], g.rota = q, append(g.rota, q)
+		q = &bulkQueue{lane: lane}
+		g.queues[lane], g.rota = q, append(g.rota, q)
 	}
 	turn := make(chan error, 1)
 	q.turns = append(q.turns, turn)
-	if g.waiting++; g.waiting > maxBulkWaiting*g.slots {
+	g.waiting++
+	g.backlog.grew(g.waiting)
+	if g.waiting > maxBulkWaiting*g.slots {
 		for _, other := range g.rota {
 			if len(other.turns) > len(q.turns) {
 				q = other
 			}
 		}
-		q.turns[len(q.turns)-1] <- errBulkFull
+		q.turns[len(q.turns)-1] <- g.backlog.refusal()
 		g.remove(q, len(q.turns)-1)
 	}
 	return turn
@@ -131,7 +139,7 @@ func (g *bulkGate) leave() {
 	g.handOn()
 }
 
-// handOn gives a slot to the next caller in the rota.
+// handOn gives a slot to the next lane in the rota.
 func (g *bulkGate) handOn() {
 	if len(g.rota) == 0 || g.busy > g.slots {
 		g.busy--
@@ -140,18 +148,19 @@ func (g *bulkGate) handOn() {
 	q := g.rota[0]
 	q.turns[0] <- nil
 	g.waiting, q.turns, g.rota = g.waiting-1, q.turns[1:], g.rota[1:]
+	g.backlog.moved(g.waiting)
 	if len(q.turns) > 0 {
 		g.rota = append(g.rota, q)
 	} else {
-		delete(g.queues, q.caller)
+		delete(g.queues, q.lane)
 	}
 }
 
 // withdraw gives up a turn, and returns false if it has had its answer.
-func (g *bulkGate) withdraw(caller string, turn chan error) bool {
+func (g *bulkGate) withdraw(lane Lane, turn chan error) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if q := g.queues[caller]; q != nil {
+	if q := g.queues[lane]; q != nil {
 		if i := slices.Index(q.turns, turn); i >= 0 {
 			g.remove(q, i)
 			return true
@@ -163,7 +172,7 @@ func (g *bulkGate) withdraw(caller string, turn chan error) bool {
 func (g *bulkGate) remove(q *bulkQueue, i int) {
 	g.waiting, q.turns = g.waiting-1, slices.Delete(q.turns, i, i+1)
 	if len(q.turns) == 0 {
-		delete(g.queues, q.caller)
+		delete(g.queues, q.lane)
 		g.rota = slices.DeleteFunc(g.rota, func(other *bulkQueue) bool { return other == q })
 	}
 }

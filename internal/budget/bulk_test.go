@@ -20,7 +20,7 @@ func TestARunawayJobDelaysAndDisplacesOnlyItself(t *testing.T) {
 		send := func(caller string, batches int) {
 			for range batches {
 				go func() {
-					if err := b.Bulk(ForCaller(t.Context(), caller), func() error { <-release; order.WriteString(caller); return nil }); err != nil {
+					if err := b.Bulk(InLane(t.Context(), Lane{Caller: caller}), func() error { <-release; order.WriteString(caller); return nil }); err != nil {
 						refused.Store(caller, true)
 					}
 				}()
@@ -51,7 +51,7 @@ func TestAbandonedTurnsLoseNoSlot(t *testing.T) {
 		var running atomic.Int32
 		var batches sync.WaitGroup
 		for i := range 2000 {
-			ctx, cancel := context.WithTimeout(ForCaller(t.Context(), "abcde"[i%5:]), time.Duration(random.IntN(300))*time.Millisecond)
+			ctx, cancel := context.WithTimeout(InLane(t.Context(), Lane{Caller: "abcde"[i%5:]}), time.Duration(random.IntN(300))*time.Millisecond)
 			batches.Go(func() {
 				defer cancel()
 				_ = b.Bulk(ctx, func() error { // most are refused, or give up

@@ -37,7 +37,10 @@ const decodedItemBytes = 64
 func (in *incoming) UnmarshalVT(data []byte) error {
 	in.conn.Took(len(data))
 	itemsLeft := maxListItems
-	if in.err = inspect(data, in.ProtoReflect().Descriptor(), &itemsLeft); in.err == nil {
+	if in.err = in.ticket.Receive(int64(len(data))); in.err == nil {
+		in.err = inspect(data, in.ProtoReflect().Descriptor(), &itemsLeft)
+	}
+	if in.err == nil {
 		in.size = int64(len(data) + (maxListItems-itemsLeft)*decodedItemBytes)
 		in.err = in.ticket.Hold(in.size)
 	}

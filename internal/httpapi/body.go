@@ -60,5 +60,5 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.limited.Read(p)
 	b.read += int64(n)
-	return n, cmp.Or(b.ticket.Hold(b.read), err)
+	return n, cmp.Or(b.ticket.Receive(b.read), err)
 }

@@ -180,7 +180,7 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 // paced runs a read at once if it is a person's, and otherwise when the budget allows.
 func (s *Records) paced(ctx context.Context, req *wire.Reads, read func() error) error {
 	if req.Bulk || s.appetites.greedy(req.Caller) {
-		return s.budget.Bulk(budget.ForCaller(ctx, req.Caller), read)
+		return s.budget.Bulk(budget.InLane(ctx, budget.Lane{Caller: req.Caller, Reads: true}), read)
 	}
 	return read()
 }

@@ -111,7 +111,7 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 	// A person's edit waits for the disk before it takes the lock. A batch's work must wait for its turn.
 	priority := replica.Foreground
 	if req.Bulk {
-		priority, ctx = replica.Bulk, budget.ForCaller(ctx, req.Subject)
+		priority, ctx = replica.Bulk, budget.InLane(ctx, budget.Lane{Caller: req.Subject})
 	} else {
 		r.Store().Prefetch(keys)
 		r.Store().PrefetchLinks(keys)

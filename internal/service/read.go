@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -13,6 +14,8 @@ import (
 
 // Records reads and writes records, wherever they are.
 type Records interface {
+	// AdmitBatch refuses a job's batch that would wait too long.
+	AdmitBatch(ctx context.Context, lane budget.Lane, items int) error
 	Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error)
 	Write(ctx context.Context, by records.Author, writes []*recantpb.Write) []*recantpb.WriteResult
 	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
@@ -43,6 +46,10 @@ func (c Caller) checkReadKey(key string) error {
 	return cmp.Or(c.checkKey(key), c.checkSystemRead(key))
 }
 
+func (s *Service) admitKeys(ctx context.Context, c Caller, keys []string) error {
+	return s.deps.Records.AdmitBatch(ctx, budget.Lane{Caller: c.claims.Subject, Reads: true}, len(keys))
+}
+
 // Get reads each key on its own. A key that is refused gets an error, and the others are read.
 func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
 	r := readRule("get", req.AsOf)
@@ -51,6 +58,9 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 	}
 	return serve(ctx, s, c, r, func() (*recantpb.GetResponse, error) {
 		if err := checkGet(req); err != nil {
+			return nil, err
+		}
+		if err := s.admitKeys(ctx, c, req.Keys); err != nil {
 			return nil, err
 		}
 		var all []*recantpb.Record // made at the first refusal, which is rare
@@ -107,6 +117,9 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 	return serve(ctx, s, c, readRule("read", req.AsOf), func() (*recantpb.ReadResponse, error) {
 		if len(req.Keys) == 0 {
 			return nil, recantpb.Invalidf("a read needs at least one key")
+		}
+		if err := s.admitKeys(ctx, c, req.Keys); err != nil {
+			return nil, err
 		}
 		if err := checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey); err != nil {
 			return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/admit"
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -61,6 +62,9 @@ type Service struct {
 // New returns the service over d.
 func New(d Deps) *Service {
 	s := &Service{deps: d, metrics: newMetrics(d.Registry)}
+	s.shares.AdmitLarge = func(caller string) error {
+		return d.Records.AdmitBatch(records.InBulk(context.Background()), budget.Lane{Caller: caller}, 0)
+	}
 	s.exportShares()
 	return s
 }

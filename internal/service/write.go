@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/jsondoc"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -19,6 +20,9 @@ var writeRule = rule{name: "write", anyOf: []auth.Role{auth.Writer}, changes: tr
 func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteRequest) (*recantpb.WriteResponse, error) {
 	return serve(ctx, s, c, writeRule, func() (*recantpb.WriteResponse, error) {
 		if err := checkBatch(req.Writes); err != nil {
+			return nil, err
+		}
+		if err := s.deps.Records.AdmitBatch(ctx, budget.Lane{Caller: c.claims.Subject}, len(req.Writes)); err != nil {
 			return nil, err
 		}
 		b := batch{writes: req.Writes}

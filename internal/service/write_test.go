@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/service"
 	"github.com/harbor-mutual/recant/internal/service/servicetest"
@@ -122,5 +123,21 @@ func BenchmarkWrite500Patches(b *testing.B) {
 	}
 	for b.Loop() {
 		must[*pb.WriteResponse](b)(backend.Service.Write(b.Context(), c, req))
+	}
+}
+
+func TestABacklogRefusesOnlyItsOwnLaneAndBeforeAnyWork(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		b := servicetest.New(nil)
+		b.Backlogged = budget.Lane{Caller: "ann", Reads: reads}
+		c, codes := admin(t, b), map[bool]pb.Code{true: pb.Code_CODE_OVERLOADED}
+		wantEqual(t, codeOf(b.Service.Get(t.Context(), c, &pb.GetRequest{Keys: []string{"k"}})), codes[reads])
+		wantEqual(t, codeOf(b.Service.Read(t.Context(), c, &pb.ReadRequest{Keys: []string{"k"}})), codes[reads])
+		wantEqual(t, codeOf(b.Service.Write(t.Context(), c, batchOf(put("k")))), codes[!reads])
+		wantEqual(t, len(b.Calls()), map[bool]int{true: 1, false: 2}[reads])
+
+		ticket := b.Service.Ticket(c, nil)
+		wantEqual(t, pb.CodeOf(ticket.Receive(64<<10)), ok)
+		wantEqual(t, pb.CodeOf(ticket.Receive(65<<10)), codes[!reads])
 	}
 }

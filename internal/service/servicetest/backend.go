@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/service"
@@ -37,6 +38,8 @@ type Backend struct {
 	Registry *prometheus.Registry
 	// Elapsed is added to the time by which tokens expire.
 	Elapsed atomic.Int64
+	// Backlogged is a lane in which every call is refused.
+	Backlogged budget.Lane
 
 	answer Answer
 	mu     sync.Mutex
@@ -118,6 +121,13 @@ func (p parts) Get(ctx context.Context, req *pb.GetRequest) (*pb.GetResponse, er
 		absent.Records = append(absent.Records, &pb.Record{Key: key})
 	}
 	return call(ctx, p, records.Author{}, req, absent)
+}
+
+func (p parts) AdmitBatch(_ context.Context, lane budget.Lane, _ int) error {
+	if lane == p.Backlogged {
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "the lane is full")
+	}
+	return nil
 }
 
 func (p parts) Write(ctx context.Context, by records.Author, writes []*pb.Write) []*pb.WriteResult {

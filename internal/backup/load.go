@@ -22,8 +22,9 @@ import (
 const (
 	// restoreKeyPrefix begins the system record that says where a cluster came from.
 	restoreKeyPrefix = recantpb.SystemPrefix + "restore/"
-	// maxDirtyBytes of heads and indexes gather for each node between checkpoints.
-	maxDirtyBytes = 128 << 20
+	// dirtyBytes of heads, indexes and rows gather between checkpoints. The nodes share them, down to a floor
+	// that keeps each checkpoint worth its syncs.
+	dirtyBytes, minDirtyBytes = 384 << 20, 8 << 20
 )
 
 // loader fills the stores of a new cluster from a backup. It gives all of a group's replicas the same
@@ -38,22 +39,26 @@ type loader struct {
 
 // open opens the store in each node's folder under dir.
 func (l *loader) open(dir string) error {
-	for _, n := range l.layout.Nodes {
-		s, err := store.Open(vfs.Default, node.StoreDir(filepath.Join(dir, n.Name)), l.layout.GroupsOn(n.ID), store.Options{CacheBytes: 16 << 20})
-		if err != nil {
+	l.stores = make([]*store.Store, len(l.layout.Nodes))
+	workers := newWorkers()
+	for i, n := range l.layout.Nodes {
+		workers.Go(func() (err error) {
+			l.stores[i], err = store.Open(vfs.Default, node.StoreDir(filepath.Join(dir, n.Name)), l.layout.GroupsOn(n.ID), store.Options{CacheBytes: 16 << 20, Unpaced: true})
 			return err
-		}
-		l.stores = append(l.stores, s)
+		})
 	}
-	return nil
+	return workers.Wait()
 }
 
 // close drops whatever was loaded since the last checkpoint.
-func (l *loader) close() (err error) {
+func (l *loader) close() error {
+	workers := newWorkers()
 	for _, s := range l.stores {
-		err = errors.Join(err, s.Close())
+		if s != nil {
+			workers.Go(s.Close)
+		}
 	}
-	return err
+	return workers.Wait()
 }
 
 func newWorkers() *errgroup.Group {
@@ -63,10 +68,10 @@ func newWorkers() *errgroup.Group {
 }
 
 // checkpoint makes durable each store that has at least so many bytes of rows in memory.
-func (l *loader) checkpoint(dirtyBytes int) error {
+func (l *loader) checkpoint(from int) error {
 	workers := newWorkers()
 	for _, s := range l.stores {
-		if s.DirtyBytes() >= dirtyBytes {
+		if s.DirtyBytes() >= from {
 			workers.Go(s.Checkpoint)
 		}
 	}
@@ -91,7 +96,7 @@ func (l *loader) toHeirs(g int, load func(heir int, replica *store.Group) error)
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	return l.checkpoint(maxDirtyBytes)
+	return l.checkpoint(max(dirtyBytes/len(l.stores), minDirtyBytes))
 }
 
 // stamps returns the least and the greatest stamp among the replicas of a group's heirs.

@@ -3,10 +3,21 @@ package store
 import "github.com/harbor-mutual/recant/internal/hlc"
 
 // Load applies fragments as the next entry of a group that has no log yet. Replicas that load the same
-// entries can start as one group.
+// entries can start as one group. Unlike Apply it keeps no buffer for the next entry, as one process
+// may load thousands of replicas.
 func (g *Group) Load(fragments []byte) error {
 	at := g.Applied()
-	return g.Apply(at.Index+1, max(at.Term, 1), fragments)
+	if err := g.Apply(at.Index+1, max(at.Term, 1), fragments); err != nil {
+		return err
+	}
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	g.steps, g.hashes = nil, nil
+	err := g.writeBack()
+	for _, col := range g.columns {
+		col.ReleaseBuffer()
+	}
+	return err
 }
 
 // LoadRows loads a page from Pin.Rows, which may be empty, with a stamp above the given one.

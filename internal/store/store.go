@@ -53,6 +53,8 @@ type Options struct {
 	SegmentBytes int64
 	// OpenSegments bounds the segments that are open for reading. The default is 1,024.
 	OpenSegments int
+	// Unpaced has checkpoints and compactions take no rests. It is for a store that serves nobody.
+	Unpaced bool
 	// OnDamage is called when a group becomes Damaged, by whichever goroutine finds out, and so
 	// perhaps during Open. It must not block or call the store.
 	OnDamage func(cluster.GroupID)
@@ -124,7 +126,7 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	if err != nil {
 		return nil, err
 	}
-	s.db, err = kv.Open(fs, fs.PathJoin(dir, rowsDir), kv.Options{CacheBytes: 2 * share, Log: opts.Log, OnDamage: s.noticeRows})
+	s.db, err = kv.Open(fs, fs.PathJoin(dir, rowsDir), kv.Options{CacheBytes: 2 * share, Unpaced: opts.Unpaced, Log: opts.Log, OnDamage: s.noticeRows})
 	if err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", dir, err)
 	}

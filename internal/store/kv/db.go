@@ -40,6 +40,7 @@ func (s Space) span() pebble.KeyRange {
 // Options configure a DB.
 type Options struct {
 	CacheBytes int64
+	Unpaced    bool
 	Log        *slog.Logger
 	// OnDamage is called when Pebble finds corruption, perhaps in the background. It must not block.
 	OnDamage func(error)
@@ -53,6 +54,7 @@ type DB struct {
 	pebble   *pebble.DB
 	tables   atomic.Uint64
 	behind   atomic.Bool
+	unpaced  bool
 
 	// Pebble panics when it is used during or after Close, so Close waits for its users.
 	mu     sync.RWMutex
@@ -101,7 +103,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.Experimental.CompactionScheduler = compactions
 	opts.EnsureDefaults()
 
-	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	db := &DB{fs: fs, unpaced: o.Unpaced, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
 	opts.FS = pacedFS{manifestFS{opts.FS}, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -28,19 +29,20 @@ const (
 
 // style is how editors use the Go client.
 type style struct {
-	// shared editors have one client, which gathers their calls into common requests. Otherwise each
-	// has its own connections, and every read and every save is a request.
-	shared bool
-	// queued editors of one key wait for each other in this process, so none loses a race.
+	// clients is how many the editors share. Each gathers its calls into common requests. With zero,
+	// each editor has its own, and every read and every save is a request.
+	clients int
+	// queued editors of one key and one client wait for each other in this process.
 	queued bool
-	// update editors call Update, so they take turns at a key's leader. A shared client also saves the
-	// waiting edits of one key in one request.
+	// update editors call Update, so they take turns at a key's leader. Unless they are queued, their
+	// client also chains the waiting edits of one key in one request.
 	update bool
 }
 
 var styles = map[string]style{
-	"separate": {}, "separate-queued": {queued: true}, "shared": {shared: true}, "shared-queued": {shared: true, queued: true},
-	"separate-update": {update: true}, "shared-update": {shared: true, update: true},
+	"separate": {}, "separate-update": {update: true},
+	"shared": {clients: 1}, "shared-queued": {clients: 1, queued: true}, "shared-update": {clients: 1, update: true},
+	"pooled-update": {clients: 16, queued: true, update: true},
 }
 
 // editsRun is one timed run.
@@ -77,7 +79,6 @@ type edits struct {
 	seed   uint64
 	ranks  zipf
 	loaded []client.Version
-	turns  []sync.Mutex
 	log    []edit
 }
 
@@ -85,13 +86,13 @@ func editsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, io.Writ
 	records := positive(flags, "records", 1_000_000, "the `number` of records")
 	duration := flags.Duration("duration", 10*time.Second, "the length of each run")
 	list := flags.String("runs", "separate:48,separate-update:128,shared-update:1024",
-		"a `list` of STYLE:EDITORS[:uniform], where a style is separate or shared, alone or with -queued or -update")
+		"a `list` of STYLE:EDITORS[:uniform], where a style is one of "+strings.Join(slices.Sorted(maps.Keys(styles)), ", "))
 	return func(ctx context.Context, c *cluster, out io.Writer) error {
 		runs, err := parseRuns(*list)
 		if err != nil {
 			return err
 		}
-		e := &edits{cluster: c, seed: rand.Uint64(), ranks: newZipf(*records), turns: make([]sync.Mutex, *records)}
+		e := &edits{cluster: c, seed: rand.Uint64(), ranks: newZipf(*records)}
 		e.loaded, err = c.load(ctx, *records, func(i int) client.Write {
 			return client.Write{Op: client.OpPut, Key: quoteKey(i), Value: newQuote(e.seed, i)}
 		})
@@ -129,6 +130,7 @@ func clerk(n int) string    { return "clerk-" + strconv.Itoa(n) }
 
 type editor struct {
 	client *client.Client
+	queues []sync.Mutex // by key, if it is queued
 	rand   *rand.Rand
 	log    []edit
 	lost   int
@@ -137,13 +139,19 @@ type editor struct {
 func (e *edits) time(ctx context.Context, run editsRun, d time.Duration) (t timing, lost int, err error) {
 	s, editors := styles[run.name], make([]editor, run.editors)
 	for i := range editors {
-		editors[i] = editor{client: editors[0].client, rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-		if i == 0 || !s.shared {
-			if editors[i].client, err = e.dial(ctx); err != nil {
+		who := &editors[i]
+		if s.clients > 0 && i >= s.clients {
+			*who = editors[i%s.clients]
+		} else {
+			if who.client, err = e.dial(ctx); err != nil {
 				return t, 0, err
 			}
-			defer editors[i].client.Close()
+			defer who.client.Close()
+			if s.queued {
+				who.queues = make([]sync.Mutex, len(e.ranks))
+			}
 		}
+		who.rand = rand.New(rand.NewPCG(rand.Uint64(), 0))
 	}
 	t, err = e.measure(ctx, run.editors, d, func(ctx context.Context, i int) (int, error) {
 		who := &editors[i]
@@ -152,8 +160,8 @@ func (e *edits) time(ctx context.Context, run editsRun, d time.Duration) (t timi
 			key = e.ranks.draw(who.rand)
 		}
 		if s.queued {
-			e.turns[key].Lock()
-			defer e.turns[key].Unlock()
+			who.queues[key].Lock()
+			defer who.queues[key].Unlock()
 		}
 		if s.update {
 			return 1, who.update(ctx, key)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,13 +66,22 @@ func (c *cluster) remove() (err error) {
 	return errors.Join(err, os.RemoveAll(c.dir))
 }
 
-// cpuSeconds returns the processor time that the nodes have used.
+// cpuSeconds returns the processor time that the nodes have used. A swamped node can miss a status, so it asks again.
 func (c *cluster) cpuSeconds(ctx context.Context) (seconds float64, _ error) {
-	status, err := c.admin.Service().Status(ctx, &recantpb.StatusRequest{})
-	for _, node := range status.GetNodes() {
-		seconds += node.CpuS
+	const attempts = 10
+	for range attempts {
+		status, err := c.admin.Service().Status(ctx, &recantpb.StatusRequest{})
+		if err != nil {
+			return 0, err
+		}
+		if !slices.ContainsFunc(status.Nodes, func(n *recantpb.NodeStatus) bool { return n.CpuS == 0 }) {
+			for _, node := range status.Nodes {
+				seconds += node.CpuS
+			}
+			return seconds, nil
+		}
 	}
-	return seconds, err
+	return 0, errors.New("a node does not report its processor time")
 }
 
 // load makes writes 0 to n-1, and returns their versions.

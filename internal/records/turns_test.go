@@ -43,7 +43,8 @@ func TestTurnsGoInOrderAndOneAtATime(t *testing.T) {
 		}
 		ts.end("k", third)
 		<-editors[3]
-		if time.Sleep(turnTime + 1); len(ts.lines) > 0 {
+		time.Sleep(turnTime)
+		if synctest.Wait(); len(ts.lines) > 0 {
 			t.Error("a key is remembered with nobody in line")
 		}
 	})

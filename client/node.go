@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -138,9 +139,13 @@ func (c *Client) probe(conn *grpc.ClientConn, timeout time.Duration) error {
 }
 
 func (c *Client) fetchRoutes(conn *grpc.ClientConn, req *recantpb.RoutesRequest, timeout time.Duration) (*recantpb.RoutesResponse, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	ctx, cancel := wait.WithPatience(c.ctx, timeout)
 	defer cancel()
-	return recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), req)
+	reply, err := recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), req)
+	if !isReply(err) && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return reply, err
 }
 
 // isReply reports whether a call's result came from the node, and not from a failed connection.

@@ -63,3 +63,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - On five idle virtual machines a long audit ran at its floor, and failed `recovers`: the network's jitter counted as load. Only the wait for a core now counts. `budget.TestTheSpareTimeFollowsTheWaitForACoreAndNothingElse`.
 - Probably not a bug of the system: once, the drill said that an audit had lost a key's last change. Its checker made an audit of one key cover the highest version acknowledged by any group, though a lower one may still be in flight in that key's group. Delaying one group's proposals gave the same complaint, with `as_of` below the change; the first case's logs were lost. `check.TestAnAuditOfOneKeyMayMissOnlyAWriteInFlight`.
 - With one replica for each shard, removing a dead member of the control group never ended if fewer than three nodes lived: its seat waited for an heir, or was on its way to one that had died too. Removing a dead node that had shards was accepted, and could never end; it is now refused. `sim.TestWithOneReplicaADeadNodeIsRemovedOrTheRemovalIsRefused`.
+- A client that was short of CPU took its own delay for a node's silence, and cut off the writes in flight as `outcome_unknown`. Its reconnections and repeats then kept it short: a drill made no change for two minutes beside idle nodes. A probe's timeout, and a peer's ping's, now leave out the time for which the process could not run. `client.TestAStarvedClientDoesNotBlameItsNode`.
+- Every late call to a peer pinged it separately, and the slowest ping cut them all off. So a node that fell behind got hundreds of extra calls a second. Found in a starved drill's goroutines. `peer.TestLateCallsShareTheirPings`.

@@ -37,6 +37,7 @@ func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be
 type callConn struct {
 	*grpc.ClientConn
 	receivedBytes atomic.Int64
+	pinging       atomic.Bool
 }
 
 type countingConn struct {
@@ -61,7 +62,7 @@ func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(conte
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
-			if !conn.answers(ctx) && ctx.Err() == nil {
+			if conn.silent() {
 				t.dropConn(to, conn)
 			}
 		}
@@ -70,12 +71,18 @@ func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(conte
 	return call(ctx, conn.ClientConn)
 }
 
-func (c *callConn) answers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+// silent pings the node, unless another late call is doing so. With a ping for each, a node that has
+// fallen behind would get more work, and the slowest of them would cut off every call.
+func (c *callConn) silent() bool {
+	if c.pinging.Swap(true) {
+		return false
+	}
+	defer c.pinging.Store(false)
+	ctx, cancel := wait.WithPatience(context.Background(), pingTimeout)
 	defer cancel()
 	before := c.receivedBytes.Load()
 	_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	return err == nil || c.receivedBytes.Load()-before >= flowingBytes
+	return err != nil && c.receivedBytes.Load()-before < flowingBytes
 }
 
 func awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {

@@ -36,6 +36,7 @@ type slowPair struct {
 	stopServer func()
 	cut        atomic.Bool
 	replying   atomic.Int32
+	sentBytes  atomic.Int64
 }
 
 func startSlowPair(t *testing.T) *slowPair {
@@ -63,7 +64,7 @@ func startSlowPair(t *testing.T) *slowPair {
 		go p.relay(t.Context(), nearRelay, farRelay)
 		go p.relay(t.Context(), farRelay, nearRelay)
 		p.listener.conns <- far
-		return near, nil
+		return writeCounter{near, &p.sentBytes}, nil
 	})
 	server := transport(identities[1], func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
 	wire.RegisterCopiesServer(server.Services(), p)
@@ -77,6 +78,16 @@ func startSlowPair(t *testing.T) *slowPair {
 		time.Sleep(time.Minute) // the relays drain
 	})
 	return p
+}
+
+type writeCounter struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c writeCounter) Write(p []byte) (int, error) {
+	c.bytes.Add(int64(len(p)))
+	return c.Conn.Write(p)
 }
 
 // relay loses all that it is given once the link is cut, and never passes on a close.
@@ -129,6 +140,29 @@ func TestALongReplyOnASlowLinkIsNotTakenForSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if chunks, err := startSlowPair(t).fetch(t.Context()); chunks != replyChunks || !errors.Is(err, io.EOF) {
 			t.Errorf("%d of %d chunks arrived: %v", chunks, replyChunks, err)
+		}
+	})
+}
+
+func TestLateCallsShareTheirPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startSlowPair(t)
+		sentWhileLate := func(count int) int64 {
+			var calls sync.WaitGroup
+			before := p.sentBytes.Load()
+			for range count {
+				calls.Go(func() {
+					_ = p.caller.Call(t.Context(), serverID, func(context.Context, *grpc.ClientConn) error {
+						time.Sleep(5 * time.Second)
+						return nil
+					})
+				})
+			}
+			calls.Wait()
+			return p.sentBytes.Load() - before
+		}
+		if one, many := sentWhileLate(1), sentWhileLate(200); many > 2*one {
+			t.Errorf("one late call cost %d bytes of pings, and 200 cost %d", one, many)
 		}
 	})
 }

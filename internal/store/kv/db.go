@@ -54,7 +54,7 @@ type DB struct {
 	pebble   *pebble.DB
 	tables   atomic.Uint64
 	behind   atomic.Bool
-	unpaced  bool
+	unpaced  atomic.Bool
 
 	// Pebble panics when it is used during or after Close, so Close waits for its users.
 	mu     sync.RWMutex
@@ -103,7 +103,8 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.Experimental.CompactionScheduler = compactions
 	opts.EnsureDefaults()
 
-	db := &DB{fs: fs, unpaced: o.Unpaced, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	db.unpaced.Store(o.Unpaced)
 	opts.FS = pacedFS{manifestFS{opts.FS}, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {
@@ -116,6 +117,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		}
 		return nil, classify(err)
 	}
+	compactions.start()
 	if err := errors.Join(fs.RemoveAll(db.incoming), fs.MkdirAll(db.incoming, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -161,6 +163,7 @@ func (db *DB) Close() error {
 	db.mu.Lock()
 	db.closed = true
 	db.mu.Unlock()
+	db.unpaced.Store(true) // Pebble waits for a compaction that is running
 	db.users.Wait()
 	return db.pebble.Close()
 }

@@ -40,7 +40,7 @@ func (db *DB) newPacer() *pacer { return &pacer{db, time.Now()} }
 
 // pace rests if a burst is over.
 func (p *pacer) pace() {
-	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced && !p.db.behind.Load() {
+	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced.Load() && !p.db.behind.Load() {
 		time.Sleep(restPerBurst * min(worked, 2*burstLength))
 		p.began = time.Now()
 	}

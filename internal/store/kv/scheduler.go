@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,34 @@ type scheduler struct {
 	damaged atomic.Bool
 	// failures counts the background errors since then.
 	failures atomic.Int64
+
+	// Pebble's Open waits for any compaction that it has started, which may rewrite most of the DB. So
+	// until it has returned, the turn is taken and held.
+	mu     sync.Mutex
+	opened bool
+	held   pebble.CompactionGrantHandle
+}
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.opened {
+		return s.CompactionScheduler.TrySchedule()
+	}
+	if s.held == nil {
+		_, s.held = s.CompactionScheduler.TrySchedule()
+	}
+	return false, nil
+}
+
+// start lets compactions run, beginning with one that was due at Open.
+func (s *scheduler) start() {
+	s.mu.Lock()
+	s.opened = true
+	s.mu.Unlock()
+	if s.held != nil {
+		s.held.Done()
+	}
 }
 
 // pace slows the one job that asks no scheduler. After Open, Pebble reads each table's statistics, and

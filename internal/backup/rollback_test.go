@@ -63,7 +63,9 @@ func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 	return backups
 }
 
-func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
+// backUpAmidReverts undoes a job under load in a new cluster, and returns the backups that fell among the
+// reverts. Those last about as long as one backup, so there may be none.
+func backUpAmidReverts(t *testing.T) (original *site, id string, reverts []*recantpb.Change, backups []*backup.Backup) {
 	original, ctx := start(t, 3), t.Context()
 	original.put("loader", policies)
 	original.put("job", policies)
@@ -72,8 +74,7 @@ func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
 	for i := range uint64(8) {
 		staff.Go(func() { original.staff(load, fmt.Sprint(i), rand.New(rand.NewPCG(i, 1))) })
 	}
-	var id string
-	backups := original.backUpThroughout(func() {
+	backups = original.backUpThroughout(func() {
 		id = must(original.CreateRollback(ctx, &recantpb.CreateRollbackRequest{
 			Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, SuspendActor: true,
 		})).Id
@@ -82,10 +83,18 @@ func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
 	stop()
 	staff.Wait()
 
-	reverts := all(original.Audit(ctx, &recantpb.AuditRequest{Rollback: id, Limit: recantpb.MaxPageRows}))
-	backups = slices.DeleteFunc(backups, func(b *backup.Backup) bool {
+	reverts = all(original.Audit(ctx, &recantpb.AuditRequest{Rollback: id, Limit: recantpb.MaxPageRows}))
+	return original, id, reverts, slices.DeleteFunc(backups, func(b *backup.Backup) bool {
 		return uint64(b.Cut()) < reverts[0].Version || uint64(b.Cut()) >= reverts[len(reverts)-1].Version
 	})
+}
+
+func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
+	ctx := t.Context()
+	original, id, reverts, backups := backUpAmidReverts(t)
+	for attempt := 1; len(backups) == 0 && attempt < 5; attempt++ {
+		original, id, reverts, backups = backUpAmidReverts(t)
+	}
 	if t.Logf("%d backups fell among the reverts", len(backups)); len(backups) == 0 {
 		t.Fatal("no backup fell among the reverts")
 	}

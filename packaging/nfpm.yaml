@@ -17,6 +17,8 @@ contents:
   - {src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_recant}
   - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/recant.fish}
   - {src: docs/*.md, dst: /usr/share/doc/recant/}
+  - {src: docs/openapi.yaml, dst: /usr/share/doc/recant/openapi.yaml}
+  - {src: docs/images, dst: /usr/share/doc/recant/images, type: tree}
   - {src: LICENSE, dst: /usr/share/doc/recant/copyright}
 scripts:
   postinstall: packaging/postinst

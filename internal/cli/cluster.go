@@ -48,19 +48,17 @@ everything, so keep it as secret as a token with every role.`,
 		Example: `  export RECANT_JOIN_TOKEN=$(recant cluster join-token --ttl 30m)
   recant node --dir /var/lib/recant/n4 --join db1.example.com --name n4 --host db4.example.com --zone east`,
 	}
-	ttl := cmd.Flags().Duration("ttl", time.Hour, "how long it lasts")
-	reason := cmd.Flags().String("reason", "", "`text` that says why, kept in history")
+	var req recantpb.CreateJoinTokenRequest
+	ttlFlag(cmd.Flags(), &req.TtlS, time.Hour)
+	reasonFlag(cmd.Flags(), &req.Reason)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		if *ttl < time.Second {
-			return recantpb.Invalidf("--ttl must be at least 1s")
-		}
-		token, err := c.Service().CreateJoinToken(ctx, &recantpb.CreateJoinTokenRequest{TtlS: uint64(*ttl / time.Second), Reason: *reason})
+		token, err := c.Service().CreateJoinToken(ctx, &req)
 		if err != nil {
 			return err
 		}
 		return a.result(token, func() {
 			a.printf("%s\n", token.Token)
-			a.notef("It expires at %s. On each new machine, run:", time.Unix(token.ExpiresUnixS, 0).UTC().Format(time.RFC3339))
+			a.notef("It expires at %s. On each new machine, run:", expiryText(token.ExpiresUnixS))
 			a.notef("  recant node --dir FOLDER --name NAME --host HOST --zone ZONE --join %s --token TOKEN", strings.Join(token.Addresses, ","))
 		})
 	})
@@ -68,7 +66,7 @@ everything, so keep it as secret as a token with every role.`,
 
 func (a *app) changeNodeCommand(action recantpb.NodeAction, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = takes(1, 1)
-	reason := cmd.Flags().String("reason", "", "`text` that says why, kept in history")
+	reason := reasonFlag(cmd.Flags(), new(string))
 	noWait := action == recantpb.NodeAction_NODE_ACTION_UNDRAIN
 	if !noWait {
 		cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once it has begun")
@@ -117,7 +115,7 @@ func (a *app) configureCommand() *cobra.Command {
 		Example: `  recant cluster set --replace-after 1h --reason "the east zone is down for maintenance"`,
 	}
 	delay := cmd.Flags().Duration("replace-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (at first 5m)")
-	reason := cmd.Flags().String("reason", "", "`text` that says why, kept in history")
+	reason := reasonFlag(cmd.Flags(), new(string))
 	cobra.CheckErr(cmd.MarkFlagRequired("replace-after"))
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		settings, err := c.Service().Configure(ctx, &recantpb.ConfigureRequest{ReplaceAfterS: uint64(max(*delay, 0) / time.Second), Reason: *reason})
@@ -126,6 +124,31 @@ func (a *app) configureCommand() *cobra.Command {
 		}
 		return a.result(settings, func() {
 			a.printf("A node is replaced after %s\n", time.Duration(settings.ReplaceAfterS)*time.Second)
+		})
+	})
+}
+
+func (a *app) vouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "vouch NODE", Short: "Declare that a rebooted node's disk is intact, so that it stops waiting for dead peers", Args: takes(1, 1),
+		Long: `After a reboot a node cannot tell its own disk from an older copy, so its replicas wait to hear from
+every other member. If one of those is gone for good, vouching lets them go on without it.
+
+If the disk was in fact restored, swapped or emptied, acknowledged writes can be lost.`,
+		Example: `  recant cluster status
+  recant cluster vouch n2 --reason "power cut; n3 is destroyed; same disk"`,
+	}
+	reason := reasonFlag(cmd.Flags(), new(string))
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		reply, err := c.Service().Vouch(ctx, &recantpb.VouchRequest{Node: args[0], Reason: *reason})
+		if err != nil {
+			return err
+		}
+		return a.result(reply, func() {
+			a.printf("%s on %s stopped waiting\n", counted(reply.Shards, "shard"), args[0])
+			if reply.Risk != "" {
+				a.notef("%s", reply.Risk)
+			}
 		})
 	})
 }

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -108,4 +111,80 @@ func (a *app) printConflict(d *recantpb.ConflictDetail) {
 		rows = append(rows, []string{"Current to merged", differences(current, d.Merged)})
 	}
 	a.printTable(rows)
+}
+
+// conflictFilterFlags adds the flags that pick conflicts.
+func conflictFilterFlags(cmd *cobra.Command) *recantpb.ConflictFilter {
+	f, flags := &recantpb.ConflictFilter{}, cmd.Flags()
+	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited or derived")
+	enumFlag(flags, &f.State, "state", "only this `state`: open or resolved")
+	narrowingFlag(flags, func(v string) { f.Prefix = v }, "prefix", "only keys that begin with this `text`")
+	narrowingFlag(flags, func(v string) { f.Actors = append(f.Actors, v) }, "actor", "only keys with a later change by this `actor` (repeatable)")
+	narrowingFlag(flags, func(v string) { f.Fields = append(f.Fields, v) }, "field", "only keys with a later change to this `field`, such as billing.tax (repeatable)")
+	enumFlag(flags, &f.Match, "match", "`how` --actor and --field apply: a key has any of them (the default), only those, or exact")
+	flags.BoolFunc("mergeable", "only keys that can be merged; =false for those that cannot", func(text string) error {
+		mergeable, err := strconv.ParseBool(text)
+		f.Mergeable = &mergeable
+		return err
+	})
+	return f
+}
+
+// filterWords returns the flags that give a filter.
+func filterWords(f *recantpb.ConflictFilter) string {
+	var words []string
+	add := func(flag string, values ...string) {
+		for _, value := range values {
+			if value != "" {
+				words = append(words, "--"+flag, shellWord(value))
+			}
+		}
+	}
+	add("kind", apijson.Name(f.GetKind()))
+	add("state", apijson.Name(f.GetState()))
+	add("prefix", f.GetPrefix())
+	add("actor", f.GetActors()...)
+	add("field", f.GetFields()...)
+	add("match", apijson.Name(f.GetMatch()))
+	if f != nil && f.Mergeable != nil {
+		words = append(words, fmt.Sprint("--mergeable=", f.GetMergeable()))
+	}
+	if len(words) == 0 {
+		return "--all"
+	}
+	return strings.Join(words, " ")
+}
+
+func (a *app) pathCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "path ID|last KEY", Short: "Trace a conflict back to the bad change, one read at a time", Args: takes(2, 2),
+		Example: "  recant conflicts path last invoice/3",
+	}
+	options := listFlags(cmd)
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(a, options, list[*recantpb.PathStep]{
+			name: "steps",
+			fetch: func(cursor string, limit uint32) (page[*recantpb.PathStep], error) {
+				reply, err := c.Service().GetConflictPath(ctx, &recantpb.GetConflictPathRequest{Id: args[0], Key: args[1], Cursor: cursor, Limit: limit})
+				return page[*recantpb.PathStep]{reply.GetAsOf(), reply.GetSteps(), reply.GetCursor()}, err
+			},
+			columns: []string{"time", "version", "key", "actor", "op", "note"},
+			cells: func(s *recantpb.PathStep) []string {
+				note := "built on the next"
+				if s.Target {
+					note = "the bad change"
+				} else if s.Omitted > 0 {
+					note += ", through " + counted(s.Omitted, "more edit")
+				}
+				return []string{timeText(s.Version), versionText(s.Version), s.Key, s.Actor, apijson.Name(s.Op), note}
+			},
+		})
+	})
+}
+
+// noteConflicts warns that a record which was just read may be built on a bad value.
+func (a *app) noteConflicts(r *recantpb.Record) {
+	for _, id := range r.OpenConflicts {
+		a.notef("This record has an open conflict: recant conflicts show %s %s", shellWord(id), shellWord(r.Key))
+	}
 }

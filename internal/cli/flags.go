@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -24,6 +27,23 @@ func refsFlag(flags *pflag.FlagSet, into *[]*recantpb.Ref, name, usage string) {
 	})
 }
 
+func reasonFlag(flags *pflag.FlagSet, into *string) *string {
+	flags.StringVar(into, "reason", "", "`text` that says why, kept in history")
+	return into
+}
+
+func ttlFlag(flags *pflag.FlagSet, seconds *uint64, otherwise time.Duration) {
+	*seconds = uint64(otherwise / time.Second)
+	flags.Func("ttl", fmt.Sprintf("how long it lasts, as a `duration` (default %.0fh)", otherwise.Hours()), func(text string) error {
+		ttl, err := time.ParseDuration(text)
+		if err != nil || ttl < time.Second {
+			return errors.New("it must be at least 1s, with a unit, such as 30m or 8h")
+		}
+		*seconds = uint64(ttl / time.Second)
+		return nil
+	})
+}
+
 func enumFlag[E apijson.Enum](flags *pflag.FlagSet, into *E, name, usage string) {
 	flags.Func(name, usage, func(text string) (err error) {
 		*into, err = apijson.ParseName[E](text)
@@ -36,7 +56,7 @@ func enumFlag[E apijson.Enum](flags *pflag.FlagSet, into *E, name, usage string)
 func narrowingFlag(flags *pflag.FlagSet, set func(string), name, usage string) {
 	flags.Func(name, usage, func(text string) error {
 		if text == "" {
-			return fmt.Errorf("it is empty")
+			return errors.New("it is empty")
 		}
 		set(text)
 		return nil
@@ -53,4 +73,14 @@ func filterFlags(flags *pflag.FlagSet, s *recantpb.Selector) {
 	narrowingFlag(flags, func(v string) { s.Prefix = v }, "prefix", "changes to keys that begin with this `text`")
 	narrowingFlag(flags, func(v string) { s.Rollback = v }, "rollback", "the changes made by the rollback with this `ID`")
 	rangeFlags(flags, s)
+}
+
+// countFlag takes a positive number. Left out, it stays zero, which selects the default.
+func countFlag(flags *pflag.FlagSet, into *int, name, usage string) {
+	flags.Func(name, usage, func(text string) (err error) {
+		if *into, err = strconv.Atoi(text); err != nil || *into < 1 {
+			return errors.New("it must be a whole number, at least 1")
+		}
+		return nil
+	})
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"strings"
 	"time"
@@ -172,16 +171,13 @@ func (a *app) changeList(ctx context.Context, c *client.Client, req *recantpb.Au
 func fieldsText(c *recantpb.Change) string {
 	var parts []string
 	for _, field := range c.Fields {
-		part := valueText(field.Before, recantpb.MaxValueBytes) + " → " + valueText(field.After, recantpb.MaxValueBytes)
+		part := stepText(field.Before, field.After, recantpb.MaxValueBytes)
 		if field.Path != jsondoc.WholeValue {
 			part = field.Path + ": " + part
 		}
 		parts = append(parts, part)
 	}
-	if c.FieldsOmitted > 0 {
-		parts = append(parts, fmt.Sprintf("and %d more", c.FieldsOmitted))
-	}
-	return strings.Join(parts, ", ")
+	return listText(parts, len(parts)+int(c.FieldsOmitted))
 }
 
 func changeCells(c *recantpb.Change, zone *time.Location) []string {
@@ -263,16 +259,17 @@ func differences(before, after []byte) string {
 	}
 	var parts []string
 	for _, field := range fields[:min(len(fields), tableFields)] {
-		part := valueText(field.Before, tableFieldChars) + " → " + valueText(field.After, tableFieldChars)
+		part := stepText(field.Before, field.After, tableFieldChars)
 		if len(field.Path) > 0 {
 			part = shorten(field.Name(), tableValueChars) + ": " + part
 		}
 		parts = append(parts, part)
 	}
-	if more := len(fields) - tableFields; more > 0 {
-		parts = append(parts, fmt.Sprintf("and %d more", more))
-	}
-	return strings.Join(parts, ", ")
+	return listText(parts, len(fields))
+}
+
+func stepText(before, after []byte, limit int) string {
+	return valueText(before, limit) + " → " + valueText(after, limit)
 }
 
 func valueText(value []byte, limit int) string {

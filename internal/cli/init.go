@@ -61,16 +61,6 @@ func shapeFlags(flags *pflag.FlagSet, shards, replicas, groups *int) {
 	countFlag(flags, groups, "groups", "the `number` of replicated logs that the shards share (default 2 a node)")
 }
 
-// countFlag takes a positive number. Left out, it stays zero, which selects the default.
-func countFlag(flags *pflag.FlagSet, into *int, name, usage string) {
-	flags.Func(name, usage, func(text string) (err error) {
-		if *into, err = strconv.Atoi(text); err != nil || *into < 1 {
-			return errors.New("it must be a whole number, at least 1")
-		}
-		return nil
-	})
-}
-
 func parseMember(text string) (cluster.Node, error) {
 	name, rest, _ := strings.Cut(text, "=")
 	addr, place, _ := strings.Cut(rest, "@")

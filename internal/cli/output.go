@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -138,6 +140,8 @@ func versionText(version uint64) string {
 
 func timeText(version uint64) string { return hlc.Timestamp(version).Time().Format(time.RFC3339) }
 
+func expiryText(unixS int64) string { return time.Unix(unixS, 0).UTC().Format(time.RFC3339) }
+
 func exactTimeText(version uint64) string { return exactTimeIn(version, time.UTC) }
 
 // counted returns, for example, "1 key" or "2 keys".
@@ -157,4 +161,19 @@ func shellWord(text string) string {
 		return text
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// listText joins the first parts of a list of so many, and counts the rest.
+func listText(parts []string, total int) string {
+	if more := total - len(parts); more > 0 {
+		parts = append(slices.Clip(parts), fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// tableNames is how many actors or fields a table's cell shows.
+const tableNames = 8
+
+func namesText(names []string) string {
+	return cmp.Or(listText(names[:min(len(names), tableNames)], len(names)), "(none)")
 }

@@ -105,7 +105,7 @@ func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
 
 func annotationFlags(cmd *cobra.Command, w *client.Write) {
 	cmd.Flags().StringVar(&w.Run, "run", "", "the `name` of this run of a job, so that it can be undone alone")
-	cmd.Flags().StringVar(&w.Reason, "reason", "", "`text` that says why, kept in history")
+	reasonFlag(cmd.Flags(), &w.Reason)
 }
 
 func clientRefs(messages []*recantpb.Ref) []client.Ref {

@@ -2,9 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -52,7 +49,7 @@ have changed since. "conflicts show" and --dry-run print the command to run.`,
 		return err
 	})
 	flags.StringVar(&o.value, "value", "", "the `JSON` to set, or - for standard input")
-	flags.StringVar(&o.one.Reason, "reason", "", "`text` that says why, kept in history")
+	reasonFlag(flags, &o.one.Reason)
 	flags.StringVar(&o.idempotencyKey, "idempotency-key", "", "a `name` that makes this command safe to repeat")
 	o.bulk.Filter, o.noWait = conflictFilterFlags(cmd), noWaitFlag(cmd)
 	flags.BoolVar(&o.all, "all", false, "every open conflict, with no filter")
@@ -107,169 +104,4 @@ func (a *app) resolveAll(ctx context.Context, c *client.Client, o *resolveOption
 		return err
 	}
 	return a.followJob(ctx, c, job, !*o.noWait)
-}
-
-// followJob prints a resolution's status: as it is, or once the job has ended.
-func (a *app) followJob(ctx context.Context, c *client.Client, job *recantpb.Resolution, wait bool) (err error) {
-	if id, name := job.Rollback, job.Id; wait {
-		job, err = c.WaitResolution(ctx, id, name, func(j *recantpb.Resolution) {
-			a.progressf("%s %s %s, %d resolved, %d skipped", j.Id, apijson.Name(j.State), shardsBar(j.ShardsDone, j.Shards), j.Counts.GetResolved(), j.Counts.GetSkipped())
-		})
-		if err != nil {
-			a.notef("The job goes on. Follow it with: recant conflicts job %s %s --wait", shellWord(id), shellWord(name))
-			return err
-		}
-	}
-	if err := a.result(job, func() { a.printJob(job) }); err != nil {
-		return err
-	}
-	if wait && job.State == recantpb.RollbackState_ROLLBACK_STATE_CANCELLED {
-		return fmt.Errorf("resolution %s was cancelled before it was complete", job.Id)
-	}
-	return nil
-}
-
-func (a *app) printJob(j *recantpb.Resolution) {
-	counts, resolved := j.Counts, "Resolved"
-	if j.DryRun {
-		resolved = "Would resolve"
-	}
-	a.printTable([][]string{
-		{"Resolution", j.Id}, {"State", apijson.Name(j.State)}, {"Action", apijson.Name(j.Action)}, {"Filter", filterWords(j.Filter)},
-		{"As of", versionText(j.AsOf) + " (" + timeText(j.AsOf) + ")"}, {"Started by", j.StartedBy},
-		{resolved, counted(counts.GetResolved(), "key")},
-		{"Skipped", fmt.Sprintf("%d changed since, %d not mergeable", counts.GetChanged(), counts.GetNotMergeable())},
-	})
-	names := shellWord(j.Rollback) + " " + shellWord(j.Id)
-	if counts.GetSkipped() > 0 {
-		a.notef("List the skipped keys with: recant conflicts skipped %s", names)
-	}
-	switch {
-	case j.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING, j.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING:
-		a.notef("Follow it with: recant conflicts job %s --wait", names)
-	case j.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNED:
-		words := filterWords(j.Filter)
-		if j.Reason != "" {
-			words += " --reason " + shellWord(j.Reason)
-		}
-		a.notef("No record has changed. Run it with: recant conflicts resolve %s --action %s %s --as-of %s",
-			shellWord(j.Rollback), apijson.Name(j.Action), words, versionText(j.AsOf))
-	case !j.DryRun && counts.GetResolved() > 0:
-		a.notef("To undo it: recant rollback start --run %s", shellWord(j.Id))
-	}
-}
-
-// conflictFilterFlags adds the flags that pick conflicts.
-func conflictFilterFlags(cmd *cobra.Command) *recantpb.ConflictFilter {
-	f, flags := &recantpb.ConflictFilter{}, cmd.Flags()
-	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited or derived")
-	enumFlag(flags, &f.State, "state", "only this `state`: open or resolved")
-	narrowingFlag(flags, func(v string) { f.Prefix = v }, "prefix", "only keys that begin with this `text`")
-	narrowingFlag(flags, func(v string) { f.Actors = append(f.Actors, v) }, "actor", "only keys with a later change by this `actor` (repeatable)")
-	narrowingFlag(flags, func(v string) { f.Fields = append(f.Fields, v) }, "field", "only keys with a later change to this `field`, such as billing.tax (repeatable)")
-	enumFlag(flags, &f.Match, "match", "`how` --actor and --field apply: a key has any of them (the default), only those, or exact")
-	flags.BoolFunc("mergeable", "only keys that can be merged; =false for those that cannot", func(text string) error {
-		mergeable, err := strconv.ParseBool(text)
-		f.Mergeable = &mergeable
-		return err
-	})
-	return f
-}
-
-// filterWords returns the flags that give a filter.
-func filterWords(f *recantpb.ConflictFilter) string {
-	var words []string
-	add := func(flag string, values ...string) {
-		for _, value := range values {
-			if value != "" {
-				words = append(words, "--"+flag, shellWord(value))
-			}
-		}
-	}
-	add("kind", apijson.Name(f.GetKind()))
-	add("state", apijson.Name(f.GetState()))
-	add("prefix", f.GetPrefix())
-	add("actor", f.GetActors()...)
-	add("field", f.GetFields()...)
-	add("match", apijson.Name(f.GetMatch()))
-	if f != nil && f.Mergeable != nil {
-		words = append(words, fmt.Sprint("--mergeable=", f.GetMergeable()))
-	}
-	if len(words) == 0 {
-		return "--all"
-	}
-	return strings.Join(words, " ")
-}
-
-func (a *app) jobCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "job ID|last JOB", Short: "Show a bulk resolution's state and counts", Args: takes(2, 2),
-		Example: "  recant conflicts job last rs-4exce5ckjeg2 --wait",
-	}
-	wait := cmd.Flags().Bool("wait", false, "wait until it has ended")
-	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		job, err := c.Resolution(ctx, args[0], args[1])
-		if err != nil {
-			return err
-		}
-		return a.followJob(ctx, c, job, *wait)
-	})
-}
-
-func (a *app) cancelJobCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "cancel ID JOB", Short: "End a bulk resolution; the resolves made so far stay", Args: takes(2, 2),
-		Example: "  recant conflicts cancel ID rs-4exce5ckjeg2",
-	}
-	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		job, err := c.CancelResolution(ctx, args[0], args[1])
-		if err != nil {
-			return err
-		}
-		return a.followJob(ctx, c, job, false)
-	})
-}
-
-func (a *app) jobsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "jobs ID|last", Short: "List a rollback's bulk resolutions", Args: takes(1, 1), Example: "  recant conflicts jobs last"}
-	options := listFlags(cmd)
-	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return printList(a, options, list[*recantpb.Resolution]{
-			name: "resolutions",
-			fetch: func(cursor string, limit uint32) (page[*recantpb.Resolution], error) {
-				reply, err := c.Service().ListResolutions(ctx, &recantpb.ListResolutionsRequest{Id: args[0], Cursor: cursor, Limit: limit})
-				return page[*recantpb.Resolution]{rows: reply.GetResolutions(), cursor: reply.GetCursor()}, err
-			},
-			columns: []string{"id", "state", "action", "as_of", "started_by", "resolved", "skipped", "filter", "reason"},
-			cells: func(j *recantpb.Resolution) []string {
-				action, resolved := apijson.Name(j.Action), j.Counts.GetResolved()
-				if j.DryRun {
-					action, resolved = action+" (dry run)", 0
-				}
-				return []string{
-					j.Id, apijson.Name(j.State), action, timeText(j.AsOf), j.StartedBy,
-					fmt.Sprint(resolved), fmt.Sprint(j.Counts.GetSkipped()), filterWords(j.Filter), j.Reason,
-				}
-			},
-		})
-	})
-}
-
-func (a *app) skippedCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "skipped ID|last JOB", Short: "List the keys that a bulk resolution left alone, and why", Args: takes(2, 2),
-		Example: "  recant conflicts skipped last rs-4exce5ckjeg2 --format csv",
-	}
-	options := listFlags(cmd)
-	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return printList(a, options, list[*recantpb.Skip]{
-			name: "skipped",
-			fetch: func(cursor string, limit uint32) (page[*recantpb.Skip], error) {
-				reply, err := c.Service().ListSkips(ctx, &recantpb.ListSkipsRequest{Id: args[0], Job: args[1], Cursor: cursor, Limit: limit})
-				return page[*recantpb.Skip]{rows: reply.GetSkipped(), cursor: reply.GetCursor()}, err
-			},
-			columns: []string{"key", "reason"},
-			cells:   func(s *recantpb.Skip) []string { return []string{s.Key, apijson.Name(s.Reason)} },
-		})
-	})
 }

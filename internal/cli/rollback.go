@@ -45,7 +45,7 @@ func creationFlags(cmd *cobra.Command) *creation {
 	filterFlags(flags, s)
 	flags.BoolVar(&s.AllTime, "all-time", false, "select from the whole of history")
 	refsFlag(flags, &s.Changes, "change", "exactly this change, as `KEY@VERSION` (repeatable)")
-	flags.StringVar(&n.request.Reason, "reason", "", "`text` that says why, kept in history")
+	reasonFlag(flags, &n.request.Reason)
 	flags.BoolVar(&n.request.SuspendActor, "suspend-actor", false, "first make every shard refuse the actor's writes")
 	flags.StringVar(&n.idempotencyKey, "idempotency-key", "", "a `name` that makes a repeat within ten minutes return the same rollback")
 	return n
@@ -228,4 +228,35 @@ func selectorText(s *recantpb.Selector) string {
 	add(len(s.GetChanges()) > 0, "%s", counted(len(s.GetChanges()), "listed change"))
 	add(s.GetRollback() != "", "the reverts of %s", s.GetRollback())
 	return strings.Join(parts, ", ")
+}
+
+func (a *app) secondOperatorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "second-operator [on|off]", Short: "Show or set whether a rollback takes two operators", Args: takes(0, 1),
+		Long: `Show or set whether a rollback takes two operators. While this is on, a rollback must begin as a plan,
+and someone other than its planner must start it. Each change of the setting is kept in history.`,
+		Example: `  recant rollback second-operator on --reason "change policy 12"
+  recant history _setting/second_operator`,
+	}
+	reason := reasonFlag(cmd.Flags(), new(string))
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var setting *recantpb.SecondOperator
+		switch {
+		case len(args) == 0:
+			setting, err = c.Service().GetSecondOperator(ctx, &recantpb.GetSecondOperatorRequest{})
+		case slices.Contains([]string{"on", "off"}, args[0]):
+			setting, err = c.Service().SetSecondOperator(ctx, &recantpb.SetSecondOperatorRequest{Required: args[0] == "on", Reason: *reason})
+		default:
+			err = recantpb.Invalidf("%.40q is not on or off", args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return a.result(setting, func() {
+			a.printf("%s\n", map[bool]string{true: "on", false: "off"}[setting.Required])
+			if setting.Version != 0 {
+				a.notef("set by %s at %s", setting.By, timeText(setting.Version))
+			}
+		})
+	})
 }

@@ -99,19 +99,19 @@ func (c *Cluster) nodeOf(member cluster.Node) Node {
 	return Node{Name: member.Name, HTTP: "http://" + member.HTTP, GRPC: member.GRPC, Data: c.dataDir(member.Name)}
 }
 
-// forgetRemoved takes out of cluster.json the nodes that any node knows to be removed. The
-// caller holds the folder's lock.
-func (c *Cluster) forgetRemoved() error {
-	var newest *cluster.Layout
+// newestLayout returns the newest that any node knows of, or nil if no node's folder can be read.
+func (c *Cluster) newestLayout() (newest *cluster.Layout) {
 	for _, n := range c.Nodes {
 		// A node whose folder cannot be read says so when it starts.
 		if layout, err := node.KnownLayout(filepath.Join(c.Dir, n.Name)); err == nil && (newest == nil || layout.Version > newest.Version) {
 			newest = layout
 		}
 	}
-	if newest == nil {
-		return nil
-	}
+	return newest
+}
+
+// forgetRemoved takes the removed nodes out of cluster.json. The caller holds the folder's lock.
+func (c *Cluster) forgetRemoved(newest *cluster.Layout) error {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n Node) bool {
 		member, _ := newest.Named(n.Name)
 		return member.State == cluster.Removed

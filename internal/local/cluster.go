@@ -20,8 +20,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/durable"
 	"golang.org/x/sys/unix"
+
+	"github.com/harbor-mutual/recant/internal/durable"
 )
 
 const (
@@ -61,7 +62,6 @@ type Cluster struct {
 
 // launch is what every start of a node needs to know.
 type launch struct {
-	Shards   int      `json:"shards"`
 	BasePort int      `json:"base_port,omitempty"`
 	Zones    int      `json:"zones,omitempty"`
 	Cores    string   `json:"cores,omitempty"`

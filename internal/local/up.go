@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -114,25 +115,27 @@ func (c *Cluster) create(o Options) error {
 	if o.Init == nil {
 		o.Init = node.Init
 	}
-	layout, token, err := o.Init(vfs.Default, node.InitOptions{Dir: c.Dir, Nodes: members, Shards: o.Shards, Replicas: o.Replicas, Groups: o.Groups})
+	_, c.Token, err = o.Init(vfs.Default, node.InitOptions{Dir: c.Dir, Nodes: members, Shards: o.Shards, Replicas: o.Replicas, Groups: o.Groups})
 	if err != nil {
 		return err
 	}
-	c.Token, c.launch.Shards = token, int(layout.Shards)
 	if err := c.write(launchFile, c.launch); err != nil {
 		return err
 	}
 	return c.write(clusterFile, c)
 }
 
-// adjust applies options to a cluster that exists. They cannot change its size.
+// adjust applies options to a cluster that exists. They cannot change its shape.
 func (c *Cluster) adjust(o Options) error {
-	if err := c.forgetRemoved(); err != nil {
-		return err
-	}
-	if o.Nodes != 0 && o.Nodes != len(c.Nodes) || o.Shards != 0 && o.Shards != c.launch.Shards {
-		return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards; use another folder for a different one, or `recant local add`",
-			c.Dir, len(c.Nodes), c.launch.Shards)
+	if layout := c.newestLayout(); layout != nil {
+		if err := c.forgetRemoved(layout); err != nil {
+			return err
+		}
+		held := []int{len(c.Nodes), int(layout.Shards), len(layout.Groups), layout.Replicas(), cmp.Or(c.launch.Zones, len(c.Nodes))}
+		if !slices.EqualFunc([]int{o.Nodes, o.Shards, o.Groups, o.Replicas, o.Zones}, held, func(asked, held int) bool { return asked == 0 || asked == held }) {
+			return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards, in %d groups of %d replicas and %d zones; "+
+				"use another folder for a different one, `recant local add` or `recant restore`", c.Dir, held[0], held[1], held[2], held[3], held[4])
+		}
 	}
 	c.launch.Cores = cmp.Or(o.Cores, c.launch.Cores)
 	if o.NodeArgs != nil {

@@ -8,7 +8,7 @@ import { signOut, token } from './session.js';
 let after = '';
 
 /** A failed call. Its code is the API's, or "unreachable" if no node answered. */
-export class ApiError extends Error {
+class ApiError extends Error {
   constructor(code, message, reply) {
     super(message);
     this.reply = reply;

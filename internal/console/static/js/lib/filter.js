@@ -2,7 +2,7 @@
 
 import { instant } from './format.js';
 
-export const FILTER_FIELDS = ['actor', 'via', 'run', 'key', 'prefix', 'rollback', 'from', 'to'];
+const FILTER_FIELDS = ['actor', 'via', 'run', 'key', 'prefix', 'rollback', 'from', 'to'];
 
 /** The parameters of a page that belong to its filter. */
 export const filterParams = (params) => Object.fromEntries(FILTER_FIELDS.map((name) => [name, params[name]]));

@@ -4,19 +4,48 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/auth"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+func (a *app) tokenCommand() *cobra.Command {
+	return parent("token", "Issue and revoke tokens", a.issueCommand(), a.revokeCommand(), a.rotateCommand(), a.retireCommand(), a.providerCommand())
+}
+
+func (a *app) issueCommand() *cobra.Command {
+	var req recantpb.IssueTokenRequest
+	issue := &cobra.Command{
+		Use: "issue SUBJECT", Short: "Print a new token, whose changes are recorded under SUBJECT", Args: takes(1, 1),
+		Example: `  recant token issue rate-fix-7 --role writer --prefix policy/ --ttl 8h
+  recant token issue staff-app --role writer,delegate --ttl 720h`,
+	}
+	issue.Flags().StringSliceVar(&req.Roles, "role", nil, "`roles` to grant: "+auth.JoinRoles(auth.AllRoles, ", "))
+	issue.Flags().StringArrayVar(&req.Prefixes, "prefix", nil, "limit it to keys that begin with this `text` (repeatable)")
+	ttlFlag(issue.Flags(), &req.TtlS, 24*time.Hour)
+	return a.calling(issue, func(ctx context.Context, c *client.Client, args []string) error {
+		req.Subject = args[0]
+		reply, err := c.Service().IssueToken(ctx, &req)
+		if err != nil {
+			return err
+		}
+		return a.result(reply, func() {
+			a.printf("%s\n", reply.Token)
+			a.notef("Token %s expires at %s.", reply.Id, expiryText(reply.ExpiresUnixS))
+		})
+	})
+}
 
 type signInCall func(ctx context.Context, service recantpb.RecantClient, args []string, reason string) (*recantpb.SignInChange, error)
 
 // changingSignIn makes cmd a change to who may sign in, which prints done when it has been made.
 func (a *app) changingSignIn(cmd *cobra.Command, done string, call signInCall) *cobra.Command {
-	reason := cmd.Flags().String("reason", "", "`text` that says why, kept in history")
+	reason := reasonFlag(cmd.Flags(), new(string))
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		change, err := call(ctx, c.Service(), args, *reason)
 		if err != nil {

@@ -19,7 +19,7 @@ import (
 )
 
 // rebooted returns node 1's doubtful replica of a group on nodes 1, 2 and 3. The test plays its loop.
-func rebooted(t *testing.T) *Replica {
+func rebooted(t *testing.T, others ...cluster.GroupID) *Replica {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -36,7 +36,7 @@ func rebooted(t *testing.T) *Replica {
 	identities, err := cluster.NewIdentities(layout)
 	check(err)
 	disk, view, clock := vfs.NewMem(), cluster.NewView(layout), hlc.NewClock()
-	check(store.Seed(disk, "/store", []cluster.GroupID{0}, func(g cluster.GroupID) []byte { return FirstMembers(layout, g) }))
+	check(store.Seed(disk, "/store", append([]cluster.GroupID{0}, others...), func(g cluster.GroupID) []byte { return FirstMembers(layout, g) }))
 	st, err := store.Open(disk, "/store", nil, store.Options{CacheBytes: 1 << 20})
 	check(err)
 	t.Cleanup(func() { check(st.Close()) })

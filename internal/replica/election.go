@@ -41,6 +41,8 @@ type election struct {
 
 	lastCommit uint64
 	slowFor    int
+	// logged is where a follower's log ended when the node last thought of asking for leadership.
+	logged uint64
 }
 
 func (r *Replica) mayLead() bool { return !r.belowFloor() && !r.host.stopping.Load() }
@@ -165,20 +167,29 @@ func (h *Host) askForLeadership() {
 	if h.ticks < h.reluctantUntil || h.disk.full() || !h.Clock.Known() {
 		return
 	}
-	asks := termsByNode{}
+	h.leadershipsDue().send(h, peer.WantLead, 0)
+}
+
+// leadershipsDue has none while any replica has yet to apply what it had logged at the last look. A
+// leader sees only that an heir's log is whole, and after a restart that log can be seconds of work.
+// Writes would wait for the group's own replay, and for the loop's long turns in the others'.
+func (h *Host) leadershipsDue() termsByNode {
+	asks, replaying := termsByNode{}, false
 	for _, r := range h.Replicas() {
-		if h.Layout().Wanted(r.id)[0] != h.Self || r.raft == nil || !r.members().isVoter(h.Self) {
+		leader := r.Leader()
+		if leader == 0 || leader == h.Self {
 			continue
 		}
-		caughtUp := r.store.Applied().Index >= r.election.lastCommit
-		if leader := r.Leader(); leader != 0 && leader != h.Self {
-			r.election.lastCommit = r.commit.Load()
-			if caughtUp && r.mayLead() && !r.store.Damaged() {
-				asks.add(leader, r.id, r.voter.term)
-			}
+		replaying = replaying || r.store.Applied().Index < r.election.logged
+		r.election.logged = r.log.end().index
+		if h.Layout().Wanted(r.id)[0] == h.Self && r.members().isVoter(h.Self) && r.mayLead() && !r.store.Damaged() {
+			asks.add(leader, r.id, r.voter.term)
 		}
 	}
-	asks.send(h, peer.WantLead, 0)
+	if replaying {
+		return nil
+	}
+	return asks
 }
 
 func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {

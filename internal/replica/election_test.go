@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/wire"
+
+	"github.com/harbor-mutual/recant/internal/cluster"
 )
 
 // A leader that crashed before its term was on disk could win that term again, with another log.
@@ -35,5 +37,30 @@ func TestACandidateLeadsOnlyOnceItsTermIsDurable(t *testing.T) {
 	}
 	if state := r.raft.BasicStatus().RaftState; state != raft.StateLeader {
 		t.Fatalf("after its sync, its state is %v", state)
+	}
+}
+
+func TestANodeAsksForNoGroupWhileItReplaysAny(t *testing.T) {
+	for _, replaying := range []cluster.GroupID{0, cluster.ControlGroup} {
+		h := rebooted(t, cluster.ControlGroup).host
+		long := h.Replica(replaying)
+		long.start()
+		long.log.append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}})
+		for _, r := range h.Replicas() {
+			r.voter.doubtful, r.doubt = false, nil
+			r.start()
+			r.setLeader(2)
+		}
+		for look := range 2 {
+			if asks := h.leadershipsDue(); len(asks) > 0 {
+				t.Errorf("with an entry of %s to apply, look %d asks for %v", long, look, asks)
+			}
+		}
+		if err := long.apply(long.log.entries); err != nil {
+			t.Fatal(err)
+		}
+		if asks := h.leadershipsDue(); len(asks[2]) == 0 {
+			t.Errorf("once %s has caught up, it asks for %v", long, asks)
+		}
 	}
 }

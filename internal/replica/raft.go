@@ -68,7 +68,7 @@ func (r *Replica) start() {
 		r.host.fail(r, err)
 		return
 	}
-	r.raft, r.election = node, election{}
+	r.raft, r.election = node, election{logged: r.log.end().index}
 	r.term.Store(r.voter.term)
 	r.hurry()
 	r.touch()

@@ -58,6 +58,9 @@ func (o Options) withDefaults() Options {
 	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
 	o.DirectUpTo = cmp.Or(o.DirectUpTo, 64)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
+	if o.Store.MemoryBytes == 0 {
+		o.Store.MemoryBytes, _ = memoryBytes() // without it, all reads go through the system's cache
+	}
 	if o.Listen == nil {
 		o.Listen = listenTCP
 	}

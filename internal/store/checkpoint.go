@@ -79,6 +79,7 @@ func (s *Store) Checkpoint() error {
 		return s.fail(err)
 	}
 	s.heads.nextPhase()
+	s.weigh()
 	return nil
 }
 

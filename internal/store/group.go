@@ -45,6 +45,8 @@ type Group struct {
 	arrived  atomic.Pointer[arrivals]
 	// unwritten counts the bytes applied since the last writeback began.
 	unwritten atomic.Int64
+	// headMisses counts the heads looked up in the rows since the last Writer was made.
+	headMisses atomic.Int64
 
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex
@@ -102,6 +104,8 @@ func (g *Group) open(reached uint64) error {
 		}
 		if i == metaColumn {
 			opts.BlockBytes, opts.Cache = 2*s.opts.BlockBytes, s.metaCache
+		} else {
+			opts.Bypass = &s.outgrown
 		}
 		if g.columns[i], err = column.Open(opts, state.columns[i]); err != nil {
 			return err

@@ -14,8 +14,8 @@ const testDir = "node/data"
 
 var testGroups = []cluster.GroupID{3, 7}
 
-// tiny makes a few hundred changes span many blocks and segments, and overflow every cache.
-var tiny = Options{CacheBytes: 16 << 10, BlockBytes: 256, SegmentBytes: 4 << 10, OpenSegments: 3}
+// tiny makes a few hundred changes span many blocks and segments, and overflow every cache and the memory.
+var tiny = Options{CacheBytes: 16 << 10, MemoryBytes: 32 << 10, BlockBytes: 256, SegmentBytes: 4 << 10, OpenSegments: 3}
 
 func openStore(t testing.TB, fs vfs.FS, opts Options) *Store {
 	t.Helper()

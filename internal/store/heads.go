@@ -25,6 +25,7 @@ func (g *Group) head(key string) (hlc.Timestamp, error) {
 	if known {
 		return version, nil
 	}
+	g.countMisses(1)
 	row, err := g.storedRow(headPrefix + key)
 	if err != nil {
 		return 0, g.notice(err)
@@ -53,6 +54,7 @@ func (g *Group) headsOf(keys []string, hashes []keyHash) []hlc.Timestamp {
 	if len(misses) == 0 {
 		return heads
 	}
+	g.countMisses(len(misses))
 	slices.SortFunc(misses, func(a, b miss) int { return strings.Compare(keys[a.i], keys[b.i]) })
 	rows := make([]string, len(misses))
 	for n, m := range misses {
@@ -68,10 +70,14 @@ func (g *Group) headsOf(keys []string, hashes []keyHash) []hlc.Timestamp {
 	return heads
 }
 
-func (g *Group) hashKeys(keys []string) []keyHash {
+func (g *Group) seeds() headSeeds {
 	g.mu.RLock()
-	seeds := g.headSeeds
-	g.mu.RUnlock()
+	defer g.mu.RUnlock()
+	return g.headSeeds
+}
+
+func (g *Group) hashKeys(keys []string) []keyHash {
+	seeds := g.seeds()
 	hashes := make([]keyHash, len(keys))
 	for i, key := range keys {
 		hashes[i] = seeds.hash(key)
@@ -92,12 +98,18 @@ func (s headSeeds) hash(key string) keyHash {
 	return keyHash{maphash.String(s[0], key), maphash.String(s[1], key)}
 }
 
+func (s headSeeds) hashVersion(version hlc.Timestamp) keyHash {
+	return keyHash{maphash.Comparable(s[0], version), maphash.Comparable(s[1], version)}
+}
+
 // headCache maps keys to their newest versions. It is the only index of the heads that no checkpoint
 // has stored yet, so it forgets none of those: they spill from a full set into a map.
 type headCache struct {
 	sets   []headSet
-	shards [64]headShard
+	shards [headShards]headShard
 }
+
+const headShards = 64
 
 // headShard guards every 64th set.
 type headShard struct {
@@ -106,7 +118,8 @@ type headShard struct {
 	phase uint64
 	// A key is in its set or here, never both.
 	spilled map[keyHash]spilledHead
-	_       [lineBytes - 24]byte
+	number  int
+	_       [lineBytes - 32]byte
 }
 
 // A headMark's low bits count the checkpoints begun before the head was applied. They wrap, which only
@@ -143,7 +156,7 @@ func newHeadCache(bytes int64) *headCache {
 	c := new(headCache)
 	c.sets = arena.Make[headSet](c, max(int(bytes)/int(unsafe.Sizeof(headSet{})), 1))
 	for i := range c.shards {
-		c.shards[i].spilled = map[keyHash]spilledHead{}
+		c.shards[i].number, c.shards[i].spilled = i, map[keyHash]spilledHead{}
 	}
 	return c
 }
@@ -196,6 +209,36 @@ func (c *headCache) fill(hash keyHash, stored hlc.Timestamp, phase uint64) hlc.T
 		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
 	}
 	return stored
+}
+
+// headPhases has each shard's phase.
+type headPhases [headShards]uint64
+
+func (c *headCache) phases() *headPhases {
+	phases := new(headPhases)
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.mu.Lock()
+		phases[i] = shard.phase
+		shard.mu.Unlock()
+	}
+	return phases
+}
+
+// offer is fill for a head that nobody has asked for yet, and was read from the rows after phases was
+// called. It takes no wanted head's place, and reports whether there was room.
+func (c *headCache) offer(hash keyHash, stored hlc.Timestamp, phases *headPhases) bool {
+	set, shard := c.setOf(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if _, known := shard.find(set, hash); known || shard.phase != phases[shard.number] {
+		return true
+	}
+	room := slices.ContainsFunc(set.marks[:], func(m headMark) bool { return m&wanted == 0 })
+	if room {
+		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
+	}
+	return room
 }
 
 // put takes a head that is being applied. Its group must be locked, so that a checkpoint which

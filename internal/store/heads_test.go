@@ -17,7 +17,12 @@ func TestTheHeadCacheForgetsOnlyStoredHeads(t *testing.T) {
 		hashes[i] = keyHash{d.Uint64(), d.Uint64()}
 	}
 	var now hlc.Timestamp
+	// An offer's rows may have been read any time ago.
+	phases, offered := cache.phases(), stored
 	work := func() {
+		if d.oneIn(3) {
+			phases, offered = cache.phases(), stored
+		}
 		for range d.IntN(40) {
 			hash := hashes[d.IntN(1+d.IntN(keys))]
 			if d.oneIn(2) {
@@ -25,6 +30,9 @@ func TestTheHeadCacheForgetsOnlyStoredHeads(t *testing.T) {
 				applied[hash] = now
 				cache.put(hash, now)
 				continue
+			}
+			if d.oneIn(3) {
+				cache.offer(hash, offered[hash], phases)
 			}
 			version, known, phase := cache.get(hash)
 			if !known {

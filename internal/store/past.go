@@ -40,6 +40,9 @@ func (p *Past) record(dst []byte, column int, version hlc.Timestamp) ([]byte, er
 	if column != copyColumn {
 		return p.group.record(dst, column, version)
 	}
+	if out, ok := p.group.gathered(dst, version); ok {
+		return out, nil
+	}
 	c := p.copies
 	if !p.placed || version < c.Version() || version > c.Version() && version >= c.Following() {
 		c.Seek(version)

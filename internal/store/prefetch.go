@@ -55,10 +55,18 @@ func (g *Group) PrefetchValues(versions []hlc.Timestamp) {
 		}
 		return 0
 	})
-	if len(copies) > 0 {
-		g.columns[copyColumn].Prefetch(copies)
-		_, _ = g.record(nil, copyColumn, copies[len(copies)-1]) // it waits for the last that was asked for
+	if len(copies) > 1 { // for one, a read does as well
+		seeds := g.seeds()
+		g.columns[copyColumn].Gather(copies, func(version hlc.Timestamp, record []byte) {
+			g.store.copies.put(seeds.hashVersion(version), Record{Version: version, Value: record}, 0, 0)
+		})
 	}
+}
+
+// gathered appends a record of the copy column, if PrefetchValues has lately read it.
+func (g *Group) gathered(dst []byte, version hlc.Timestamp) ([]byte, bool) {
+	record, ok := g.store.copies.get(func(int) []byte { return dst }, g.seeds().hashVersion(version), version, 0, 0)
+	return record.Value, ok
 }
 
 // prefetchLinks brings links into the cache, and then those that next names, until it names none. It

@@ -36,6 +36,11 @@ func (r *reader) giveBack() {
 }
 
 func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, error) {
+	if column == copyColumn {
+		if out, ok := g.gathered(dst, version); ok {
+			return out, nil
+		}
+	}
 	dst, found, err := g.columns[column].Get(dst, version)
 	if err == nil && !found {
 		err = noVersion(version)
@@ -61,7 +66,7 @@ func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, err
 	}
 	// Trust is read after the version, so it has seen whichever entry applied that version.
 	hash, trusted := g.cacheKey(key)
-	if record, ok := g.store.values.get(room, hash, version, trusted); ok {
+	if record, ok := g.store.values.get(room, hash, version, trusted, fullLives); ok {
 		return record, nil
 	}
 	record, err := r.recordOf(version)

@@ -46,6 +46,9 @@ const (
 type Options struct {
 	// CacheBytes bounds all caches together. They fill as they are used. The default is 512 MiB.
 	CacheBytes int64
+	// MemoryBytes is the memory of the machine or container. A larger store reads what it is unlikely to
+	// need again past the system's cache. The default is no limit.
+	MemoryBytes uint64
 	// BlockBytes bounds a raw block of values; blocks of change records get twice as much. The
 	// default is 4 KiB. It must be the same on all replicas.
 	BlockBytes int
@@ -84,9 +87,11 @@ type Store struct {
 
 	files                 *column.Files
 	blockCache, metaCache *column.Cache
-	values                *valueCache
-	writers               atomic.Uint64
-	heads                 *headCache
+	values, copies        *valueCache
+	// outgrown says that the files are larger than the memory, so most pages that are read will not be read again in time.
+	outgrown atomic.Bool
+	writers  atomic.Uint64
+	heads    *headCache
 
 	// syncMu admits one checkpoint or import commit at a time. It is taken before any
 	// group's lock.
@@ -96,10 +101,10 @@ type Store struct {
 	failure     atomic.Pointer[error]
 	rowsDamaged atomic.Bool
 
-	writeback  chan *Group
-	closing    chan struct{}
-	background sync.WaitGroup
-	close      func() error
+	writeback, warm chan *Group
+	closing         chan struct{}
+	background      sync.WaitGroup
+	close           func() error
 }
 
 // Open opens the store in dir at its last checkpoint, with the groups named and any others that it
@@ -111,14 +116,17 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	// For its size, a cached head saves ten times the work that a value does. But heads lie scattered
 	// over all their memory, however few they are, so a large cache gives them a smaller part.
 	headBytes := max(2*share, min(8*share, 256<<20))
+	copyBytes := min(share, 16<<20) // they wait there only from a batch's prefetch to its reads
 	s := &Store{
 		fs: fs, dir: dir, opts: opts,
 		files:      column.NewFiles(fs, opts.OpenSegments),
-		values:     newValueCache(24*share - headBytes),
+		values:     newValueCache(24*share - headBytes - copyBytes),
+		copies:     newValueCache(copyBytes),
 		blockCache: column.NewCache(5*share, opts.BlockBytes),
 		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
 		heads:      newHeadCache(headBytes),
 		writeback:  make(chan *Group, queuedWritebacks),
+		warm:       make(chan *Group, queuedWritebacks),
 		closing:    make(chan struct{}),
 	}
 	s.close = sync.OnceValue(s.shutDown)
@@ -133,7 +141,9 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	if err := s.openGroups(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.weigh()
 	s.background.Go(s.runWriteback)
+	s.background.Go(s.runWarming)
 	return s, nil
 }
 
@@ -199,6 +209,11 @@ func (s *Store) StoredBytes() uint64 {
 		}
 	}
 	return uint64(total)
+}
+
+// weigh notes whether the store has outgrown the memory.
+func (s *Store) weigh() {
+	s.outgrown.Store(s.opts.MemoryBytes != 0 && s.StoredBytes() > s.opts.MemoryBytes)
 }
 
 // DirtyBytes returns about how much memory the next Checkpoint would free.

@@ -18,6 +18,11 @@ const (
 	// There is an index slot for each ringBytesPerSlot of a ring.
 	ringBytesPerSlot = 512
 	slotTagBits      = 16
+	// A value that is read from the cache lasts for fullLives more turns of its ring. Under jobs' traffic
+	// a turn may take only seconds.
+	fullLives = 7
+	// maxCarried bounds the entries that one put moves.
+	maxCarried = 8
 )
 
 // writerID tells one Writer's versions from another's. A version that was never applied can be given
@@ -27,8 +32,9 @@ type writerID uint64
 // valueCache holds the newest values of recently used keys, whole. Building one from history takes
 // several block reads and a decompression.
 //
-// Each ring is written in order, and the oldest entries are overwritten. A key's next value takes
-// the place of its last if it fits, so edits do not push other keys out.
+// Each ring is written in order, and the oldest entries are overwritten, but for those that have been
+// read lately, which are carried forward. A key's next value takes the place of its last if it fits, so
+// edits do not push other keys out.
 type valueCache [valueRings]valueRing
 
 type valueRing struct {
@@ -36,9 +42,9 @@ type valueRing struct {
 	index  []slotSet
 	data   []byte
 	memory *arena.Log
-	// head counts the bytes ever written. The entry at position p is intact while head-p <= len(data).
-	head uint64
-	_    [lineBytes]byte
+	// head counts the bytes ever written. Entries lie end to end from tail to head, and none wraps around.
+	tail, head uint64
+	_          [lineBytes]byte
 }
 
 // A slot is an entry's position and a few bits of its key's hash, or zero.
@@ -50,6 +56,7 @@ type valueEntry struct {
 	version                      hlc.Timestamp
 	writer                       writerID
 	room, actorBytes, valueBytes uint32
+	lives                        uint32 // the turns of the ring that it has left after this one
 }
 
 const entryBytes = int(unsafe.Sizeof(valueEntry{}))
@@ -60,7 +67,7 @@ func newValueCache(bytes int64) *valueCache {
 		ring := &c[i]
 		size := max(int(bytes)/valueRings, 8*ringBytesPerSlot) &^ (lineBytes - 1)
 		ring.memory, ring.index = arena.NewLog(size), arena.Make[slotSet](c, size/ringBytesPerSlot/8)
-		ring.data, ring.head = ring.memory.Bytes, uint64(size) // so that no position is zero
+		ring.data, ring.tail, ring.head = ring.memory.Bytes, uint64(size), uint64(size) // so that no position is zero
 	}
 	return c
 }
@@ -86,7 +93,7 @@ func (r *valueRing) find(hash keyHash) (slot *uint64, e *valueEntry, body []byte
 	slot = &set[0]
 	for i, s := range set {
 		position := s >> slotTagBits * lineBytes
-		if s&(1<<slotTagBits-1) == tagOf(hash) && s != 0 && r.head-position <= uint64(len(r.data)) {
+		if s&(1<<slotTagBits-1) == tagOf(hash) && position >= r.tail {
 			if e, body := r.at(position); e.hash == hash {
 				return &set[i], e, body
 			}
@@ -119,8 +126,9 @@ func (c *valueCache) has(hash keyHash, version hlc.Timestamp, trusted writerID) 
 	return e.holds(version, trusted)
 }
 
-// get returns a version of a key, with the value appended to what room returns.
-func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID) (Record, bool) {
+// get returns a version of a key, with the value appended to what room returns. The entry is left with
+// at least that many lives.
+func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint32) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -128,6 +136,7 @@ func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted
 	if !e.holds(version, trusted) {
 		return Record{}, false
 	}
+	e.lives = max(e.lives, lives)
 	return Record{version, string(body[:e.actorBytes]), append(room(int(e.valueBytes)), body[e.actorBytes:][:e.valueBytes]...)}, true
 }
 
@@ -137,7 +146,7 @@ func (c *valueCache) put(hash keyHash, record Record, by, trusted writerID) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	slot, e, body := r.find(hash)
+	_, e, body := r.find(hash)
 	if e != nil && e.version > record.Version && (e.writer == 0 || e.writer == trusted) {
 		return
 	}
@@ -147,15 +156,52 @@ func (c *valueCache) put(hash keyHash, record Record, by, trusted writerID) {
 		if total > len(r.data)/4 {
 			return
 		}
-		if left := uint64(len(r.data)) - r.head%uint64(len(r.data)); left < uint64(total) {
-			r.head += left
+		r.makeRoom(uint64(total))
+		var lives uint32
+		slot, old, _ := r.find(hash)
+		if old != nil {
+			lives, old.lives = old.lives, 0
 		}
-		*slot = r.head/lineBytes<<slotTagBits | tagOf(hash)
-		e, body = r.at(r.head)
-		e.hash, e.room = hash, uint32(total-entryBytes)
-		r.head += uint64(total)
+		e, body = r.at(r.take(slot, hash, uint64(total)))
+		e.hash, e.room, e.lives = hash, uint32(total-entryBytes), lives
 		r.memory.Reach(int(r.head) - len(r.data))
 	}
 	e.version, e.writer, e.actorBytes, e.valueBytes = record.Version, by, uint32(len(record.Actor)), uint32(len(record.Value))
 	copy(body[copy(body, record.Actor):], record.Value)
+}
+
+// gap returns how much of the ring's end is too short for an entry.
+func (r *valueRing) gap(size uint64) uint64 {
+	if left := uint64(len(r.data)) - r.head%uint64(len(r.data)); left < size {
+		return left
+	}
+	return 0
+}
+
+// take gives a key's slot the next free bytes, and returns their position.
+func (r *valueRing) take(slot *uint64, hash keyHash, size uint64) uint64 {
+	if gap := r.gap(size); gap > 0 {
+		filler, _ := r.at(r.head)
+		*filler = valueEntry{room: uint32(gap) - uint32(entryBytes)}
+		r.head += gap
+	}
+	*slot = r.head/lineBytes<<slotTagBits | tagOf(hash)
+	r.head += size
+	return r.head - size
+}
+
+// makeRoom frees the oldest entries until one of that size fits.
+func (r *valueRing) makeRoom(size uint64) {
+	for carried := 0; r.head+r.gap(size)+size-r.tail > uint64(len(r.data)); {
+		e, _ := r.at(r.tail)
+		oldest := unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+int(e.room))
+		if e.lives > 0 && carried < maxCarried {
+			// It moves down over free bytes and its own, so it harms no other.
+			if slot, current, _ := r.find(e.hash); current == e {
+				e.lives, carried = e.lives-1, carried+1
+				copy(r.data[r.take(slot, e.hash, uint64(len(oldest)))%uint64(len(r.data)):], oldest)
+			}
+		}
+		r.tail += uint64(len(oldest))
+	}
 }

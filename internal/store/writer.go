@@ -65,6 +65,7 @@ func (g *Group) NewWriter() *Writer {
 	}
 	w.reader.source = w
 	w.renew()
+	g.headMisses.Store(0)
 	return w
 }
 
@@ -218,7 +219,7 @@ func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
 		return Record{}, w.group.notice(err)
 	}
 	hash, _ := w.group.cacheKey(key)
-	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, hash, version, w.id); ok {
+	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, hash, version, w.id, 0); ok {
 		w.reader.value = record.Value
 		return record, nil
 	}

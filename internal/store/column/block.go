@@ -55,10 +55,10 @@ func parseFrame(data []byte) (frame, error) {
 // buffers is the scratch space for reading one block.
 type buffers struct{ stored, raw []byte }
 
-// unpack returns the raw block in b.stored, which must be exactly one frame, starting at first.
-func (b *buffers) unpack(first hlc.Timestamp) ([]byte, error) {
-	f, err := parseFrame(b.stored)
-	if err != nil || f.first != first || f.size() != len(b.stored) {
+// unpack returns the raw block in stored, which must be exactly one frame, starting at first.
+func (b *buffers) unpack(stored []byte, first hlc.Timestamp) ([]byte, error) {
+	f, err := parseFrame(stored)
+	if err != nil || f.first != first || f.size() != len(stored) {
 		return nil, errBadFrame
 	}
 	if f.packing == packedPlain {

@@ -66,6 +66,11 @@ func (c *Cache) get(dst []byte, id blockID, version hlc.Timestamp) (_ []byte, fo
 	return dst, false, false
 }
 
+func (c *Cache) has(id blockID) bool {
+	_, _, cached := c.get(nil, id, 0)
+	return cached
+}
+
 // put copies a block in, unless it is too large for a slot.
 func (c *Cache) put(id blockID, raw []byte) {
 	if len(raw) > c.slotBytes {

@@ -42,6 +42,8 @@ type Options struct {
 	Compress     bool
 	Cache        *Cache
 	Files        *Files
+	// Bypass, while it is set and true, has Gather and long scans read past the system's cache.
+	Bypass *atomic.Bool
 	// Arrivals, if set, returns received segments by number. Those of the next generation are not strays.
 	Arrivals func() map[int]Segment
 }

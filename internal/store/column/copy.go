@@ -55,8 +55,10 @@ func (c *Column) Send(number int, desc Segment, emit func(chunk []byte) error) e
 	buf := make([]byte, min(chunkBytes, desc.Size))
 	for offset := int64(0); offset < desc.Size; offset += chunkBytes {
 		chunk := buf[:min(chunkBytes, desc.Size-offset)]
-		if err := seg.readAt(chunk, offset); err != nil {
-			return err
+		if !c.bypassing() || !seg.readPast(chunk, offset) {
+			if err := seg.readAt(chunk, offset); err != nil {
+				return err
+			}
 		}
 		sum = crc32.Update(sum, crc32.IEEETable, chunk)
 		if err := emit(chunk); err != nil {

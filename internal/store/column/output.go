@@ -34,11 +34,13 @@ func (s *segment) extend(data []byte) {
 	s.unwritten = append(s.unwritten, data...)
 }
 
-func (s *segment) isWritten(offset int64) bool {
+func (s *segment) writtenBytes() int64 {
 	s.unwrittenMu.Lock()
 	defer s.unwrittenMu.Unlock()
-	return offset < s.written
+	return s.written
 }
+
+func (s *segment) isWritten(offset int64) bool { return offset < s.writtenBytes() }
 
 // readUnwritten fills buf, which is for one frame, if that is not yet in the file.
 func (s *segment) readUnwritten(buf []byte, offset int64) bool {

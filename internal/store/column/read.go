@@ -65,13 +65,16 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 	return p, nil
 }
 
-// load reads a stored block. The result lies in b.
-func (c *Column) load(p place, b *buffers) ([]byte, error) {
-	b.stored = resize(b.stored, int(p.end-p.offset))
-	if err := p.seg.readAt(b.stored, p.offset); err != nil {
-		return nil, err
+// load reads a stored block, unless it is given its frame. The result lies in that, or in b.
+func (c *Column) load(p place, frame []byte, b *buffers) ([]byte, error) {
+	if frame == nil {
+		b.stored = resize(b.stored, int(p.end-p.offset))
+		if err := p.seg.readAt(b.stored, p.offset); err != nil {
+			return nil, err
+		}
+		frame = b.stored
 	}
-	raw, err := b.unpack(p.id.first)
+	raw, err := b.unpack(frame, p.id.first)
 	if err != nil {
 		return nil, p.seg.damage(err)
 	}
@@ -99,7 +102,7 @@ func (c *Column) get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, e
 	}
 	b := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(b)
-	raw, err := c.load(p, b)
+	raw, err := c.load(p, nil, b)
 	if err != nil {
 		return dst, false, err
 	}
@@ -173,8 +176,7 @@ func (cur *Cursor) NextBlock() bool {
 			raw = cur.buffers.raw
 		})
 		if err == nil && p.seg != nil {
-			cur.ahead.before(p)
-			raw, err = cur.column.load(p, &cur.buffers)
+			raw, err = cur.column.load(p, cur.ahead.before(p, cur.column.bypassing()), &cur.buffers)
 		}
 		if errors.Is(err, errReplaced) {
 			continue

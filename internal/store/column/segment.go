@@ -67,6 +67,9 @@ type segment struct {
 
 	mu   sync.RWMutex // held for reading while file is in use
 	file vfs.File
+	// direct is a second handle, which bypasses the system's cache. It is closed with the first.
+	direct      vfs.File
+	triedDirect bool
 
 	// The file has the bytes before written, and unwritten is the rest.
 	unwrittenMu sync.Mutex
@@ -143,10 +146,12 @@ func (s *segment) open() error {
 func (s *segment) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.file != nil {
-		_ = s.file.Close() // it was only read
-		s.file = nil
+	for _, file := range []vfs.File{s.file, s.direct} {
+		if file != nil {
+			_ = file.Close() // it was only read
+		}
 	}
+	s.file, s.direct, s.triedDirect = nil, nil, false
 	s.index.Store(nil)
 }
 
@@ -165,7 +170,7 @@ func (s *segment) sealedIndex() ([]blockRef, error) {
 	if err := s.readAt(b.stored, s.IndexAt); err != nil {
 		return nil, err
 	}
-	footer, err := b.unpack(s.First)
+	footer, err := b.unpack(b.stored, s.First)
 	if err != nil {
 		return nil, s.damage(err)
 	}

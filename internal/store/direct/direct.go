@@ -1,0 +1,55 @@
+// Package direct reads many ranges of files at once, and can read them past the system's cache.
+//
+// When files are far larger than that cache, a page that is read once only pushes out a better one,
+// and making room for it costs more than the read. Where the system or a vfs.FS cannot read directly, the
+// same calls give the same bytes through the cache.
+package direct
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MaxBytes bounds a Range that is read directly.
+const MaxBytes = 256 << 10
+
+// Range is a part of a file.
+type Range struct {
+	File vfs.File
+	// Direct is the same file from Open, or nil to go through the cache.
+	Direct      vfs.File
+	Offset, End int64
+}
+
+// Visitor is given the bytes of the range at an index. They last until it returns.
+type Visitor func(index int, data []byte)
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// ReadAll asks for all the ranges before it waits for any. It leaves out those that cannot be read whole.
+func ReadAll(ranges []Range, visit Visitor) {
+	rest := readDirectly(ranges, visit)
+	buf := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buf)
+	roomFor := func(r Range) []byte {
+		*buf = slices.Grow((*buf)[:0], int(r.End-r.Offset))
+		return (*buf)[:r.End-r.Offset]
+	}
+	rest = slices.DeleteFunc(rest, func(i int) bool {
+		r := ranges[i]
+		if data := roomFor(r); readCached(r.File, data, r.Offset) {
+			visit(i, data)
+			return true
+		}
+		_ = r.File.Prefetch(r.Offset, r.End-r.Offset) // it is only a hint
+		return false
+	})
+	for _, i := range rest {
+		data := roomFor(ranges[i])
+		if n, _ := ranges[i].File.ReadAt(data, ranges[i].Offset); n == len(data) {
+			visit(i, data)
+		}
+	}
+}

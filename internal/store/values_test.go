@@ -1,0 +1,60 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/hlc"
+)
+
+func noRoom(int) []byte { return nil }
+
+func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
+	d, cache := newDice(1), newValueCache(256<<10)
+	hashes, records := make([]keyHash, 400), make([]Record, 400)
+	for i := range hashes {
+		hashes[i] = keyHash{d.Uint64(), d.Uint64()}
+	}
+	hits := 0
+	for version := range hlc.Timestamp(200_000) {
+		i := d.IntN(1 + d.IntN(len(hashes)))
+		if d.oneIn(2) {
+			records[i] = Record{version + 1, "actor", bytes.Repeat([]byte{byte(version), byte(i)}, 1+d.IntN(1<<d.IntN(13)))}
+			cache.put(hashes[i], records[i], 0, 0)
+		} else if got, ok := cache.get(noRoom, hashes[i], records[i].Version, 0, uint32(d.IntN(fullLives))); ok {
+			hits++
+			same(t, "the record", got, records[i])
+		}
+	}
+	same(t, "most reads hit", hits > 50_000, true)
+}
+
+func TestValuesThatAreReadOutlastAJob(t *testing.T) {
+	const cacheBytes = 4 << 20
+	d, cache := newDice(1), newValueCache(cacheBytes)
+	record := Record{1, "actor", make([]byte, 1000)}
+	put := func() keyHash {
+		hash := keyHash{d.Uint64(), d.Uint64()}
+		cache.put(hash, record, 0, 0)
+		return hash
+	}
+	var read []keyHash
+	for range 100 {
+		hash := put()
+		cache.get(noRoom, hash, 1, 0, fullLives)
+		read = append(read, hash)
+	}
+	keptAfter := func(turns int) (kept int) {
+		for range turns * cacheBytes / len(record.Value) {
+			put()
+		}
+		for _, hash := range read {
+			if cache.has(hash, 1, 0) {
+				kept++
+			}
+		}
+		return kept
+	}
+	same(t, "nearly all outlast three turns", keptAfter(3) > 90, true)
+	same(t, "those left after many more", keptAfter(2*fullLives), 0)
+}

@@ -32,11 +32,11 @@ func HeapLimit(nodes int, cacheBytes int64) (int64, error) {
 	return max(own/8*7-cacheBytes, own/4), err
 }
 
-// tuneCollector lets garbage grow to about half the size of the caches, which lie outside the heap.
+// tuneCollector lets garbage grow to about a quarter of the size of the caches, which lie outside the heap.
 // It has the collector work harder before the heap and the caches would fill the memory.
 func tuneCollector(cacheBytes int64) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(min(max(100*cacheBytes/2/typicalHeap, leastGCPercent), mostGCPercent)))
+		debug.SetGCPercent(int(min(max(100*cacheBytes/4/typicalHeap, leastGCPercent), mostGCPercent)))
 	}
 	if limit, err := HeapLimit(1, cacheBytes); err == nil && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)

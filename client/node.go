@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/vtcodec"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -68,7 +68,7 @@ func (c *Client) nodesAt(addrs []string) []*node {
 func (n *node) connect() (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if config := n.client.config.TLS; config != nil {
-		security = credentials.NewTLS(config)
+		security = cork.Credentials(config)
 	}
 	return grpc.NewClient("passthrough:///"+n.addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(security),

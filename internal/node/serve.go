@@ -12,9 +12,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/grpcapi"
 	"github.com/harbor-mutual/recant/internal/httpapi"
 )
@@ -54,7 +54,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 	n.guard(&ports)
 	var options []grpc.ServerOption
 	if !cluster.Private(self.GRPC) {
-		options = append(options, grpc.Creds(credentials.NewTLS(config)))
+		options = append(options, grpc.Creds(cork.Credentials(config)))
 	}
 	if !cluster.Private(self.HTTP) {
 		ports.http = tls.NewListener(ports.http, config)

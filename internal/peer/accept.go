@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/pem"
@@ -15,17 +14,13 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const (
-	handshakeTimeout = 5 * time.Second
-	// inboundSilence ends a link whose peer has gone without closing it.
-	inboundSilence = 10 * time.Second
-)
+const handshakeTimeout = 5 * time.Second
 
 // serverTLS asks for a certificate unless the caller has come to join. That caller is shown the authority too.
 func (t *Transport) serverTLS() *tls.Config {
@@ -45,7 +40,7 @@ func (t *Transport) serverTLS() *tls.Config {
 	return members
 }
 
-func (t *Transport) accept(ctx context.Context, listener net.Listener, calls *handoverListener, receiver Receiver) {
+func (t *Transport) accept(ctx context.Context, listener net.Listener, calls *handoverListener) {
 	config := t.serverTLS()
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -55,11 +50,11 @@ func (t *Transport) accept(ctx context.Context, listener net.Listener, calls *ha
 			wait.Sleep(ctx, redialAfter) // out of file descriptors, or stopping
 			continue
 		}
-		wg.Go(func() { t.serve(ctx, tls.Server(raw, config), calls, receiver) })
+		wg.Go(func() { t.serve(ctx, tls.Server(cork.Under(raw), config), calls) })
 	}
 }
 
-func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverListener, receiver Receiver) {
+func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverListener) {
 	handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := conn.HandshakeContext(handshake)
 	cancel()
@@ -75,7 +70,7 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 	case state.NegotiatedProtocol == joinProtocol:
 		err = t.serveJoin(ctx, conn)
 	case state.NegotiatedProtocol == linkProtocol:
-		err = t.serveLink(ctx, conn, receiver)
+		err = t.serveLink(ctx, conn)
 	}
 	if err != nil {
 		t.Log.Debug("refused a peer connection", "from", conn.RemoteAddr(), "error", err)
@@ -90,8 +85,8 @@ func errRemoved(name string) error {
 	return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "node %s has been removed from the cluster", name)
 }
 
-// serveLink answers any member's link with one of its own, as their layouts may differ for a while.
-func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn, receiver Receiver) error {
+// serveLink keeps a link with any member that asks, as their layouts may differ for a while.
+func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn) error {
 	node, err := t.View.Layout().Named(nameOn(conn))
 	if err != nil {
 		return err
@@ -99,18 +94,10 @@ func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn, receiver Rece
 	if node.State == cluster.Removed {
 		return errRemoved(node.Name)
 	}
-	l := t.ensureLink(ctx, node)
-	defer context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })()
-	generation := l.inbound.Add(1)
-	l.nudge()
-	err = t.receive(conn, l, receiver)
-	if l.ctx.Err() == nil && l.inbound.Load() == generation {
-		if l.needed.Load() {
-			t.Log.Info("lost a peer", "peer", l.node.Name, "error", err)
-			t.View.Consult(l.node.ID) // this is how it would treat a node that has been removed
-		}
-		l.heard.Store(nil)
-		receiver.Disconnected(l.node.ID)
+	if l := t.ensureLink(ctx, node); l.dials() {
+		wait.Nudge(l.knocked)
+	} else {
+		l.carry(conn)
 	}
 	return nil
 }
@@ -144,32 +131,6 @@ func (t *Transport) admitCall(ctx context.Context, call *tap.Info) (context.Cont
 	return ctx, nil
 }
 
-func (t *Transport) receive(conn net.Conn, l *link, receiver Receiver) error {
-	frames := frameReader{in: bufio.NewReaderSize(conn, 64<<10)}
-	for kind := hello; ; {
-		if kind == hello {
-			if err := conn.SetReadDeadline(time.Now().Add(inboundSilence)); err != nil {
-				return err
-			}
-		}
-		var clock hlc.Timestamp
-		var payload []byte
-		var err error
-		if kind, clock, payload, err = frames.next(); err != nil {
-			return err
-		}
-		t.Clock.Observe(clock)
-		if kind == hello {
-			err = t.receiveHello(l, payload)
-		} else {
-			err = receiver.Receive(l.node.ID, kind, payload)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
 // handoverListener gives the gRPC server the connections that chose its protocol.
 type handoverListener struct {
 	addr   net.Addr
@@ -185,7 +146,7 @@ func newHandoverListener(addr net.Addr) *handoverListener {
 
 func (l *handoverListener) hand(conn *tls.Conn) {
 	select {
-	case l.conns <- namedConn{conn, &caller{Addr: conn.RemoteAddr(), name: nameOn(conn)}}:
+	case l.conns <- namedConn{corked(conn), &caller{Addr: conn.RemoteAddr(), name: nameOn(conn)}}:
 	case <-l.closed.Done():
 		conn.NetConn().Close()
 	}

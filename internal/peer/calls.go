@@ -26,6 +26,8 @@ const (
 	flowingBytes = 64 << 10
 	// idleAfter closes the connections that one audit or status opened to every node.
 	idleAfter = 2 * time.Minute
+	// maxDialing handshakes finish within dialTimeout on one busy core. A thousand at once all fail.
+	maxDialing = 64
 )
 
 // UnreachableError says that a call was certainly not sent.
@@ -55,7 +57,7 @@ func (c countingConn) Read(p []byte) (int, error) {
 // fails within about a second if the node is paused or cut off.
 func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
 	conn, err := t.conn(to)
-	if err != nil || !awaitReady(ctx, conn.ClientConn) {
+	if err != nil || !t.awaitReady(ctx, conn.ClientConn) {
 		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -85,10 +87,24 @@ func (c *callConn) silent() bool {
 	return err != nil && c.receivedBytes.Load()-before < flowingBytes
 }
 
-func awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
+// awaitReady opens a connection in its turn, and gives it dialTimeout from then. One that has failed
+// redials by itself, so a dead node takes a turn only once.
+func (t *Transport) awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
 	state := conn.GetState()
 	if state == connectivity.Ready {
 		return true
+	}
+	if state == connectivity.Idle {
+		select {
+		case t.dialing <- struct{}{}:
+		case <-ctx.Done():
+			return false
+		}
+		if state = conn.GetState(); state == connectivity.Idle {
+			defer func() { <-t.dialing }()
+		} else { // another call has had the turn
+			<-t.dialing
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -119,7 +135,7 @@ func (t *Transport) conn(to cluster.NodeID) (*callConn, error) {
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{secure, &conn.receivedBytes}, nil
+		return countingConn{corked(secure), &conn.receivedBytes}, nil
 	}
 	var err error
 	conn.ClientConn, err = grpc.NewClient("passthrough:///"+node.Peer,

@@ -1,30 +1,38 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 const (
 	redialAfter = 100 * time.Millisecond
+	// longestSilence ends a connection whose peer has gone without closing it.
+	longestSilence = 10 * time.Second
 	// maxQueuedBytes bounds the frames that wait for a slow peer. Later ones are dropped, and Raft resends them.
 	maxQueuedBytes = 64 << 20
 	// lingerFor is how long a frame that is not urgent waits for company.
 	lingerFor = 5 * time.Millisecond
 )
 
-// link sends frames to one peer, on a connection that this node dials. The peer's own link carries the other direction.
+// link exchanges frames with one peer. Both directions share a connection, so that TCP's
+// acknowledgements ride on the replies: with one each way, every frame cost a second packet.
+//
+// The node with the lower ID dials it. The other only knocks, with a connection that it closes at
+// once, because of two that were dialled together one would have to end, which looks like a crash.
 type link struct {
 	transport *Transport
 	node      cluster.Node
 	wake      chan struct{}
+	knocked   chan struct{}
 	linger    *time.Timer
 	ctx       context.Context
 	end       context.CancelFunc
@@ -32,10 +40,11 @@ type link struct {
 	needed     atomic.Bool
 	lastNeeded atomic.Pointer[time.Time]
 	unflushed  atomic.Bool
-	// inbound counts the peer's connections, so that an old one's end is not taken for news.
-	inbound atomic.Uint64
 	// heard is when the peer's last hello arrived, and echoed when the last one that it heard was sent.
 	heard, echoed atomic.Pointer[time.Time]
+
+	// carrying is held for as long as a connection is in use.
+	carrying sync.Mutex
 
 	mu        sync.Mutex
 	conn      *tls.Conn // nil while frames are dropped
@@ -44,7 +53,7 @@ type link struct {
 }
 
 func newLink(t *Transport, node cluster.Node) *link {
-	l := &link{transport: t, node: node, wake: make(chan struct{}, 1)}
+	l := &link{transport: t, node: node, wake: make(chan struct{}, 1), knocked: make(chan struct{}, 1)}
 	l.linger = time.AfterFunc(lingerFor, l.nudge)
 	return l
 }
@@ -98,20 +107,64 @@ func (l *link) enqueue(kind Kind, encode Encoder) (queued, first bool) {
 
 func (l *link) nudge() { wait.Nudge(l.wake) }
 
-func (l *link) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		if conn, err := l.transport.dial(ctx, l.node, linkProtocol); err == nil {
-			l.setConn(conn)
-			l.transport.sendHello(l)
-			l.pump(ctx, conn)
-			l.setConn(nil)
+func (l *link) dials() bool { return l.transport.Identity.Self < l.node.ID }
+
+func (l *link) run() {
+	for l.ctx.Err() == nil {
+		if conn, _ := l.current(); conn == nil {
+			l.connect()
 		}
 		select {
 		case <-time.After(redialAfter):
-		case <-l.wake: // the peer has dialled us, so it is back
-		case <-ctx.Done():
+		case <-l.knocked:
+		case <-l.ctx.Done():
 		}
 	}
+}
+
+func (l *link) connect() {
+	conn, err := l.transport.dial(l.ctx, l.node, linkProtocol)
+	if err != nil {
+		return
+	}
+	defer conn.NetConn().Close()
+	if l.dials() {
+		l.carry(conn)
+	}
+}
+
+func (l *link) current() (conn *tls.Conn, since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn, l.connected
+}
+
+// carry uses a connection until it fails or the link ends. It first ends the one before, which the peer has given up.
+func (l *link) carry(conn *tls.Conn) {
+	if old, _ := l.current(); old != nil {
+		old.NetConn().Close()
+	}
+	l.carrying.Lock()
+	defer l.carrying.Unlock()
+	t := l.transport
+	ctx, cancel := context.WithCancel(l.ctx)
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	l.setConn(conn)
+	t.sendHello(l)
+	var sending sync.WaitGroup
+	sending.Go(func() { l.pump(ctx, conn); cancel() })
+	err := l.receive(conn)
+	cancel()
+	sending.Wait()
+	l.setConn(nil)
+	if l.heard.Swap(nil) == nil || l.ctx.Err() != nil {
+		return
+	}
+	if l.needed.Load() {
+		t.Log.Info("lost a peer", "peer", l.node.Name, "error", err)
+		t.View.Consult(l.node.ID) // this is how it would treat a node that has been removed
+	}
+	t.receiver.Disconnected(l.node.ID)
 }
 
 func (l *link) setConn(conn *tls.Conn) {
@@ -122,15 +175,8 @@ func (l *link) setConn(conn *tls.Conn) {
 
 // pump writes queued frames until the connection fails or ctx ends.
 func (l *link) pump(ctx context.Context, conn *tls.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	go func() {
-		_, _ = io.Copy(io.Discard, conn) // the peer sends nothing, so this waits for its close
-		cancel()
-	}()
 	var spare []byte
-	for {
+	for out := corked(conn); ; {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
@@ -141,7 +187,7 @@ func (l *link) pump(ctx context.Context, conn *tls.Conn) {
 		l.queue = spare[:0]
 		l.linger.Stop()
 		l.mu.Unlock()
-		if _, err := conn.Write(frames); err != nil {
+		if _, err := out.Write(frames); err != nil {
 			return
 		}
 		if spare = frames; cap(spare) > keptBufferBytes {
@@ -150,12 +196,36 @@ func (l *link) pump(ctx context.Context, conn *tls.Conn) {
 	}
 }
 
+func (l *link) receive(conn *tls.Conn) error {
+	t, frames := l.transport, frameReader{in: bufio.NewReaderSize(conn, 64<<10)}
+	for kind := hello; ; {
+		if kind == hello {
+			if err := conn.SetReadDeadline(time.Now().Add(longestSilence)); err != nil {
+				return err
+			}
+		}
+		var clock hlc.Timestamp
+		var payload []byte
+		var err error
+		if kind, clock, payload, err = frames.next(); err != nil {
+			return err
+		}
+		t.Clock.Observe(clock)
+		if kind == hello {
+			err = t.receiveHello(l, payload)
+		} else {
+			err = t.receiver.Receive(l.node.ID, kind, payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // redialIfUnheard drops a connection that the peer has not heard from for a while. After a
 // partition, a new one works at once, while TCP's own retries may by then be minutes apart.
 func (l *link) redialIfUnheard(patience time.Duration) {
-	l.mu.Lock()
-	conn, since := l.conn, l.connected
-	l.mu.Unlock()
+	conn, since := l.current()
 	if echoed := l.echoed.Load(); echoed != nil && echoed.After(since) {
 		since = *echoed
 	}

@@ -32,7 +32,7 @@ func (t *Transport) ensureLink(ctx context.Context, node cluster.Node) *link {
 		links := maps.Clone(*t.links.Load())
 		links[node.ID] = l
 		t.setLinks(links)
-		t.running.Go(func() { l.run(l.ctx) })
+		t.running.Go(l.run)
 	}
 	return l
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/vtcodec"
 )
@@ -68,8 +69,11 @@ type Transport struct {
 	agreement *hlc.Agreement
 	links     atomic.Pointer[linkSet] // replaced under mu
 	running   sync.WaitGroup
+	receiver  Receiver
 	onJoin    JoinHandler
 	server    *grpc.Server
+	// dialing holds a token for each connection that a call is opening.
+	dialing chan struct{}
 
 	mu    sync.Mutex
 	conns map[cluster.NodeID]*callConn // nil once closed
@@ -81,7 +85,7 @@ func New(c Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}}
+	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}, dialing: make(chan struct{}, maxDialing)}
 	t.server = grpc.NewServer(
 		grpc.ForceServerCodecV2(vtcodec.Codec{}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
 		grpc.StaticStreamWindowSize(callWindowBytes), grpc.StaticConnWindowSize(4*callWindowBytes), grpc.InTapHandle(t.admitCall),
@@ -103,10 +107,11 @@ func (t *Transport) WallOffset() time.Duration { return t.agreement.WallOffset()
 
 // Run serves peers on the listener and keeps the links up, until ctx ends.
 func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Receiver) {
+	t.receiver = receiver
 	var wg sync.WaitGroup
 	calls := newHandoverListener(listener.Addr())
 	wg.Go(func() { _ = t.server.Serve(calls) }) // it fails only once it is stopped
-	wg.Go(func() { t.accept(ctx, listener, calls, receiver) })
+	wg.Go(func() { t.accept(ctx, listener, calls) })
 	t.greet(ctx)
 
 	listener.Close()
@@ -125,13 +130,15 @@ func (t *Transport) dial(ctx context.Context, node cluster.Node, protocol string
 	}
 	config := t.tls.Clone()
 	config.ServerName, config.NextProtos = node.TLSName(), []string{protocol}
-	conn := tls.Client(raw, config)
+	conn := tls.Client(cork.Under(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err
 	}
 	return conn, nil
 }
+
+func corked(conn *tls.Conn) net.Conn { return cork.Over(conn, conn.NetConn()) }
 
 // Drain takes no more calls from peers, and waits for those in progress, or until ctx ends. Links stay up.
 func (t *Transport) Drain(ctx context.Context) {

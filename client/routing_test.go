@@ -204,6 +204,45 @@ func TestSmallPartsOfBatchesShareRequestsAndStayBulk(t *testing.T) {
 	})
 }
 
+func TestACrowdedNodeGetsFewerRequestsAndADistantOneDoesNot(t *testing.T) {
+	const trip, calls = 40 * time.Millisecond, 200
+	for name, test := range map[string]struct {
+		quickest, slowestCall time.Duration
+		mostRequests          int
+	}{
+		"crowded": {time.Millisecond, 2 * trip, calls / 10},
+		"distant": {trip, trip + 2*time.Millisecond, calls},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFake(t)
+				c, key := dial(t, f.config()), keyOn(0)
+				f.delay = func(*recantpb.StreamRequest) time.Duration { return test.quickest }
+				mustPut(t, c, key, "1")
+				f.with(func() { f.delay = func(*recantpb.StreamRequest) time.Duration { return trip } })
+				for range 20 {
+					mustPut(t, c, key, "1")
+				}
+				f.seen()
+				var readers sync.WaitGroup
+				for range calls {
+					readers.Go(func() {
+						start := time.Now()
+						if _, err := c.Get(t.Context(), key); err != nil || time.Since(start) > test.slowestCall {
+							t.Errorf("a read took %v: %v", time.Since(start), err)
+						}
+					})
+					time.Sleep(time.Millisecond)
+				}
+				readers.Wait()
+				if got := len(f.seen()); got > test.mostRequests {
+					t.Errorf("%d calls took %d requests", calls, got)
+				}
+			})
+		})
+	}
+}
+
 func TestSlowRepliesDoNotHoldUpLaterCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFake(t)

@@ -68,6 +68,7 @@ type queue struct {
 type request struct {
 	parts []*part
 	from  *queue
+	sent  time.Time
 }
 
 // stream carries a link's gets and writes. Every part that it accepts gets exactly one answer.
@@ -83,6 +84,7 @@ type stream struct {
 	gets, turns, writes, solo queue
 	pending                   map[uint64]request
 	lastID                    uint64
+	crowding                  crowding
 }
 
 func (s *stream) init(l *link) {
@@ -139,8 +141,7 @@ func (s *stream) run() {
 	}
 	c.spawn(func() { s.receive(wire) })
 
-	maxHold := sharing[l.lane].hold
-	hold := time.NewTimer(maxHold)
+	hold := time.NewTimer(s.maxHold())
 	defer hold.Stop()
 	for holding, overdue := true, false; ; {
 		message, held, err := s.encodeNext(overdue)
@@ -155,7 +156,7 @@ func (s *stream) run() {
 			continue
 		}
 		if held && !holding {
-			hold.Reset(maxHold)
+			hold.Reset(s.maxHold())
 		} else if holding && !held {
 			hold.Stop()
 		}
@@ -168,6 +169,25 @@ func (s *stream) run() {
 			return
 		}
 	}
+}
+
+// followsCrowding is false for the queues whose replies may wait for other reasons.
+func (s *stream) followsCrowding(q *queue) bool { return q == &s.gets || q == &s.writes }
+
+func (s *stream) full(q *queue) bool {
+	if s.followsCrowding(q) && s.crowding.crowded() {
+		return q.inFlight > 0
+	}
+	return q.window > 0 && q.inFlight >= q.window
+}
+
+func (s *stream) maxHold() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.crowding.crowded() {
+		return max(sharing[s.link.lane].hold, s.crowding.queueing)
+	}
+	return sharing[s.link.lane].hold
 }
 
 // encodeNext returns the next request that may leave, or else whether any part is being held.
@@ -197,7 +217,7 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, q := range [...]*queue{&s.gets, &s.turns, &s.writes, &s.solo} {
-		if q.window > 0 && q.inFlight >= q.window && !overdue {
+		if s.full(q) && !overdue {
 			held = held || len(q.parts) > 0
 			continue
 		}
@@ -220,7 +240,7 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 		if parts != nil {
 			q.inFlight++
 			s.lastID++
-			s.pending[s.lastID] = request{parts: parts, from: q}
+			s.pending[s.lastID] = request{parts: parts, from: q, sent: time.Now()}
 			return s.lastID, parts, false
 		}
 	}
@@ -262,6 +282,9 @@ func (s *stream) finish(id uint64) []*part {
 	}
 	delete(s.pending, id)
 	req.from.inFlight--
+	if s.followsCrowding(req.from) {
+		s.crowding.note(time.Since(req.sent))
+	}
 	if len(req.from.parts) > 0 {
 		wait.Nudge(s.wake)
 	}

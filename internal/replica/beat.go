@@ -9,7 +9,10 @@ import (
 // busy node starts its proposals and probes in beats, and what they cause elsewhere arrives in
 // batches too. Beats fall on the agreed time, so several leaders' entries share a follower's sync.
 // A node that is not busy starts everything at once.
-const beatEvery = 2 * time.Millisecond
+//
+// When probes take twice as long as a beat, the peers are short of time, or so far away that a longer
+// wait hardly shows. The beat then doubles, so that those of different lengths still fall together.
+const shortestBeat, longestBeat = 2 * time.Millisecond, 16 * time.Millisecond
 
 // busyBytes applied in a tick is about 4,000 changes a second.
 const busyBytes = 64 << 10
@@ -21,10 +24,27 @@ type beats struct {
 	timer      *time.Timer
 
 	appliedBytes atomic.Int64 // since the last tick
+	// usualTrip is a moving average of the time to a probe's first answer. timed is the last probe in it.
+	usualTrip atomic.Int64
+	timed     atomic.Uint64
 }
 
 func (b *beats) tick() {
 	b.busy.Store(b.appliedBytes.Swap(0) > busyBytes)
+}
+
+func (b *beats) noteAnswer(probe uint64, took time.Duration) {
+	if last := b.timed.Load(); probe > last && b.timed.CompareAndSwap(last, probe) {
+		b.usualTrip.Add((int64(min(took, 2*longestBeat)) - b.usualTrip.Load()) / 32)
+	}
+}
+
+func (b *beats) length() time.Duration {
+	every := shortestBeat
+	for 2*every <= min(time.Duration(b.usualTrip.Load()), longestBeat) {
+		every *= 2
+	}
+	return every
 }
 
 // wantBeat has the loop propose what is queued, soon.
@@ -33,7 +53,8 @@ func (h *Host) wantBeat() {
 	switch {
 	case b.due.Swap(true):
 	case b.busy.Load():
-		b.timer.Reset(beatEvery - time.Duration(h.Clock.Now())%beatEvery)
+		every := b.length()
+		b.timer.Reset(every - time.Duration(h.Clock.Now())%every)
 	default:
 		h.inbox.put(h.beat)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -18,6 +19,7 @@ const readWork = 256
 // probes lets a leader check that it still leads. One numbered probe to each peer covers all the
 // groups that this node leads and all the reads that are waiting. Peers answer outside their loop.
 type probes struct {
+	// sent is the last probe's nonce. Nonces rise, and are the time since the host opened.
 	sent atomic.Uint64
 	// fullPeers holds the peers whose last answer said that their disk is nearly full.
 	fullPeers sync.Map
@@ -86,7 +88,8 @@ func (l *leadership) confirms(probe uint64) bool {
 }
 
 func (h *Host) sendProbes() {
-	nonce, probes := h.probes.sent.Add(1), termsByNode{}
+	nonce, probes := max(h.probes.sent.Load()+1, uint64(time.Since(h.opened))), termsByNode{}
+	h.probes.sent.Store(nonce)
 	for _, r := range h.Replicas() {
 		l := r.lead.Load()
 		if l == nil {
@@ -115,6 +118,7 @@ func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
 }
 
 func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
+	h.beats.noteAnswer(answer.Nonce, time.Since(h.opened)-time.Duration(answer.Nonce))
 	if answer.DiskFull {
 		h.probes.fullPeers.Store(from, nil)
 	} else if h.probes.diskFull(from) {

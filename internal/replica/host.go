@@ -58,6 +58,7 @@ type Host struct {
 	journal  *journal
 	probes   probes
 	beats    beats
+	opened   time.Time
 	disk     diskSpace
 	stopping atomic.Bool
 	// proposedBytes counts the fragments that are proposed and not yet applied.
@@ -81,7 +82,7 @@ func Open(c Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: c, tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
+	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, inbox: newMailbox[func()]()}
 	h.errands = make(chan *errand, queuedErrands)
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {

@@ -35,7 +35,7 @@ func (u *unapplied) add(m *raftpb.Message) {
 type errand struct {
 	replica  *Replica
 	messages []*raftpb.Message
-	// done is closed even after an error, which the loop meets again at the same entry.
+	// done is closed even after an error or at a change of members, which the loop meets at the same entry.
 	done chan struct{}
 }
 
@@ -46,7 +46,7 @@ func (e *errand) run() {
 	defer close(e.done)
 	for _, m := range e.messages {
 		for _, entry := range r.notYetApplied(m.Entries) {
-			if r.applyFragments(entry) != nil {
+			if changesMembers(entry) || r.applyFragments(entry) != nil {
 				return
 			}
 		}
@@ -81,7 +81,7 @@ func (h *Host) runErrands() error {
 func (r *Replica) advanceSoon() error {
 	u, leader := &r.unapplied, r.Leader()
 	// A former leader must settle its proposals entry by entry.
-	if u.bytes > maxLagBytes || u.changesMembers || leader == 0 || leader == r.host.Self || r.former != nil {
+	if r.voting() && (u.bytes > maxLagBytes || u.changesMembers) || leader == 0 || leader == r.host.Self || r.former != nil {
 		return r.advance()
 	}
 	if e := u.errand; e != nil {
@@ -91,7 +91,7 @@ func (r *Replica) advanceSoon() error {
 		if err := r.applyFirst(len(e.messages)); err != nil {
 			return err
 		}
-		if r.exchange(); u.changesMembers {
+		if r.exchange(); r.voting() && u.changesMembers {
 			return r.advance()
 		}
 	}
@@ -101,6 +101,10 @@ func (r *Replica) advanceSoon() error {
 	}
 	return nil
 }
+
+// voting is false until a new replica has applied all that came during its copy. In the loop, that
+// backlog would hold up the groups that this node leads.
+func (r *Replica) voting() bool { return r.members().isVoter(r.host.Self) }
 
 // advance carries out all that Raft asks for, and applies what is committed.
 func (r *Replica) advance() error {

@@ -20,6 +20,8 @@ const (
 	refetchTicks = 40
 	// repairPatienceTicks is how long a damaged leader tries to hand over before it steps aside anyway.
 	repairPatienceTicks = 20
+	// With fewer than leastPrepared stored bytes, a cold cache costs too little to wait prepareTicks for.
+	leastPrepared, prepareTicks = 16 << 20, 60
 )
 
 // fetchState is about copies for a replica that is behind the leader's log, empty or damaged.
@@ -78,6 +80,8 @@ func (r *Replica) startFetch(source cluster.NodeID) {
 			r.fetch = fetchState{attempts: r.fetch.attempts + 1}
 			if err != nil {
 				r.fetch.notBefore = h.ticks + refetchTicks
+			} else {
+				h.prepareToLead()
 			}
 			h.Clock.Observe(r.store.Applied().Stamp)
 			r.start()
@@ -85,6 +89,14 @@ func (r *Replica) startFetch(source cluster.NodeID) {
 		})
 		return nil
 	})
+}
+
+// prepareToLead gives a node that has been sent much data a start on its cache, before it asks for leadership.
+func (h *Host) prepareToLead() {
+	if h.Store.StoredBytes() >= leastPrepared {
+		h.reluctantUntil = max(h.reluctantUntil, h.ticks+prepareTicks)
+		h.tasks.Go(func() error { h.Store.PrepareCache(h.ctx); return nil })
+	}
 }
 
 func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
@@ -99,19 +111,26 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 		if err != nil {
 			return err
 		}
-		return r.store.Import(&chunkReader{stream: stream}, r.store.Applied().Index)
+		job := r.host.Budget.Start(budget.Copy, "fetch")
+		defer job.Pause()
+		return r.store.Import(&chunkReader{stream: stream, job: job}, r.store.Applied().Index)
 	})
 }
 
 type chunkReader struct {
 	stream grpc.ServerStreamingClient[wire.Chunk]
+	job    *budget.Job
 	rest   []byte
 }
 
 func (c *chunkReader) Read(p []byte) (int, error) {
 	for len(c.rest) == 0 {
+		c.job.Pause()
 		chunk, err := c.stream.Recv()
 		if err != nil {
+			return 0, err
+		}
+		if err := c.job.Step(c.stream.Context()); err != nil {
 			return 0, err
 		}
 		c.rest = chunk.Data

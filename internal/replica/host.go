@@ -70,7 +70,7 @@ type Host struct {
 	ticks   int
 	touched []*Replica
 	errands chan *errand
-	// reluctantUntil is the tick before which this node, having been slow, asks for no leadership.
+	// reluctantUntil is the tick before which this node, having been slow or being new, asks for no leadership.
 	reluctantUntil int
 	// tombstones has what each replica that was dropped last knew.
 	tombstones map[cluster.GroupID]voter

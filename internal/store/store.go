@@ -88,6 +88,7 @@ type Store struct {
 	files                 *column.Files
 	blockCache, metaCache *column.Cache
 	values, copies        *valueCache
+	preparing             sync.Mutex
 	// outgrown says that the files are larger than the memory, so most pages that are read will not be read again in time.
 	outgrown atomic.Bool
 	writers  atomic.Uint64

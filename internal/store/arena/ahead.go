@@ -26,14 +26,33 @@ func NewLog(size int) *Log {
 
 // Reach says that the bytes below end are in use. An idle cache takes no more memory for it.
 func (l *Log) Reach(end int) {
-	from := l.touched.Load()
-	if end < hugePageBytes/4 || int64(min(end+min(end, 2*hugePageBytes), len(l.Bytes))) <= from {
+	if end < hugePageBytes/4 {
 		return
 	}
-	if to := min(from+hugePageBytes, int64(len(l.Bytes))); l.touched.CompareAndSwap(from, to) {
-		go func() {
-			populate(l.Bytes[from:to])
-			runtime.KeepAlive(l)
-		}()
+	if page := l.claim(end + min(end, 2*hugePageBytes)); page != nil {
+		go l.touch(page)
 	}
+}
+
+// TouchNext touches the next page, if that starts below end, and reports whether it did.
+func (l *Log) TouchNext(end int) bool {
+	page := l.claim(end)
+	if page != nil {
+		l.touch(page)
+	}
+	return page != nil
+}
+
+func (l *Log) claim(end int) []byte {
+	from := l.touched.Load()
+	to := min(from+hugePageBytes, int64(len(l.Bytes)))
+	if from >= min(int64(end), to) || !l.touched.CompareAndSwap(from, to) {
+		return nil
+	}
+	return l.Bytes[from:to]
+}
+
+func (l *Log) touch(page []byte) {
+	populate(page)
+	runtime.KeepAlive(l)
 }

@@ -15,7 +15,7 @@ const (
 	// each waitPerRest beyond that, up to mostRest times as long.
 	calmWait    = 400 * time.Microsecond
 	waitPerRest = 150 * time.Microsecond
-	mostRest    = 4
+	mostRest    = 8
 	// Background work gives up its spare time before batches rest.
 	pressedWait = 300 * time.Microsecond
 	// longestSample keeps one pause of the process from counting as a queue.

@@ -111,26 +111,19 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 		if err != nil {
 			return err
 		}
-		job := r.host.Budget.Start(budget.Copy, "fetch")
-		defer job.Pause()
-		return r.store.Import(&chunkReader{stream: stream, job: job}, r.store.Applied().Index)
+		return r.store.Import(&chunkReader{stream: stream}, r.store.Applied().Index)
 	})
 }
 
 type chunkReader struct {
 	stream grpc.ServerStreamingClient[wire.Chunk]
-	job    *budget.Job
 	rest   []byte
 }
 
 func (c *chunkReader) Read(p []byte) (int, error) {
 	for len(c.rest) == 0 {
-		c.job.Pause()
 		chunk, err := c.stream.Recv()
 		if err != nil {
-			return 0, err
-		}
-		if err := c.job.Step(c.stream.Context()); err != nil {
 			return 0, err
 		}
 		c.rest = chunk.Data

@@ -39,6 +39,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [drill](drill.md) | Keeping the damage realistic, and landing the kill |
 | [fault-suite](fault-suite.md) | Judging the promises from outside, on real processes |
 | [simulation](simulation.md) | Running whole nodes under seeded faults |
+| [starvation](starvation.md) | Timeouts that fed themselves on starved cores, and what staff see when a node returns |
 | [libraries](libraries.md) | What we assume of gRPC, minio-go, Raft and Pebble, read against their source |
 | [old-formats](old-formats.md) | Keeping stored data as a test that does not age |
 | [bugs](bugs.md) | Each bug found, its cause, and the test that holds the fix |

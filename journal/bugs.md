@@ -66,3 +66,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A client that was short of CPU took its own delay for a node's silence, and cut off the writes in flight as `outcome_unknown`. Its reconnections and repeats then kept it short: a drill made no change for two minutes beside idle nodes. A probe's timeout, and a peer's ping's, now leave out the time for which the process could not run. `client.TestAStarvedClientDoesNotBlameItsNode`.
 - Every late call to a peer pinged it separately, and the slowest ping cut them all off. So a node that fell behind got hundreds of extra calls a second. Found in a starved drill's goroutines. `peer.TestLateCallsShareTheirPings`.
 - A restarted node could take a group back while it still had seconds of log to replay, in that group or another, and the group's writes waited. `replica.TestANodeAsksForNoGroupWhileItReplaysAny`.
+- Nodes that were very short of CPU never connected: each TLS handshake was given up after a second and begun again, which kept them short. `peer.TestAStarvedNodeDoesNotGiveUpItsDial`.

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 // The protocols are told apart by ALPN. A change to the wire format changes their number.
@@ -122,7 +123,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, protocol string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := wait.WithPatience(ctx, dialTimeout)
 	defer cancel()
 	raw, err := t.Dial(ctx, node.Peer)
 	if err != nil {

@@ -234,7 +234,7 @@ func (c *headCache) offer(hash keyHash, stored hlc.Timestamp, phases *headPhases
 	if _, known := shard.find(set, hash); known || shard.phase != phases[shard.number] {
 		return true
 	}
-	room := slices.ContainsFunc(set.marks[:], func(m headMark) bool { return m&wanted == 0 })
+	room := set.hasRoom()
 	if room {
 		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
 	}
@@ -252,15 +252,24 @@ func (c *headCache) put(hash keyHash, version hlc.Timestamp) {
 
 func (s *headShard) insert(set *headSet, entry headEntry, mark headMark) {
 	i := slices.IndexFunc(set.entries[:], func(e headEntry) bool { return e.hash == entry.hash })
-	if i >= 0 {
+	switch {
+	case i >= 0:
 		mark |= set.marks[i] & wanted
-	} else {
+	case mark&wanted == 0 && !set.hasRoom():
+		s.spilled[entry.hash] = spilledHead{entry.version, mark}
+		return
+	default:
 		delete(s.spilled, entry.hash)
 		i = s.evict(set)
 	}
 	copy(set.entries[1:i+1], set.entries[:i])
 	copy(set.marks[1:i+1], set.marks[:i])
 	set.entries[0], set.marks[0] = entry, mark
+}
+
+// hasRoom reports whether any way holds no wanted head.
+func (set *headSet) hasRoom() bool {
+	return slices.ContainsFunc(set.marks[:], func(m headMark) bool { return m&wanted == 0 })
 }
 
 // evict frees the way of the oldest head that is not wanted, or else of the oldest.

@@ -23,7 +23,7 @@ func TestReadAllGivesEachRangeOnce(t *testing.T) {
 			if err := fs.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 				t.Fatal(err)
 			}
-			if err := durable.Write(fs, path, content); err != nil {
+			if err := durable.Write(fs, path, bytes.Clone(content)); err != nil { // a vfs.File may change what it is given
 				t.Fatal(err)
 			}
 			file, err := fs.Open(path)

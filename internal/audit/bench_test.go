@@ -39,7 +39,7 @@ func BenchmarkExport(b *testing.B) {
 			})
 			cpu, valueBytes := -cpuTime(b), 0
 			for b.Loop() {
-				rows, last := uint32(0), uint64(0)
+				rows, last, began := uint32(0), uint64(0), time.Now()
 				for row, err := range c.Audit(b.Context(), &pb.AuditRequest{Run: "job"}) {
 					if check(b, err); row.Version < last {
 						b.Fatalf("row %d is out of order", rows)
@@ -49,6 +49,7 @@ func BenchmarkExport(b *testing.B) {
 				if rows != changes {
 					b.Fatalf("%d rows", rows)
 				}
+				b.Logf("exported in %v", time.Since(began))
 			}
 			rows := float64(b.N) * float64(changes)
 			b.ReportMetric(rows/b.Elapsed().Seconds(), "rows/s")

@@ -45,8 +45,8 @@ func setOf(names []string) map[string]bool {
 
 // Matches reports whether the filter selects c.
 func (m *Matcher) Matches(c *change.Change) bool {
-	return (len(m.actors) == 0 || m.actors[c.Actor]) && (len(m.keys) == 0 || m.keys[c.Key]) &&
-		(m.Via == "" || m.Via == c.Via) && (m.Run == "" || m.Run == c.Run) && (m.Rollback == "" || m.Rollback == c.Rollback) &&
+	return (m.Via == "" || m.Via == c.Via) && (m.Run == "" || m.Run == c.Run) && (m.Rollback == "" || m.Rollback == c.Rollback) &&
+		(len(m.actors) == 0 || m.actors[c.Actor]) && (len(m.keys) == 0 || m.keys[c.Key]) &&
 		strings.HasPrefix(c.Key, m.Prefix) &&
 		(len(m.keys) > 0 || m.Prefix != "" || !recantpb.IsSystemKey(c.Key))
 }

@@ -3,6 +3,7 @@ package rollback
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/budget"
@@ -119,6 +120,9 @@ const (
 	maxBatchBytes = 256 << 10
 )
 
+// changesPerStep take about a microsecond, where a step for each would add a tenth to their cost.
+const changesPerStep = 4
+
 func (s *Rollbacks) handlePull(ctx context.Context, r *replica.Replica, req *pb.PullRequest) (*pb.PullResponse, error) {
 	span := store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: hlc.Timestamp(req.GetUpTo())}
 	if err := s.rt.Reach(ctx, r, span.UpTo); err != nil {
@@ -127,31 +131,33 @@ func (s *Rollbacks) handlePull(ctx context.Context, r *replica.Replica, req *pb.
 	job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
 	defer job.Pause()
 	batchBytes := min(max(roundBytes/len(s.rt.Layout().Groups), minBatchBytes), maxBatchBytes)
-	decisions, through, err := readDecisions(r.Store(), req.GetPass(), span, batchBytes)
-	if err != nil {
-		return nil, err
-	}
-	span.UpTo = through
-	set, cut := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut())
-	var events trace.Encoder
+	feed := &feed{events: trace.NewEncoder(), pass: req.GetPass(), maxBytes: batchBytes}
+	var stop func()
+	feed.nextDecision, stop = iter.Pull2(decide.DecisionsAfter(r.Store(), req.GetPass(), span.After))
+	defer stop()
+	set, cut, seen := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut()), 0
 	for c, err := range r.Store().Skim(span) {
-		if err == nil {
+		if seen++; err == nil && seen%changesPerStep == 1 {
 			err = job.Step(ctx)
 		}
 		if err != nil {
 			return nil, err
 		}
-		decisions = encodeDecisions(&events, decisions, c.Version)
-		if !isSystem(c) {
-			events.Add(kindOf(c, set, cut, req.GetPass().GetId()), c)
+		if err := feed.decisionsUpTo(c.Version); err != nil || feed.full {
+			return feed.finish(), err
 		}
-		if len(events.Bytes()) >= batchBytes {
-			through = c.Version
-			break
+		if !isSystem(c) {
+			feed.events.Add(kindOf(c, set, cut, req.GetPass().GetId()), c)
+		}
+		if feed.through = c.Version; feed.events.Len() >= batchBytes {
+			return feed.finish(), nil
 		}
 	}
-	encodeDecisions(&events, decisions, through)
-	return &pb.PullResponse{Events: events.Bytes(), Through: uint64(through)}, nil
+	if err := feed.decisionsUpTo(span.UpTo); err != nil || feed.full {
+		return feed.finish(), err
+	}
+	feed.through = span.UpTo
+	return feed.finish(), nil
 }
 
 func kindOf(c *change.Change, set *target.Set, cut hlc.Timestamp, id string) trace.Kind {
@@ -176,30 +182,41 @@ func kindOf(c *change.Change, set *target.Set, cut hlc.Timestamp, id string) tra
 	}
 }
 
-// readDecisions returns a group's decisions from the start of r up to through, which is the end of
-// r unless they pass maxBytes.
-func readDecisions(g *store.Group, p *pb.Pass, r store.Range, maxBytes int) (decisions []decide.Decision, through hlc.Timestamp, err error) {
-	for d, err := range decide.DecisionsAfter(g, p, r.After) {
-		if err != nil || d.Stamp > r.UpTo {
-			return decisions, r.UpTo, err
-		}
-		maxBytes -= d.Keys.SizeVT()
-		if !p.GetDry() {
-			d.Keys.Reverted = nil // the reverts speak for themselves
-		}
-		if decisions = append(decisions, d); maxBytes <= 0 {
-			return decisions, d.Stamp, nil
-		}
-	}
-	return decisions, r.UpTo, nil
+// feed is a batch that is being built from a group's changes, with its decisions among them.
+type feed struct {
+	events   *trace.Encoder
+	through  hlc.Timestamp
+	pass     *pb.Pass
+	maxBytes int
+	// full says that a decision has ended the batch.
+	full bool
+
+	nextDecision func() (decide.Decision, error, bool)
+	decision     decide.Decision // not yet added; its stamp is zero before the first, and hlc.Max after the last
 }
 
-// encodeDecisions adds those at or below upTo, and returns the rest.
-func encodeDecisions(events *trace.Encoder, decisions []decide.Decision, upTo hlc.Timestamp) []decide.Decision {
-	for ; len(decisions) > 0 && decisions[0].Stamp <= upTo; decisions = decisions[1:] {
-		for kind, key := range decisions[0].All() {
-			events.Add(kind, &change.Change{Key: key, Version: decisions[0].Stamp})
+// decisionsUpTo adds those at or below a time. No change has a decision's stamp.
+func (f *feed) decisionsUpTo(t hlc.Timestamp) error {
+	for f.decision.Stamp <= t && !f.full {
+		if f.decision.Stamp != 0 {
+			for kind, key := range f.decision.All() {
+				if kind != trace.Revertible || f.pass.GetDry() { // real reverts speak for themselves
+					f.events.Add(kind, &change.Change{Key: key, Version: f.decision.Stamp})
+				}
+			}
+			f.through, f.full = f.decision.Stamp, f.events.Len() >= f.maxBytes
+		}
+		next, err, more := f.nextDecision()
+		if err != nil {
+			return err
+		}
+		if f.decision = next; !more {
+			f.decision.Stamp = hlc.Max
 		}
 	}
-	return decisions
+	return nil
+}
+
+func (f *feed) finish() *pb.PullResponse {
+	return &pb.PullResponse{Events: f.events.Finish(), Through: uint64(f.through)}
 }

@@ -27,6 +27,8 @@ const (
 	chunkCandidates = 50_000
 	// lockedSteps is how many racing changes a chunk's first attempt will read under the lock.
 	lockedSteps = 256
+	// chunksInFlight commit while the next is gathered. With one, a group would wait for a commit for each.
+	chunksInFlight = 4
 )
 
 var errOutrun = errors.New("too many racing changes to judge under the lock")
@@ -50,7 +52,7 @@ func (g *Group) Work(ctx context.Context, job *budget.Job, r *replica.Replica, h
 	}
 	err = w.run(ctx, w.set.Candidates(ctx, job, r.Store(), holds, hlc.Timestamp(tally.GetCursor())), spell)
 	if err == nil {
-		err = w.land(ctx)
+		err = w.land(ctx, 0)
 	}
 	if err == nil && !w.tally.GetDone() {
 		g.keepFilter(req.GetPass(), w.met, w.tally)
@@ -76,8 +78,8 @@ type worker struct {
 	set     *target.Set
 	job     *budget.Job
 
-	// inFlight is the last chunk, which commits while the next is gathered. tally is as it will leave it.
-	inFlight *replica.Proposal
+	// inFlight are the last chunks, oldest first, and tally is as they will leave it. If one is lost, so are the later ones.
+	inFlight []*replica.Proposal
 	tally    *pb.Tally
 	first    hlc.Timestamp // the group's oldest target, once met
 	met      *keyFilter    // every key with a target at or below the cursor, or in the chunk
@@ -145,7 +147,7 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 		if err := w.prejudge(ctx); err != nil {
 			return err
 		}
-		if err := w.land(ctx); err != nil {
+		if err := w.land(ctx, chunksInFlight-1); err != nil {
 			return err
 		}
 		var next *pb.Tally
@@ -158,7 +160,7 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 			return w.write(sw, next, steps)
 		})
 		if err == nil {
-			w.inFlight, w.tally, w.cases, w.targets = proposal, next, w.cases[:0], 0
+			w.inFlight, w.tally, w.cases, w.targets = append(w.inFlight, proposal), next, w.cases[:0], 0
 			clear(w.keys)
 		}
 		if !errors.Is(err, errOutrun) {
@@ -167,12 +169,14 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 	}
 }
 
-// land ends the job's slice, and waits for the chunk in flight.
-func (w *worker) land(ctx context.Context) error {
-	if w.job.Pause(); w.inFlight == nil {
-		return nil
+// land ends the job's slice, and waits until no more than some chunks are in flight.
+func (w *worker) land(ctx context.Context, left int) error {
+	for w.job.Pause(); len(w.inFlight) > left; w.inFlight = w.inFlight[1:] {
+		if err := w.inFlight[0].Wait(ctx); err != nil {
+			return err
+		}
 	}
-	return w.inFlight.Wait(ctx)
+	return nil
 }
 
 // prejudge brings each case up to the key's applied head.

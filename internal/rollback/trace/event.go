@@ -1,12 +1,12 @@
 package trace
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
+	"sync"
 
 	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -32,52 +32,77 @@ const (
 
 // Encoder builds a batch of one group's events, which must be added in ascending order.
 //
-// An event is: the step from the last stamp, the kind, the key, the step back to the version that
-// it follows on the line, and the reads as one length-prefixed field, so that they can be skipped.
+// A batch is its parts, and then the lengths of the first two. A body is the kind, the key, the
+// version that the event follows on the line, and the reads as one length-prefixed field.
 type Encoder struct {
-	buf, reads []byte
-	last       hlc.Timestamp
+	batch
+	readBytes []byte
+}
+
+type batch struct {
+	bodies []byte
+	digested
+}
+
+// digested is what the sieve sees of some events.
+type digested struct {
+	// The other number is the offset of a body in events, and the sign of a key that was read in reads.
+	events, reads digests
+}
+
+const trailerBytes = 4 + 4
+
+var encoders = sync.Pool{New: func() any { return new(Encoder) }}
+
+// NewEncoder returns an empty encoder, which lasts until Finish.
+func NewEncoder() *Encoder {
+	e := encoders.Get().(*Encoder)
+	e.bodies, e.events, e.reads = e.bodies[:0], e.events[:0], e.reads[:0]
+	return e
 }
 
 // Add appends an event. For a decision, only c's Key and Version are used.
 func (e *Encoder) Add(kind Kind, c *change.Change) {
-	follows := c.Prev
-	e.reads = e.reads[:0]
+	follows, key := c.Prev, signOf(c.Key)
+	e.readBytes = e.readBytes[:0]
 	switch kind &^ AfterCut {
 	case Revert, Undo:
 		follows = c.Restores
 	case Edit, Overwrite:
 		for _, read := range c.Reads {
-			e.reads = binary.AppendUvarint(codec.AppendBytes(e.reads, read.Key), uint64(c.Version-read.Version))
+			e.readBytes = binary.LittleEndian.AppendUint64(codec.AppendBytes(e.readBytes, read.Key), uint64(read.Version))
+			e.reads = e.reads.add(c.Version, key, uint32(signOf(read.Key)))
 		}
 	default:
 	}
-	if cap(e.buf)-len(e.buf) < 256 {
-		e.buf = slices.Grow(e.buf, cap(e.buf)+256) // append would grow by only a quarter
+	if kind != Edit && kind != Overwrite && kind != Revert && kind != Undo {
+		e.reads = e.reads.add(c.Version, key, uint32(anySign))
 	}
-	e.buf = append(binary.AppendUvarint(e.buf, uint64(c.Version-e.last)), byte(kind))
-	e.buf = binary.AppendUvarint(codec.AppendBytes(e.buf, c.Key), uint64(c.Version-follows))
-	e.buf = codec.AppendBytes(e.buf, e.reads)
-	e.last = c.Version
+	e.events = e.events.add(c.Version, key, uint32(len(e.bodies)))
+	e.bodies = binary.LittleEndian.AppendUint64(codec.AppendBytes(append(e.bodies, byte(kind)), c.Key), uint64(follows))
+	e.bodies = codec.AppendBytes(e.bodies, e.readBytes)
 }
 
-// Bytes returns the batch so far.
-func (e *Encoder) Bytes() []byte { return e.buf }
+// Len returns the size of the batch so far.
+func (e *Encoder) Len() int { return len(e.bodies) + len(e.events) + len(e.reads) + trailerBytes }
 
-// event is a decoded event. Its slices point into the batch.
-type event struct {
-	version, follows hlc.Timestamp
-	kind             Kind
-	key, reads       []byte
+// Finish returns the batch.
+func (e *Encoder) Finish() []byte {
+	defer encoders.Put(e)
+	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(e.bodies))), uint32(len(e.events)))
+	return bytes.Join([][]byte{e.bodies, e.events, e.reads, lengths}, nil)
 }
 
-// next overwrites e, which holds the batch's previous event, with the one that follows.
-func (e *event) next(r *codec.Reader) {
-	e.version += hlc.Timestamp(r.Uvarint())
-	e.kind = Kind(r.Byte())
-	e.key = r.Bytes()
-	e.follows = e.version - hlc.Timestamp(r.Uvarint())
-	e.reads = r.Bytes()
+func parseBatch(data []byte) (b batch, err error) {
+	if len(data) < trailerBytes {
+		return b, errMalformed
+	}
+	parts, lengths := codec.NewReader(data[:len(data)-trailerBytes]), codec.NewReader(data[len(data)-trailerBytes:])
+	b.bodies, b.events, b.reads = parts.Take(uint64(lengths.Uint32())), parts.Take(uint64(lengths.Uint32())), parts.Rest()
+	if len(b.events)%digestBytes != 0 || len(b.reads)%digestBytes != 0 {
+		parts.Fail()
+	}
+	return b, malformed(&parts)
 }
 
 var errMalformed = errors.New("trace: malformed data")

@@ -7,7 +7,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/cluster"
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 type pulled struct {
@@ -19,34 +18,36 @@ type pulled struct {
 type stream struct {
 	batches chan pulled
 	through hlc.Timestamp // the end of the present batch
-	rest    codec.Reader
-	event   event // the next one; its version is hlc.Max once the batch is used up
+	// window is the part of the batch that is being merged, and rest is what comes after.
+	window digested
+	rest   batch
+	next   hlc.Timestamp // the version of the window's first event, or hlc.Max if it is empty
 }
 
-func (s *stream) step() error {
-	if !s.rest.More() {
-		s.event.version = hlc.Max
-		return nil
+// sift drops the window's events up to one that passes.
+func (s *stream) sift(sieve *sieve) {
+	d := s.window.events
+	for len(d) > 0 && !sieve.passes(d.key()) {
+		d = d[digestBytes:]
 	}
-	s.event.next(&s.rest)
-	if s.event.version > s.through {
-		return errMalformed
+	if s.window.events, s.next = d, hlc.Max; len(d) > 0 {
+		s.next = d.version()
 	}
-	return malformed(&s.rest)
 }
 
-// merger puts the groups' events in version order.
+// merger puts the groups' events that pass its sieve in version order, a window at a time.
 type merger struct {
-	heap []*stream // a binary heap by next version
-	stop context.CancelFunc
-	wg   sync.WaitGroup
+	heap  []*stream // a binary heap by next version
+	sieve sieve
+	stop  context.CancelFunc
+	wg    sync.WaitGroup
 }
 
 func newMerger(ctx context.Context, source Source, groups []cluster.GroupID, r store.Range) *merger {
 	m := &merger{}
 	ctx, m.stop = context.WithCancel(ctx)
 	for _, g := range groups {
-		s := &stream{batches: make(chan pulled), through: r.After, event: event{version: hlc.Max}}
+		s := &stream{batches: make(chan pulled), through: r.After}
 		m.heap = append(m.heap, s)
 		m.wg.Go(func() {
 			for r := r; r.After < r.UpTo; {
@@ -83,38 +84,59 @@ func (m *merger) refill(ctx context.Context, watermark hlc.Timestamp) (hlc.Times
 			case <-ctx.Done():
 				return 0, ctx.Err()
 			}
+			if p.err == nil {
+				s.rest, p.err = parseBatch(p.Events)
+			}
 			if p.err != nil {
 				return 0, p.err
 			}
-			s.through, s.rest, s.event = p.Through, codec.NewReader(p.Events), event{}
-			if err := s.step(); err != nil {
-				return 0, err
-			}
+			s.through = p.Through
 		}
 		next = min(next, s.through)
-	}
-	for i := len(m.heap)/2 - 1; i >= 0; i-- {
-		m.sink(i)
 	}
 	return next, nil
 }
 
-func (m *merger) peek() *event { return &m.heap[0].event }
+// open starts the window that ends at the watermark, and returns how many events it has, sifted or not.
+func (m *merger) open(watermark hlc.Timestamp, t *table, pace func()) (events int, err error) {
+	for _, s := range m.heap {
+		s.window.events, s.rest.events = s.rest.events.split(watermark)
+		s.window.reads, s.rest.reads = s.rest.reads.split(watermark)
+		if events += len(s.window.events) / digestBytes; s.through == watermark && len(s.rest.events) > 0 {
+			return 0, errMalformed
+		}
+	}
+	m.sieve.prepare(t, m.heap, pace)
+	for _, s := range m.heap {
+		pace()
+		s.sift(&m.sieve)
+	}
+	for i := len(m.heap)/2 - 1; i >= 0; i-- {
+		m.sink(i)
+	}
+	return events, nil
+}
 
-func (m *merger) pop() error {
-	err := m.heap[0].step()
+func (m *merger) more() bool { return m.heap[0].next != hlc.Max }
+
+// pop returns the next event's version, and bytes that begin with its body.
+func (m *merger) pop() (version hlc.Timestamp, body []byte) {
+	s := m.heap[0]
+	version, body = s.next, s.rest.bodies[min(int(s.window.events.other()), len(s.rest.bodies)):]
+	s.window.events = s.window.events[digestBytes:]
+	s.sift(&m.sieve)
 	m.sink(0)
-	return err
+	return version, body
 }
 
 // sink is container/heap's Fix without the calls through an interface, which every event would pay for.
 func (m *merger) sink(i int) {
 	h, s := m.heap, m.heap[i]
 	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
-		if child+1 < len(h) && h[child+1].event.version < h[child].event.version {
+		if child+1 < len(h) && h[child+1].next < h[child].next {
 			child++
 		}
-		if h[child].event.version >= s.event.version {
+		if h[child].next >= s.next {
 			break
 		}
 		h[i] = h[child]

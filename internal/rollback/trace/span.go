@@ -203,6 +203,9 @@ func (c *Counts) tally(s state) (counts [3]*uint64) {
 }
 
 func (c *Counts) move(from, to state) {
+	if !(from | to).listed() {
+		return
+	}
 	for _, n := range c.tally(from) {
 		if n != nil {
 			*n--

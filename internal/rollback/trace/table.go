@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // slot is what the sweep needs to know of a key in order to take most events without reading a row.
@@ -17,9 +16,11 @@ type slot struct {
 	// newest numbers the key's newest span in the backlog, provided that since has not been saved.
 	newest            uint32
 	check             uint32
+	sign              sign
 	state, priorState state
 	// firstState is the state at first, which is usually a target and so the version most often asked about.
 	firstState state
+	_          [6]byte // so that a slot is one cache line
 }
 
 // table finds a key's slot by a 96-bit fingerprint under seeds that nobody outside the process
@@ -31,8 +32,9 @@ type slot struct {
 // The index is open addressing with linear probing, and its tags are small enough to stay cached.
 type table struct {
 	seed, checkSeed maphash.Seed
-	tags            []uint8  // seven bits of a hash, or zero; a power of two, at most three quarters used
+	tags            []uint8  // seven bits of a hash, or zero; a power of two, at most half used
 	numbers         []uint32 // of the tags' slots
+	signs           signSet  // of all the slots
 	pages           []*[pageSlots]slot
 	used            int
 	// evicted is a Bloom filter of the keys whose slots were dropped, or nil if none were.
@@ -52,7 +54,9 @@ func newTable() *table {
 	return t
 }
 
-func (t *table) resetIndex(size int) { t.tags, t.numbers = make([]uint8, size), make([]uint32, size) }
+func (t *table) resetIndex(size int) {
+	t.tags, t.numbers, t.signs = make([]uint8, size), make([]uint32, size), make(signSet, size/8)
+}
 
 func (t *table) slot(number uint32) *slot { return &t.pages[number/pageSlots][number%pageSlots] }
 
@@ -60,53 +64,67 @@ func (t *table) check(key []byte) uint32 { return uint32(maphash.Bytes(t.checkSe
 
 func tagOf(hash uint64) uint8 { return uint8(hash>>56) | 1 }
 
-// warm loads the slots that some events are about to need. Here the cache misses
-// overlap, where taking the events would wait for each in turn.
-func (t *table) warm(events []event) {
-	var hashes [2 * eventsPerStep]uint64
-	n, mask := 0, uint64(len(t.tags)-1)
-	for i := range events {
-		hashes[n] = maphash.Bytes(t.seed, events[i].key)
-		if n++; len(events[i].reads) > 0 {
-			reads := codec.NewReader(events[i].reads)
-			hashes[n] = maphash.Bytes(t.seed, reads.Bytes())
-			n++
+// hashed is a key with its hash.
+type hashed struct {
+	key  []byte
+	hash uint64
+}
+
+func (t *table) hashed(key []byte) hashed { return hashed{key, maphash.Bytes(t.seed, key)} }
+
+// warm loads the slots that some keys are about to need, and overwrites their hashes. Here the cache
+// misses overlap, where looking the keys up would wait for each in turn: every loop takes one step for
+// all the keys, and those that miss have no branch to mispredict.
+func (t *table) warm(hashes []uint64) {
+	mask := uint64(len(t.tags) - 1)
+	for _, hash := range hashes {
+		t.warmed += uint64(t.tags[hash&mask])
+	}
+	found := hashes[:0]
+	for _, hash := range hashes {
+		if i := t.probe(hash, hash&mask); t.tags[i] != 0 {
+			found = append(found, i)
 		}
 	}
-	if t.used == 0 {
-		return
+	for n, i := range found {
+		found[n] = uint64(t.numbers[i])
 	}
-	// These loops have no branch to mispredict. Where the tag does not match, they load the first slot.
-	var numbers [len(hashes)]uint32
-	for i, hash := range hashes[:n] {
-		matches := uint32((int32(t.tags[hash&mask]^tagOf(hash)) - 1) >> 31)
-		numbers[i] = t.numbers[hash&mask] & matches
-	}
-	for _, number := range numbers[:n] {
-		s := t.slot(number)
-		t.warmed += uint64(s.first) + uint64(s.state)
+	for _, number := range found {
+		t.warmed += t.slot(uint32(number)).hash
 	}
 }
 
-// find returns the key's slot, which is valid until evict. If there is none, maybeEvicted says
-// whether the rows have to be asked.
-func (t *table) find(key []byte) (s *slot, maybeEvicted bool) {
-	hash, mask := maphash.Bytes(t.seed, key), uint64(len(t.tags)-1)
-	for i := hash & mask; t.tags[i] != 0; i = (i + 1) & mask {
-		if t.tags[i] != tagOf(hash) {
-			continue
-		}
-		if s := t.slot(t.numbers[i]); s.hash == hash && s.check == t.check(key) {
-			return s, false
+// probe returns the first place from i on that is free or has a hash's tag.
+func (t *table) probe(hash, i uint64) uint64 {
+	for tags, tag := t.tags, tagOf(hash); tags[i] != 0 && tags[i] != tag; {
+		i = (i + 1) & uint64(len(tags)-1)
+	}
+	return i
+}
+
+// find returns the key's slot, which is valid until evict, or nil.
+func (t *table) find(k hashed) *slot {
+	mask := uint64(len(t.tags) - 1)
+	for i := t.probe(k.hash, k.hash&mask); t.tags[i] != 0; i = t.probe(k.hash, (i+1)&mask) {
+		if s := t.slot(t.numbers[i]); s.hash == k.hash && s.check == t.check(k.key) {
+			return s
 		}
 	}
-	word, bits := filterBits(hash)
-	return nil, t.evicted != nil && t.evicted[word]&bits == bits
+	return nil
+}
+
+// maybeEvicted says whether the rows have to be asked about a key that has no slot.
+func (t *table) maybeEvicted(k hashed) bool {
+	if t.evicted == nil {
+		return false
+	}
+	word, bits := filterBits(k.hash)
+	return t.evicted[word]&bits == bits
 }
 
 // reserve makes room in the index for n more keys. With millions, that takes a tenth of a second.
 func (t *table) reserve(n int, pace func()) {
-	for t.used+n > len(t.tags)/4*3 {
+	for t.used+n > len(t.tags)/2 {
 		t.resetIndex(2 * len(t.tags))
 		for number := range uint32(t.used) {
 			if number%pageSlots == 0 {
@@ -118,13 +136,13 @@ func (t *table) reserve(n int, pace func()) {
 }
 
 // add makes a slot for a key that has none, from its saved spans.
-func (t *table) add(key []byte, spans []span) *slot {
+func (t *table) add(k hashed, spans []span) *slot {
 	t.reserve(1, func() {})
 	if t.used == len(t.pages)*pageSlots {
 		t.pages = append(t.pages, new([pageSlots]slot))
 	}
 	s := t.slot(uint32(t.used))
-	*s = slot{hash: maphash.Bytes(t.seed, key), check: t.check(key)}
+	*s = slot{hash: k.hash, check: t.check(k.key), sign: signOf(string(k.key))}
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
 		s.first, s.firstState, s.since, s.state = spans[0].from, spans[0].state, last.from, last.state
@@ -144,6 +162,7 @@ func (t *table) index(number uint32) {
 		i = (i + 1) & mask
 	}
 	t.tags[i], t.numbers[i] = tagOf(hash), number
+	t.signs.add(t.slot(number).sign)
 }
 
 // evict drops every slot. All spans must have been saved.

@@ -5,20 +5,15 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/store/codec"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // take applies one event. Everything that it read or followed has been taken before it.
 func (t *Trace) take(ctx context.Context, e *event) error {
-	if len(e.key) > recantpb.MaxKeyBytes {
-		return errMalformed
-	}
 	if e.kind&AfterCut != 0 {
 		t.progress.AfterCut++
 	}
 	kind := e.kind &^ AfterCut
-	s, err := t.slotOf(e.key)
+	s, err := t.slotOf(e.hashed)
 	if err != nil {
 		return err
 	}
@@ -77,7 +72,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 
 	if next.state != was || next.jumps {
 		if s == nil {
-			s = t.table.add(e.key, nil)
+			s = t.table.add(e.hashed, nil)
 		}
 		t.begin(s, &next)
 	}
@@ -105,29 +100,27 @@ func (t *Trace) begin(s *slot, next *unsaved) {
 
 // taintedRead returns the first of an event's declared reads that is tainted, or a zero version.
 func (t *Trace) taintedRead(ctx context.Context, e *event) ([]byte, hlc.Timestamp, error) {
-	r := codec.NewReader(e.reads)
-	for r.More() {
-		key, version := r.Bytes(), e.version-hlc.Timestamp(r.Uvarint())
-		if bad, err := t.isTainted(ctx, key, version); bad || err != nil {
-			return key, version, err
+	for _, r := range e.reads {
+		if bad, err := t.isTainted(ctx, r.hashed, r.version); bad || err != nil {
+			return r.key, r.version, err
 		}
 	}
-	return nil, 0, malformed(&r)
+	return nil, 0, nil
 }
 
-func (t *Trace) isTainted(ctx context.Context, key []byte, version hlc.Timestamp) (bool, error) {
-	s, err := t.slotOf(key)
+func (t *Trace) isTainted(ctx context.Context, k hashed, version hlc.Timestamp) (bool, error) {
+	s, err := t.slotOf(k)
 	if s == nil {
 		return false, err
 	}
-	if then, err := t.stateAt(s, key, version); !then.has(tainted) {
+	if then, err := t.stateAt(s, k.key, version); !then.has(tainted) {
 		return false, err
 	}
 	if version == s.head || version == s.first {
 		return true, nil
 	}
 	// Nothing checks a declared read when it is written, so it may name a version that never was.
-	ref := change.Ref{Key: string(key), Version: version}
+	ref := change.Ref{Key: string(k.key), Version: version}
 	exists, asked := t.exists[ref]
 	if !asked {
 		t.pacer.Pause()
@@ -140,16 +133,15 @@ func (t *Trace) isTainted(ctx context.Context, key []byte, version hlc.Timestamp
 }
 
 // slotOf returns the key's slot, or nil if the key certainly has no span.
-func (t *Trace) slotOf(key []byte) (*slot, error) {
-	s, maybeEvicted := t.table.find(key)
-	if !maybeEvicted {
+func (t *Trace) slotOf(k hashed) (*slot, error) {
+	if s := t.table.find(k); s != nil || !t.table.maybeEvicted(k) {
 		return s, nil
 	}
-	h, err := historyOf(t.rows, t.packs, string(key), t.saved.Through)
+	h, err := historyOf(t.rows, t.packs, string(k.key), t.saved.Through)
 	if err != nil {
 		return nil, err
 	}
-	return t.table.add(key, h.spans), nil
+	return t.table.add(k, h.spans), nil
 }
 
 // stateAt returns the state of a key's line at one of its versions.

@@ -8,8 +8,11 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"iter"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/change"
 	"github.com/harbor-mutual/recant/internal/cluster"
@@ -54,8 +57,7 @@ type Config struct {
 }
 
 const (
-	eventsPerStep = 64
-	bytesPerSave  = 2 << 20
+	bytesPerSave = 2 << 20
 	// maxUnsavedEvents bounds the sweeping that a crash can waste: a second or two.
 	maxUnsavedEvents = 4 << 20
 )
@@ -76,6 +78,7 @@ type Trace struct {
 	packs           []string // at least those that hold spans up to saved.Through
 	// table is nil while the trace is not in memory.
 	table     *table
+	step      step
 	histories map[string]*History // saved spans that were needed lately
 	exists    map[change.Ref]bool // the source's answers
 }
@@ -107,6 +110,7 @@ func (t *Trace) Keys() int {
 // Unload frees the trace's memory, and with it any progress that was not saved.
 func (t *Trace) Unload() {
 	t.table, t.histories, t.exists, t.progress = nil, nil, nil, t.saved
+	t.step = step{}
 	t.backlog.clear()
 }
 
@@ -134,7 +138,7 @@ func (t *Trace) load(ctx context.Context) error {
 			table.evict()
 		}
 		table.reserve(1, t.pace(ctx))
-		table.add([]byte(h.Key), h.spans)
+		table.add(table.hashed([]byte(h.Key)), h.spans)
 	}
 	t.table, t.histories, t.exists = table, map[string]*History{}, map[change.Ref]bool{}
 	return nil
@@ -173,22 +177,22 @@ func (t *Trace) Advance(ctx context.Context, upTo hlc.Timestamp, moved func()) e
 }
 
 func (t *Trace) sweep(ctx context.Context, m *merger, watermark hlc.Timestamp) error {
-	for room := make([]event, 0, eventsPerStep); m.peek().version <= watermark; {
+	events, err := m.open(watermark, t.table, t.pace(ctx))
+	if err != nil {
+		return err
+	}
+	t.unsavedEvents += events
+	for room := &t.step; m.more(); {
 		if err := t.pacer.Step(ctx); err != nil {
 			return err
 		}
-		events := room
-		for len(events) < eventsPerStep && m.peek().version <= watermark {
-			events = append(events, *m.peek())
-			if err := m.pop(); err != nil {
-				return err
-			}
+		if err := room.fill(m, t.table); err != nil {
+			return err
 		}
-		t.table.reserve(len(events), t.pace(ctx))
-		t.table.warm(events)
-		t.unsavedEvents += len(events)
-		for i := range events {
-			if err := t.take(ctx, &events[i]); err != nil {
+		t.table.reserve(len(room.events), t.pace(ctx))
+		t.table.warm(room.hashes)
+		for i := range room.events {
+			if err := t.take(ctx, &room.events[i]); err != nil {
 				return err
 			}
 		}
@@ -246,25 +250,34 @@ func (t *Trace) saveBacklog(ctx context.Context) error {
 	return t.rows.Save(ctx, []store.Row{directoryRow(pack)})
 }
 
+// saveRows encodes each part of the rows while the one before commits.
 func (t *Trace) saveRows(ctx context.Context, all iter.Seq[store.Row]) error {
+	var saving errgroup.Group
 	var rows []store.Row
 	size := 0
 	save := func() error {
 		t.pacer.Pause()
-		full := rows
-		rows, size = nil, 0
-		return t.rows.Save(ctx, full)
-	}
-	for row := range all {
-		if err := t.pacer.Step(ctx); err != nil {
+		if err := saving.Wait(); err != nil {
 			return err
 		}
+		full := rows
+		rows, size = nil, 0
+		saving.Go(func() error { return t.rows.Save(ctx, full) })
+		return nil
+	}
+	var err error
+	for row := range all {
 		rows = append(rows, row)
 		if size += len(row.Key) + len(row.Value); size >= bytesPerSave {
-			if err := save(); err != nil {
-				return err
-			}
+			err = save()
+		}
+		if err = cmp.Or(err, t.pacer.Step(ctx)); err != nil {
+			break
 		}
 	}
-	return save()
+	if err == nil {
+		err = save()
+	}
+	t.pacer.Pause()
+	return cmp.Or(saving.Wait(), err)
 }

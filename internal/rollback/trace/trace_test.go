@@ -247,8 +247,15 @@ func FuzzRows(f *testing.F) {
 
 // BenchmarkSweep has the drill's shape: a million records in 12 groups, 300,000 targets among the
 // first 3 million changes, their reverts, and a declared read on 30% of changes.
+// In the late case there are 10,000 targets, and 50 times as much history after them as among them.
 func BenchmarkSweep(b *testing.B) {
-	const records, changes = 1_000_000, 3_600_000
+	b.Run("drill", func(b *testing.B) { benchmarkSweep(b, 3_000_000, 3_000_000, 3_600_000) })
+	b.Run("late", func(b *testing.B) { benchmarkSweep(b, 100_000, 5_100_000, 5_120_000) })
+}
+
+func benchmarkSweep(b *testing.B, jobEnd, undoStart, changes int) {
+	const records = 1_000_000
+	end := hlc.Timestamp(changes + 1)
 	rng := rand.New(rand.NewPCG(1, 1))
 	w := newWorld(12, 8000, 0)
 	heads, good := make([]hlc.Timestamp, records), map[int]hlc.Timestamp{}
@@ -258,9 +265,9 @@ func BenchmarkSweep(b *testing.B) {
 		i := rng.IntN(records)
 		e := &entry{}
 		switch {
-		case n < 3_000_000 && n%10 == 0:
+		case n < jobEnd && n%10 == 0:
 			e.kind, good[i], toRevert = Target, heads[i], append(toRevert, i)
-		case n >= 3_000_000 && n%2 == 0:
+		case n >= undoStart && n%2 == 0:
 			i, toRevert = toRevert[0], toRevert[1:]
 			e.kind, e.Restores = Undo, good[i]
 		case n%20 < 3:
@@ -275,7 +282,7 @@ func BenchmarkSweep(b *testing.B) {
 	source := canned{world: w}
 	for g := range w.groups {
 		batches := map[hlc.Timestamp]Batch{}
-		for r := (store.Range{After: 1, UpTo: changes + 1}); r.After < r.UpTo; r.After = batches[r.After].Through {
+		for r := (store.Range{After: 1, UpTo: end}); r.After < r.UpTo; r.After = batches[r.After].Through {
 			batches[r.After], _ = w.Pull(b.Context(), cluster.GroupID(g), r)
 		}
 		source.batches = append(source.batches, batches)
@@ -283,11 +290,12 @@ func BenchmarkSweep(b *testing.B) {
 	config := w.config(plenty)
 	config.Source, w.groups = source, nil
 	for b.Loop() {
-		if err := open(b, config).Advance(b.Context(), changes+1, func() {}); err != nil {
+		w.rows.Clear()
+		if err := open(b, config).Advance(b.Context(), end, func() {}); err != nil {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(b.N)*changes/b.Elapsed().Seconds(), "changes/s")
+	b.ReportMetric(float64(b.N*changes)/b.Elapsed().Seconds(), "changes/s")
 }
 
 // Deliveries are loose or packed, and some are cut short and then repeated to a later moment.
@@ -338,6 +346,27 @@ func TestACopyHasTheSpansOfEveryKeyEverListed(t *testing.T) {
 				t.Fatalf("seed %d: as of %d, %d packs hold\n%v, want\n%v", seed, span.UpTo, len(packs), got, want)
 			}
 			filed = span.UpTo
+		}
+	}
+}
+
+// Each hop is in a group that the sieve has already been through, so each needs another sifting.
+func TestAChainOfAnyLengthInOneWindowIsFollowed(t *testing.T) {
+	for hops := range 3 * maxSiftings {
+		w := newWorld(3*maxSiftings, plenty, 0)
+		var last change.Ref
+		for hop := range hops + 1 {
+			e := &entry{Change: change.Change{Key: string(rune(2*len(w.groups) - 1 - hop)), Version: hlc.Timestamp(2 + 2*hop)}, kind: Target}
+			if hop > 0 {
+				e.kind, e.Reads = Overwrite, []change.Ref{last}
+			}
+			w.add(e)
+			w.add(&entry{Change: change.Change{Key: fmt.Sprint("other", hop), Version: e.Version + 1, Reads: []change.Ref{{Key: "rates", Version: 1}}}})
+			last = e.ref()
+		}
+		trace := open(t, w.config(plenty))
+		if err := saveThrough(t.Context(), trace, last.Version); err != nil || trace.Saved().Derived != uint64(hops) {
+			t.Errorf("after %d hops: %+v, %v", hops, trace.Saved(), err)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (w *world) Start(context.Context) (hlc.Timestamp, error) { return 1, w.faul
 
 func (w *world) Pull(_ context.Context, g cluster.GroupID, r store.Range) (Batch, error) {
 	entries := w.groups[g]
-	var events Encoder
+	events := NewEncoder()
 	for n, e := range entries[sort.Search(len(entries), func(i int) bool { return entries[i].Version > r.After }):] {
 		if e.Version > r.UpTo {
 			break
@@ -85,7 +85,7 @@ func (w *world) Pull(_ context.Context, g cluster.GroupID, r store.Range) (Batch
 			r.UpTo = e.Version
 		}
 	}
-	return Batch{events.Bytes(), r.UpTo}, w.fault()
+	return Batch{events.Finish(), r.UpTo}, w.fault()
 }
 
 func (w *world) Exists(_ context.Context, ref change.Ref) (bool, error) {

@@ -19,9 +19,9 @@ type Class uint8
 const (
 	// Query is a small page that a person is waiting for.
 	Query Class = iota
-	// Rollback is the part of an undo that every group does.
+	// Rollback is the part of an undo that decides and reverts keys.
 	Rollback
-	// Trace is the part that one node does for them all.
+	// Trace is the part that follows taint: one node's sweep, and the others' reading of history for it.
 	Trace
 	// Export is a large page of an audit or a scan.
 	Export

@@ -73,8 +73,9 @@ func (h *harness) check(d *badDay, id string) {
 	}
 }
 
-// crashRecords is enough for ten chunks in each group, so that a rollback can be caught half done.
-const crashRecords = 24_000
+// crashRecords is enough for ten commits in a row in each group, with four chunks in flight, so that a
+// rollback can be caught half done.
+const crashRecords = 96_000
 
 // halfDone returns a paused rollback that has decided some of its keys.
 func (h *harness) halfDone(d *badDay) (id string, status *recantpb.Rollback) {

@@ -32,7 +32,11 @@ func (s source) Start(ctx context.Context) (hlc.Timestamp, error) {
 }
 
 func (s source) Pull(ctx context.Context, g cluster.GroupID, r store.Range) (trace.Batch, error) {
-	resp, err := s.pull.Call(ctx, g, &pb.PullRequest{Pass: s.pass, Targets: s.targets, After: uint64(r.After), UpTo: uint64(r.UpTo)})
+	pull := s.pull
+	if _, leads := s.homes.Load(g); leads {
+		pull = s.pullElsewhere
+	}
+	resp, err := pull.Call(ctx, g, &pb.PullRequest{Pass: s.pass, Targets: s.targets, After: uint64(r.After), UpTo: uint64(r.UpTo)})
 	return trace.Batch{Events: resp.GetEvents(), Through: hlc.Timestamp(resp.GetThrough())}, err
 }
 
@@ -128,14 +132,14 @@ func (s *Rollbacks) handlePull(ctx context.Context, r *replica.Replica, req *pb.
 	if err := s.rt.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
-	job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
+	job := s.budget.Start(budget.Trace, req.GetPass().GetId())
 	defer job.Pause()
 	batchBytes := min(max(roundBytes/len(s.rt.Layout().Groups), minBatchBytes), maxBatchBytes)
-	feed := &feed{events: trace.NewEncoder(), pass: req.GetPass(), maxBytes: batchBytes}
+	set, cut, seen := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut()), 0
+	feed := &feed{events: trace.NewEncoder(), pass: req.GetPass(), maxBytes: batchBytes, decision: decide.Decision{Stamp: cut}}
 	var stop func()
 	feed.nextDecision, stop = iter.Pull2(decide.DecisionsAfter(r.Store(), req.GetPass(), span.After))
 	defer stop()
-	set, cut, seen := targetSet(req.GetTargets()), hlc.Timestamp(req.GetTargets().GetCut()), 0
 	for c, err := range r.Store().Skim(span) {
 		if seen++; err == nil && seen%changesPerStep == 1 {
 			err = job.Step(ctx)
@@ -192,13 +196,14 @@ type feed struct {
 	full bool
 
 	nextDecision func() (decide.Decision, error, bool)
-	decision     decide.Decision // not yet added; its stamp is zero before the first, and hlc.Max after the last
+	// decision is the next to add. It starts as an empty one at the cut, below which there is none to look for.
+	decision decide.Decision
 }
 
 // decisionsUpTo adds those at or below a time. No change has a decision's stamp.
 func (f *feed) decisionsUpTo(t hlc.Timestamp) error {
 	for f.decision.Stamp <= t && !f.full {
-		if f.decision.Stamp != 0 {
+		if f.decision.Keys != nil {
 			for kind, key := range f.decision.All() {
 				if kind != trace.Revertible || f.pass.GetDry() { // real reverts speak for themselves
 					f.events.Add(kind, &change.Change{Key: key, Version: f.decision.Stamp})

@@ -53,9 +53,9 @@ type Rollbacks struct {
 	decide  *route.Method[*pb.DecideRequest, *pb.Tally]
 	tally   *route.Method[*pb.TallyRequest, *pb.Tally]
 	suspend *route.Method[*recantpb.Suspension, *pb.Stamp]
-	// Any replica could serve pull, but leaders are spread evenly, while this node's own replicas
-	// would charge the decoding of all history to the one budget that the sweep needs.
-	pull *route.Method[*pb.PullRequest, *pb.PullResponse]
+	// Leaders serve pull, since they are spread evenly. But the node that sweeps has the most to do,
+	// so for its own groups it asks a follower.
+	pull, pullElsewhere *route.Method[*pb.PullRequest, *pb.PullResponse]
 	// Calls that read history on any replica.
 	firstTarget *route.Method[*pb.Targets, *pb.Stamp]
 	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
@@ -86,6 +86,7 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.
 	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
 	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
 	s.pull = route.Register(rt, "rollback.pull", route.Leader, s.handlePull)
+	s.pullElsewhere = route.Register(rt, "rollback.pullElsewhere", route.OtherReplica, s.handlePull)
 	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
 	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand)
 	s.registerResolving()

@@ -26,6 +26,9 @@ const (
 	// Writes says that a lost reply leaves the outcome unknown. The call is repeated all the same.
 	Writes
 	once
+	remote
+	// OtherReplica runs it on another node if it can, to spare this one. It never runs twice at once.
+	OtherReplica = AnyReplica | remote
 	// Once is Writes for a call that must not be repeated after an unknown outcome.
 	Once = Writes | once
 )

@@ -96,7 +96,7 @@ func (rt *Router) candidates(layout *cluster.Layout, g cluster.GroupID, mode Mod
 			return 0
 		case slices.Contains(joining, id), layout.Node(id).Dead, rt.slow.has(id):
 			return 3
-		case mode&AnyReplica != 0 && id == rt.host.Self && local != nil && local.Following():
+		case mode&OtherReplica == AnyReplica && id == rt.host.Self && local != nil && local.Following():
 			return 0
 		case mode&AnyReplica != 0 && (id == leader || id == rt.host.Self):
 			return 2

@@ -21,17 +21,14 @@ type stream struct {
 	// window is the part of the batch that is being merged, and rest is what comes after.
 	window digested
 	rest   batch
-	next   hlc.Timestamp // the version of the window's first event, or hlc.Max if it is empty
+	// passed are the window's events that passed the sieve and are not yet merged. They lie in room.
+	passed, room digests
+	next         hlc.Timestamp // the version of the first of them, or hlc.Max
 }
 
-// sift drops the window's events up to one that passes.
-func (s *stream) sift(sieve *sieve) {
-	d := s.window.events
-	for len(d) > 0 && !sieve.passes(d.key()) {
-		d = d[digestBytes:]
-	}
-	if s.window.events, s.next = d, hlc.Max; len(d) > 0 {
-		s.next = d.version()
+func (s *stream) setNext() {
+	if s.next = hlc.Max; len(s.passed) > 0 {
+		s.next = s.passed.version()
 	}
 }
 
@@ -109,7 +106,9 @@ func (m *merger) open(watermark hlc.Timestamp, t *table, pace func()) (events in
 	m.sieve.prepare(t, m.heap, pace)
 	for _, s := range m.heap {
 		pace()
-		s.sift(&m.sieve)
+		s.room = m.sieve.sift(s.room, s.window.events)
+		s.passed = s.room
+		s.setNext()
 	}
 	for i := len(m.heap)/2 - 1; i >= 0; i-- {
 		m.sink(i)
@@ -122,9 +121,9 @@ func (m *merger) more() bool { return m.heap[0].next != hlc.Max }
 // pop returns the next event's version, and bytes that begin with its body.
 func (m *merger) pop() (version hlc.Timestamp, body []byte) {
 	s := m.heap[0]
-	version, body = s.next, s.rest.bodies[min(int(s.window.events.other()), len(s.rest.bodies)):]
-	s.window.events = s.window.events[digestBytes:]
-	s.sift(&m.sieve)
+	version, body = s.next, s.rest.bodies[min(int(s.passed.other()), len(s.rest.bodies)):]
+	s.passed = s.passed[digestBytes:]
+	s.setNext()
 	m.sink(0)
 	return version, body
 }

@@ -47,9 +47,10 @@ func (f signSet) place(s sign) (word *uint64, bits uint64) {
 	return &f[int(s)&(len(f)-1)], 1<<(s>>26) | 1<<(s>>20&63)
 }
 
-func (f signSet) has(s sign) bool {
+// lacks returns zero if the set has s.
+func (f signSet) lacks(s sign) uint64 {
 	word, bits := f.place(s)
-	return *word&bits == bits
+	return bits &^ *word
 }
 
 func (f signSet) add(s sign) {
@@ -71,7 +72,25 @@ const (
 	maxSiftings = 8
 )
 
-func (s *sieve) passes(key sign) bool { return s.passesAll || s.suspects.has(key) || s.known.has(key) }
+func (s *sieve) passes(key sign) bool { return min(s.suspects.lacks(key), s.known.lacks(key)) == 0 }
+
+// sift returns the events that pass, in room if they fit. It has no branch to mispredict, so its cache misses overlap.
+func (s *sieve) sift(room, events digests) digests {
+	room = append(room[:0], events...)
+	if s.passesAll {
+		return room
+	}
+	end := 0
+	for ; len(events) > 0; events = events[digestBytes:] {
+		*(*[digestBytes]byte)(room[end:]) = [digestBytes]byte(events)
+		kept := 0
+		if s.passes(events.key()) {
+			kept = digestBytes
+		}
+		end += kept
+	}
+	return room[:end]
+}
 
 // prepare makes the sieve pass every key that reads one which it passes, among the streams' windows.
 func (s *sieve) prepare(t *table, streams []*stream, pace func()) {
@@ -86,7 +105,7 @@ func (s *sieve) prepare(t *table, streams []*stream, pace func()) {
 		for _, stream := range streams {
 			pace()
 			for d := stream.window.reads; len(d) > 0; d = d[digestBytes:] {
-				if s.passes(sign(d.other())) && !s.suspects.has(d.key()) {
+				if s.passes(sign(d.other())) && s.suspects.lacks(d.key()) != 0 {
 					s.suspects.add(d.key())
 					grew = true
 				}

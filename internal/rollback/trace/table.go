@@ -55,7 +55,7 @@ func newTable() *table {
 }
 
 func (t *table) resetIndex(size int) {
-	t.tags, t.numbers, t.signs = make([]uint8, size), make([]uint32, size), make(signSet, size/8)
+	t.tags, t.numbers, t.signs = make([]uint8, size), make([]uint32, size), make(signSet, size/16)
 }
 
 func (t *table) slot(number uint32) *slot { return &t.pages[number/pageSlots][number%pageSlots] }

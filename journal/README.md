@@ -22,6 +22,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [storage-large](storage-large.md) | Data larger than memory, and restarts |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
+| [more-groups](more-groups.md) | Dividing groups in a restore, and not while they serve |
 | **Audit and undo** | |
 | [audit-pages](audit-pages.md) | The cost of an exported row, and fetching pages ahead |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory, and the change feed |

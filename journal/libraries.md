@@ -34,3 +34,4 @@ Conditional writes are not needed: a piece is named by its hash, and a manifest 
 ## Raft and Pebble
 
 A second reading of our own code for snapshots that carry no data, applying ahead, log trimming, ingestion and the paced file system found nothing new. It only sampled their source.
+It missed that Pebble's `Open` and `Close` wait for a running compaction, and that `Open` starts one if it is due; [a restore showed it](more-groups.md#what-measuring-found).

@@ -100,7 +100,6 @@ second while its shard was down. It now asks 24.
 
 ## Not done
 
-- **Splitting groups.** It is the real cure for the fixed number of groups. Children could share the parent's sealed segments, but
-  hash chains, checkpoints, backups and rollback cursors are all by group.
+- **Splitting groups.** [A restore divides them](more-groups.md), but nothing does while they serve.
 - **Voting before the history has arrived.** A learner copies everything first, so a group with a year of history runs one replica short for as long as that takes.
 - **Founding a new control group** after it has lost its majority for good.

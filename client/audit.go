@@ -14,7 +14,7 @@ import (
 
 const (
 	// pagesInFlight of a long audit keep several nodes, the network and the caller busy at once.
-	pagesInFlight = 4
+	pagesInFlight = 8
 	// lookEvery pages, an audit that was not told where its next pages begin asks again.
 	lookEvery = 16
 )
@@ -49,13 +49,24 @@ type pageFetch struct {
 	done chan struct{} // nil until the request is sent
 	page *recantpb.AuditResponse
 	err  error
+	// followed says that the parts after this one are known.
+	followed bool
+}
+
+func (f *pageFetch) succeeded() bool {
+	select {
+	case <-f.done:
+		return f.err == nil
+	default:
+		return false
+	}
 }
 
 // following returns the parts that take the place of one whose page has come.
 func (f *pageFetch) following() (parts []*pageFetch) {
 	got := uint32(len(f.page.Changes))
 	switch {
-	case f.page.Cursor == "" || f.rows > 0 && got == f.rows:
+	case f.followed || f.page.Cursor == "" || f.rows > 0 && got == f.rows:
 		return nil
 	case f.rows > 0:
 		return []*pageFetch{{cursor: f.page.Cursor, rows: f.rows - got}}
@@ -67,7 +78,7 @@ func (f *pageFetch) following() (parts []*pageFetch) {
 	return append(parts, &pageFetch{cursor: cursor})
 }
 
-// AuditPages is Audit, a page at a time. From the second page on, it fetches up to four at once.
+// AuditPages is Audit, a page at a time. From the second page on, it fetches up to eight at once.
 func (c *Client) AuditPages(ctx context.Context, q *recantpb.AuditRequest) iter.Seq2[*recantpb.AuditResponse, error] {
 	return func(yield func(*recantpb.AuditResponse, error) bool) {
 		var fetching sync.WaitGroup
@@ -99,8 +110,12 @@ func (c *Client) AuditPages(ctx context.Context, q *recantpb.AuditRequest) iter.
 				yield(nil, f.err)
 				return
 			}
-			if len(f.page.Ahead) > 0 {
-				lookAt = 0
+			// The last part names the next ones. Waiting for its turn would let the others run out.
+			if last := parts[len(parts)-1]; last.succeeded() && !last.followed {
+				if len(last.page.Ahead) > 0 {
+					lookAt = 0
+				}
+				parts, last.followed = append(parts, last.following()...), true
 			}
 			if parts = slices.Concat(f.following(), parts[1:]); sent > 1 {
 				send()

@@ -24,7 +24,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [backup](backup.md) | Making rows and history agree at one cut |
 | [more-groups](more-groups.md) | Dividing groups in a restore, and not while they serve |
 | **Audit and undo** | |
-| [audit-pages](audit-pages.md) | The cost of an exported row, and fetching pages ahead |
+| [audit-pages](audit-pages.md) | The cost of an exported row, the rounds for a page, and fetching pages ahead |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [tracing](tracing.md) | Finding what was built on a bad value |

@@ -41,3 +41,40 @@ second on six of its own, so the gain is less certain than it looks. Twenty minu
 work on the store and the budget in between, it gave 139,000 to 202,000. A signed export still goes page by page, since each cursor carries the digest so far.
 
 The goal of 3 million rows in 10 s is a gigabyte a second through one client, and was not reached.
+
+## Rounds, on many nodes
+
+On 64 machines the drill's export, which asks for one page after another, made 4,011 rows a second: 250 ms a page. We had put that down to
+waiting twice for the slowest node. That was wrong. Counting rounds in the simulator, where work takes no time, showed 14 for a page. The merge
+gave each group a quarter more than its share, about a quarter of the groups ran dry by chance, and it refilled each **alone**, as it met it. Scans and
+first pages did the same.
+
+The rows in hand show where the page ends at the latest, so a round now asks all the groups that are short of that place. That leaves two
+or three rounds. For an export we wanted one:
+
+| Option | Verdict |
+| --- | --- |
+| A node reads the next pages ahead and keeps them | Only reasoned about. The client must come back to it, and on three nodes the export would then have one node's floor in place of three |
+| The cursor carries a guess at the density | Only reasoned about. Jobs write in bursts, so a guess either reads values that are thrown away or needs a second round |
+| The cursor carries the versions at which the next sixteen pages end | Built. No group can then find too many, so it sends its rows with its matches |
+| The drill uses the client's look ahead | Not done. It would help no caller that pages by hand, and would make the drill easier |
+
+| Rounds for a page, with 12 nodes and 64 groups | Before | After |
+| --- | --- | --- |
+| An export's, of 250 rows | 14.1 | 1.5 |
+| A person's, of 100 rows | 12.8 | 2.8 |
+| A scan's, of 250 records | 13.0 | 2.1 |
+
+```sh
+go test ./internal/sim -run FewRounds -v
+```
+
+The ends are only hints: a page that comes up short, as when the limit has changed, falls back on the merge. The look that finds them reads
+those matches twice, so a group gives up where fewer than one change in sixteen matches. That replaced a limit of one second, which under
+a tight budget would have thrown every look away. A first page makes no look.
+
+The client also let its pages in flight run out before each look. It now keeps eight, and follows the look as soon as it has come. That was not measured alone.
+
+A row's CPU hardly moved, and the profile is flat. Of 27 µs on busy cores, decompressing the whole value took 3.4, reading its block 2.1, its links 1.8,
+copying it out 1.4, finding it twice 2.6, encoding 1.1, the socket 3.5, the client's decoding 2.8 and the collector 2. On six cores, 3 million
+rows in 10 s allows 20. Sending values still compressed would save perhaps a third, but changes the API, and was not built.

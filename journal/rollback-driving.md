@@ -100,3 +100,13 @@ rollback that somebody had since resumed. The change now carries the call's numb
 The crash tests first caught a rollback half done by resuming it for 5 ms at a time. A pause throws
 away the chunks in hand, so under the race detector no chunk ever committed and the set-up never
 ended. The time allowed now doubles. The crashes and the checks did not change.
+
+## Chunks in flight
+
+A group proposed a chunk only once the last had committed. Three million targets in 12 groups are 1,250 chunks in a row, and 16 ms for each is the 20 s that the
+undo took, on cores that were half idle. Nothing needed the wait: the writer sees its own proposals, and a chunk that follows a lost one finds the wrong cursor. Four
+are now in flight. With the [sieve](tracing.md#the-repeated-undo), the standard drill's first undo had decided its keys after 2.5 s, against 3.8 and 4.5.
+Other numbers than four were not tried.
+
+The crash tests' 24,000 records were ten commits in a row for each group, so that a pause could catch a rollback half done. One run then found all
+the keys decided before its pause. They now have 96,000, which is ten again, and the same checks.

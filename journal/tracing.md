@@ -149,3 +149,55 @@ steps would share the budget with a rollback that somebody is waiting for. That 
 We first took "after the oldest target" to mean only a target on the line. That left a conflict
 `resolved` when other rollbacks had removed its targets and somebody had edited it since. The API's
 independent model read it more literally, and the `trailing` bit now follows that reading.
+
+## The repeated undo
+
+The drill's last undo was its first gate to fail. A profile of five undos, on half the standard sizes, gave this for all three nodes. Applying the reverts comes on top.
+
+| | CPU s |
+| --- | --- |
+| Deciding 683,000 keys: 1.4 judging, 1.4 under the lock, 1.2 finding targets | 4.0 |
+| Pulling about 4.4 million events | 1.9 |
+| Sweeping them | 1.6 |
+| Saving spans; filing dockets; listing | 0.5; 0.6; 0.4 |
+
+That is 8% of the servers' CPU, and too little to explain the time. So we timed the budget on the driver's node, on a quiet machine at 85,000 changes a
+second. A node of two cores runs one background slice at a time, and a slice keeps its slot while it gives way to other threads. **That slot was held for 85 to 95% of
+each undo**, for half as much work. The node's deciding, its groups' pulls and the sweep all queued for it.
+
+### Less for the one node to do
+
+| Design | Result |
+| --- | --- |
+| Hash each key once, and load the slots of all its reads ahead | Nothing that showed through the noise: merging, decoding, hashing and taking were a quarter each. Kept, as the sieve's events need it |
+| Groups drop edits that declare no read, on keys with no target | Only reasoned about. Such an edit changes no state, and they are 60% of the drill. But the sweep could then not tell which versions exist, and each group would keep a filter for each rollback |
+| The driver sends the groups its keys, and they filter | Only reasoned about. A key that is tainted in the middle of a batch makes all the batches wrong, so a chain costs a round for each hop |
+| Rollbacks that follow share one feed | Not built. Following stops while a rollback decides, and is capped at a twentieth of the time |
+| **A sieve**: groups add a 32-bit hash of each key and read. For each window, the driver adds to its keys any that reads one of them, until none is added, and merges only those keys' events | Built. It ignores versions, so it lets too much through and never too little. The groups keep nothing, and a window with a long chain is merged whole |
+
+| `BenchmarkSweep`, million changes a second, on busy cores | Before | The sieve | ...with no branch in it |
+| --- | --- | --- | --- |
+| The drill's shape | 3.3 | 4.6; 5.8 | 6.9 |
+| 10,000 targets under 50 times their history | 6.4 | 34; 35 | 28 |
+
+The first two columns' first figures ran one after the other, and the last two side by side. The branchless one stayed, as a real drill's profile had
+40% of the sweep in the first one's filter, where caches are cold after each slice.
+
+Three more changes went in. Each pull had decoded up to 256 KB of decisions, whether or not its batch reached them, and even below the cut, where there are none. The driver's
+own groups now serve their events from a follower, and all pulls run in the trace's class, whose floor the other nodes had left unused. A save encodes its next part while the last commits.
+
+### On the drill
+
+Single runs of `standard` at 85,000 a second on a quiet host, in the order shown, with the timing built in. The second column has the sieve and
+[four chunks in flight](rollback-driving.md#chunks-in-flight), but pulls were still on the leaders.
+
+| | Before | After | Before | After, with a second slot for the sweep |
+| --- | --- | --- | --- | --- |
+| First undo, s: until `complete`; with its list | 5.5; 7.1 | 3.4; 4.3 | 4.8; 6.2 | 3.4 |
+| Third | 11.6; 13.7 | 7.6; 8.7 | 7.8; 9.0 | 4.7 |
+| Fifth | | | | 10.5 |
+| The driver's trace in the third, s of slices | 3.1 | 2.0 | 2.3 | 1.6 |
+| Staff p99, ms | 32.6 | 21.5 | 24.7 | |
+
+The first run was on cold memory. The last ran out of time before its report, so what the second slot costs the staff is not known, and it was left out.
+It also shows the trap in this gate: quicker undos need five to fill a quarter of the run, and the fifth traces four times the first's history.

@@ -104,11 +104,12 @@ func (l *lines) take(key string, left []*update) []*update {
 func (c *Client) serveLine(key string) {
 	for line := c.lines.take(key, nil); len(line) > 0; line = c.lines.take(key, line) {
 		record, err := c.getOne(c.ctx, purpose{forUpdate: true}, key)
-		if raced(err) { // It shared a request, which cannot wait for one key's turn.
+		contended := raced(err)
+		if contended { // It shared a request, which cannot wait for one key's turn.
 			record, err = c.getOne(c.ctx, purpose{forUpdate: true, alone: true}, key)
 		}
 		if err == nil {
-			line = c.serveRound(record, line)
+			line = c.serveRound(record, contended, line)
 		} else {
 			for ; len(line) > 0; line = line[1:] {
 				line[0].result <- Result{Err: err}
@@ -126,7 +127,7 @@ type purpose struct {
 
 // serveRound has updates change a record in turn, until their writes fill a request, and saves
 // them. It returns the updates that did not fit.
-func (c *Client) serveRound(record *recantpb.Record, line []*update) (rest []*update) {
+func (c *Client) serveRound(record *recantpb.Record, contended bool, line []*update) (rest []*update) {
 	var chain []Write
 	// Update i was given the result of the chain's first builtOn[i] writes.
 	builtOn := []int{0}
@@ -136,7 +137,7 @@ func (c *Client) serveRound(record *recantpb.Record, line []*update) (rest []*up
 		}
 		builtOn = append(builtOn, len(chain))
 	}
-	served, results := line[:len(builtOn)-1], c.writeChain(record, chain)
+	served, results := line[:len(builtOn)-1], c.writeChain(record, contended, chain)
 	var unproven []*update
 	for i, u := range served {
 		switch n := builtOn[i]; {
@@ -183,12 +184,12 @@ func (u *update) ask(ctx context.Context, value []byte) *Write {
 
 // writeChain applies writes to one key, the first only to the record given and each other only to
 // the one before it.
-func (c *Client) writeChain(base *recantpb.Record, chain []Write) []Result {
+func (c *Client) writeChain(base *recantpb.Record, contended bool, chain []Write) []Result {
 	b, wave := c.newBatch(interactive, chain, ""), make([]int, len(chain))
 	for i := range wave {
 		wave[i] = i
 	}
-	if b.chained = true; len(chain) > 0 {
+	if b.chained, b.alone = true, contended; len(chain) > 0 {
 		b.items[0].message.IfVersion, b.items[0].message.Turn = base.Version, base.Turn
 	}
 	b.applyWave(c.ctx, wave)

@@ -120,6 +120,8 @@ type batch struct {
 	held []int
 	// chained says that each item is built on the one before it.
 	chained bool
+	// alone says that other clients wait for it, so it must not be held back to share a request.
+	alone bool
 }
 
 func (c *Client) newBatch(which lane, writes []Write, actor string) batch {
@@ -205,7 +207,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 		}
 		p := split.add(i, it.message.Key)
 		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
-		p.bytes += it.bytes
+		p.bytes, p.alone = p.bytes+it.bytes, b.alone
 	}
 	again = todo[:0]
 	exchange(ctx, b.lane, split.parts, func(a answer) {

@@ -243,6 +243,39 @@ func TestACrowdedNodeGetsFewerRequestsAndADistantOneDoesNot(t *testing.T) {
 	}
 }
 
+// Only writes wait for a disk, so they can take far longer than reads and refusals on a node with no queue.
+func TestSlowDisksAreNotTakenForCrowding(t *testing.T) {
+	const read, write = time.Millisecond, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := startFake(t)
+		c, key := dial(t, f.config()), keyOn(0)
+		f.delay = func(req *recantpb.StreamRequest) time.Duration {
+			if req.GetGet() != nil || req.GetWrite().Writes[0].IfVersion != 0 {
+				return read
+			}
+			return write
+		}
+		version := mustPut(t, c, key, "1")
+		if _, err := c.Put(t.Context(), client.Write{Key: key, Value: []byte("2"), IfVersion: version + 1}); err == nil {
+			t.Fatal("the write that was to be refused at once was applied")
+		}
+		if _, err := c.Get(t.Context(), key); err != nil {
+			t.Fatal(err)
+		}
+		var writers sync.WaitGroup
+		for range 40 {
+			writers.Go(func() {
+				start := time.Now()
+				if _, err := c.Put(t.Context(), client.Write{Key: key, Value: []byte("2"), Overwrite: true}); err != nil || time.Since(start) > write {
+					t.Errorf("a write took %v: %v", time.Since(start), err)
+				}
+			})
+			time.Sleep(write / 3)
+		}
+		writers.Wait()
+	})
+}
+
 func TestSlowRepliesDoNotHoldUpLaterCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFake(t)

@@ -266,24 +266,24 @@ func (s *stream) receive(wire recantpb.Recant_StreamClient) {
 		if reply.RoutesEpoch != l.node.epoch.Load() {
 			c.askForRoutes(l.node)
 		}
-		parts := s.finish(reply.Id)
+		parts := s.finish(reply)
 		l.owed.Add(-int64(len(parts)))
 		deliver(parts, reply)
 	}
 }
 
 // finish takes a request off the pending list.
-func (s *stream) finish(id uint64) []*part {
+func (s *stream) finish(reply *recantpb.StreamResponse) []*part {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	req, ok := s.pending[id]
+	req, ok := s.pending[reply.Id]
 	if !ok {
 		return nil
 	}
-	delete(s.pending, id)
+	delete(s.pending, reply.Id)
 	req.from.inFlight--
 	if s.followsCrowding(req.from) {
-		s.crowding.note(time.Since(req.sent))
+		s.crowding.note(reply, time.Since(req.sent))
 	}
 	if len(req.from.parts) > 0 {
 		wait.Nudge(s.wake)

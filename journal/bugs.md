@@ -68,3 +68,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A restarted node could take a group back while it still had seconds of log to replay, in that group or another, and the group's writes waited. `replica.TestANodeAsksForNoGroupWhileItReplaysAny`.
 - Nodes that were very short of CPU never connected: each TLS handshake was given up after a second and begun again, which kept them short. `peer.TestAStarvedNodeDoesNotGiveUpItsDial`.
 - A node that started with a compaction due took 14 to 19 s to serve, on 600,000 records: Pebble's `Open` waits for it, and ours rest for four fifths of their time. None now starts until `Open` has returned. `kv.TestOpenLeavesADueCompactionForLater`.
+- The Go client took a node with slow disks for a crowded one, as it compared writes with its quickest read or refusal. It then sent one write at a time, and a 30 ms write took 50 ms. `client.TestSlowDisksAreNotTakenForCrowding`.

@@ -62,7 +62,7 @@ A round that fails keeps its logs.`,
 }
 
 // options returns a round's options. Of every five seeds, two have five nodes, and one has six that come
-// and go. Of the others, a third have small disks.
+// and go. Of the others, a third have small disks. A quarter of all have small caches.
 func (l *longForm) options(seed uint64, slot int) suite.Options {
 	shape := [][2]int{{5, 5}, {3, 3}, {3, 3}, {5, 3}, {3, 3}}[seed%5]
 	moving := len(l.only) == 0 && seed%5 == 4 || suite.ChangesMembers(l.only)
@@ -72,13 +72,18 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 	return suite.Options{
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: l.perRound, Only: l.only,
-		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving, Moving: moving,
+		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving, SmallCaches: seed%4 == 1, Moving: moving,
 	}
 }
 
 func (l *longForm) run(ctx context.Context) (err error) {
 	if l.faults < 1 || l.perRound < 1 || l.parallel < 1 {
 		return errors.New("--faults, --per-round and --parallel must be at least 1")
+	}
+	for _, program := range []string{"unshare", "ip", "nft"} {
+		if _, err := exec.LookPath(program); l.privileged && err != nil {
+			return fmt.Errorf("--privileged needs %s: %w", program, err)
+		}
 	}
 	if l.dir == "" {
 		if l.dir, err = os.MkdirTemp("", "recant-faults-"); err != nil {

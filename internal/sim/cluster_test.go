@@ -37,6 +37,8 @@ type shape struct {
 	segmentBytes, logFileBytes int64
 	// directUpTo is 1 to have reads go through relays, as in a large cluster.
 	directUpTo int
+	// memoryBytes is 1 to have stores read as they do once they have outgrown the memory.
+	memoryBytes uint64
 }
 
 // oneGroup is a cluster in which every node is a replica of the same group.

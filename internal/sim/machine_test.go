@@ -65,7 +65,7 @@ func (m *machine) start() {
 		Wall:         func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 		CPUTime:      func() time.Duration { return 0 }, // a real figure would vary a status's length, and so the heap, between replays
 		Log:          slog.New(slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime})),
-		Store:        store.Options{CacheBytes: 1 << 20, BlockBytes: w.blockBytes, SegmentBytes: w.segmentBytes, OpenSegments: 8},
+		Store:        store.Options{CacheBytes: 1 << 20, MemoryBytes: w.memoryBytes, BlockBytes: w.blockBytes, SegmentBytes: w.segmentBytes, OpenSegments: 8},
 		LogFileBytes: w.logFileBytes, RetainBytes: w.retainBytes, DirectUpTo: w.directUpTo,
 	}
 	options.FS, options.MarkFS = m.disk.Mount()

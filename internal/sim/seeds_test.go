@@ -44,7 +44,8 @@ func randomShape(rng *rand.Rand, seed uint64) shape {
 		syncTime:   pick(rng, 500*time.Microsecond, 4*time.Millisecond, 20*time.Millisecond),
 		blockBytes: pick(rng, 256, 1024), segmentBytes: pick[int64](rng, 2<<10, 16<<10),
 		logFileBytes: pick[int64](rng, 4<<10, 16<<10, 64<<10), retainBytes: pick(rng, 8<<10, 64<<10, 1<<20),
-		directUpTo: int(seed % 4 / 3), // not drawn, so that a seed keeps its other choices
+		directUpTo:  int(seed % 4 / 3), // not drawn, so that a seed keeps its other choices
+		memoryBytes: seed % 3 / 2,
 	}
 }
 

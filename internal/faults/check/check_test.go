@@ -155,6 +155,12 @@ func serviceSpoilers() []spoiler {
 	return []spoiler{
 		{"recovers", "a ledger that cannot be read", func(s *scene) { s.Ledger, s.Unsettled = nil, "no leader" }},
 		{"minority-refuses", "a cut-off node's acknowledgement", func(s *scene) { s.window(history.Minority, "n1") }},
+		{"minority-refuses", "a cut-off node that confirms a declined value", func(s *scene) {
+			began := s.now().At
+			s.update(s.zEdit.Value, true)
+			s.window(history.Minority, "n1")
+			s.Windows[len(s.Windows)-1].From = began
+		}},
 		{"true-time", "a version 500 ms ahead", func(s *scene) {
 			c := s.put("late", "ann", nil)
 			s.restamp(c, c.Version+uint64(500*time.Millisecond))

@@ -22,14 +22,16 @@ func (c *checker) recovers() {
 	}
 }
 
-// minorityRefuses: a node that is cut off from the majority acknowledges no new write, and answers
-// no read of the present.
+// minorityRefuses: a node that is cut off from the majority acknowledges no new write, answers
+// no read of the present, and confirms no value that it offered for an update.
 func (c *checker) minorityRefuses() {
 	for _, w := range c.windows(history.Minority) {
 		inside := func(call *history.Call) bool { return w.Holds(call) && slices.Contains(w.Nodes, call.Node) }
 		for _, write := range c.Writes {
 			if a := write.Attempts[0]; inside(a.Call) && !c.holds(a.Err != nil) {
 				c.failf("during %s, %s was acknowledged (%v)", w.Label, write.Request.Reason, a.Call)
+			} else if inside(a.Call) && write.Update != nil && !c.holds(!write.Update.Declined) {
+				c.failf("during %s, the value given to %s was confirmed (%v)", w.Label, write.Request.Reason, a.Call)
 			}
 		}
 		for _, g := range c.Gets {

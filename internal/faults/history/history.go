@@ -84,7 +84,7 @@ type Write struct {
 	Attempts []Attempt
 	// Follows is the write to the same key just before it in a batch of the Go client.
 	Follows *Write
-	// Update is set for a put by the Go client's Update, whose condition is a value and not a version.
+	// Update is set for a put by the Go client's Update, or in a turn by gRPC, whose condition is a value and not a version.
 	Update *Update
 }
 

@@ -42,6 +42,9 @@ func newRig(ctx context.Context, o Options) (r *rig, err error) {
 	if o.Moving {
 		options.Zones = zones
 	}
+	if o.SmallCaches {
+		options.NodeArgs = []string{"--cache=4MiB"}
+	}
 	if r.Cluster, err = local.Up(ctx, options); err != nil {
 		return r, err
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	Privileged bool
 	// SmallDisks puts the data on file systems in memory that can be filled. It needs Privileged.
 	SmallDisks bool
+	// SmallCaches leaves the nodes so little memory that most heads and values come from their files.
+	SmallCaches bool
 	// Moving makes the main faults changes of membership, in a cluster of three zones. Its links cannot be cut.
 	Moving bool
 }

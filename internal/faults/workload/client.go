@@ -21,13 +21,16 @@ import (
 var errDeclined = pb.Errorf(pb.Code_CODE_VERSION_MISMATCH, "the update's function declined")
 
 // updateTogether has several callers update a key at once, so that their writes travel as one chain. Two more
-// take turns with them from another client, and plain writes come in between, so that chains break.
+// take turns with them from another client, and one by gRPC alone. Plain writes come in between, so that chains break.
 func (c *caller) updateTogether(ctx context.Context, key string) {
 	var callers sync.WaitGroup
 	for range 1 + c.IntN(5) {
 		other := c.newCaller(c.doors.Load().byClient)
 		callers.Go(func() { other.update(ctx, key) })
 	}
+	direct := c.newCaller(pick(c, c.doors.Load().byNode))
+	direct.next.hasty = c.chance(30)
+	c.loose.Go(func() { direct.takeTurn(ctx, key) })
 	for range 2 {
 		rival := c.newCaller(c.doors.Load().byRival)
 		callers.Go(func() { rival.update(ctx, key) })

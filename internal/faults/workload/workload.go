@@ -144,6 +144,8 @@ type run struct {
 	acked, highest atomic.Uint64
 	story          atomic.Int64
 	probeKeys      []string
+	// loose has the calls that their callers do not wait for.
+	loose sync.WaitGroup
 
 	mu sync.Mutex
 	h  *history.History
@@ -198,6 +200,7 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	windows := cfg.Faults(ctx)
 	stop()
 	callers.Wait()
+	r.loose.Wait()
 
 	r.h.Windows = windows
 	if err := errors.Join(unreachable, r.newCaller(r.doors.Load().byNode[0]).settle(ctx, &following)); err != nil {

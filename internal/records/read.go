@@ -148,11 +148,15 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	asOf := hlc.Timestamp(req.AsOf)
 	var scratch *Scratch // not for a read of the past, whose slower attempt may outlast the call
 	var err error
+	prefetched := 0
 	switch {
 	case asOf != 0:
 		err = s.router.Reach(ctx, r, asOf)
 	case req.DeclinedTurn != 0:
 		err = s.decline(ctx, r, req.Keys[0], turn(req.DeclinedTurn))
+	case len(req.Keys) > 1 && !s.takesTurns(req): // people wait for the disk and the majority at once
+		prefetched = min(len(req.Keys), store.PrefetchBatch)
+		_, err = r.ConfirmDuring(ctx, func() { r.Store().Prefetch(req.Keys[:prefetched]) })
 	default:
 		_, err = r.Confirm(ctx)
 	}
@@ -165,7 +169,7 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	resp := &recantpb.GetResponse{}
 	return resp, s.paced(ctx, req, func() (err error) {
 		resp.Records, err = s.readKeys(req, int(req.MaxBytes), func(i int) (store.Record, error) {
-			if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
+			if rest := req.Keys[i:]; i >= prefetched && i%store.PrefetchBatch == 0 && len(rest) > 1 {
 				s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
 			}
 			return r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
@@ -177,9 +181,11 @@ func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wi
 	})
 }
 
+func (s *Records) takesTurns(req *wire.Reads) bool { return req.Bulk || s.appetites.greedy(req.Caller) }
+
 // paced runs a read at once if it is a person's, and otherwise when the budget allows.
 func (s *Records) paced(ctx context.Context, req *wire.Reads, read func() error) error {
-	if req.Bulk || s.appetites.greedy(req.Caller) {
+	if s.takesTurns(req) {
 		return s.budget.Bulk(budget.InLane(ctx, budget.Lane{Caller: req.Caller, Reads: true}), read)
 	}
 	return read()

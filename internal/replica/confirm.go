@@ -33,6 +33,11 @@ func (p *probes) diskFull(node cluster.NodeID) bool {
 // Confirm checks with a majority that this replica leads its group. After it, the store covers every
 // write that was acknowledged, or shown by any replica, before the call. It returns the store's stamp.
 func (r *Replica) Confirm(ctx context.Context) (hlc.Timestamp, error) {
+	return r.ConfirmDuring(ctx, func() {})
+}
+
+// ConfirmDuring is Confirm, and calls meanwhile once it has asked. Nothing is known of what that reads.
+func (r *Replica) ConfirmDuring(ctx context.Context, meanwhile func()) (hlc.Timestamp, error) {
 	l := r.lead.Load()
 	if l == nil {
 		return 0, ErrNotLeader
@@ -40,6 +45,7 @@ func (r *Replica) Confirm(ctx context.Context) (hlc.Timestamp, error) {
 	commit, probe := r.commit.Load(), r.host.probes.sent.Load()+1
 	r.host.wantProbe()
 	r.work.Add(readWork)
+	meanwhile()
 	if !l.await(ctx, &l.confirmed, func() bool { return l.confirms(probe) }) ||
 		!l.await(ctx, &r.changed, func() bool { return r.store.Applied().Index >= commit }) {
 		return 0, ErrNotLeader

@@ -104,14 +104,12 @@ func (t *Ticket) Hold(size int64) error {
 	return nil
 }
 
-// Receive is Hold for the bytes of a request that has yet to be decoded.
-func (t *Ticket) Receive(size int64) error {
-	if admit := t.shares.AdmitLarge; admit != nil && size > freeBytes && t.held.bytes == 0 {
-		if err := admit(t.caller); err != nil {
-			return err
-		}
+// MayDecode fails with the code "overloaded" if a request of size bytes is not worth decoding now.
+func (t *Ticket) MayDecode(size int64) error {
+	if size <= freeBytes || t.shares.AdmitLarge == nil {
+		return nil
 	}
-	return t.Hold(size)
+	return t.shares.AdmitLarge(t.caller)
 }
 
 // HoldReply counts a reply of records or changes at its true size. Only reads have such replies, so

@@ -37,7 +37,7 @@ const decodedItemBytes = 64
 func (in *incoming) UnmarshalVT(data []byte) error {
 	in.conn.Took(len(data))
 	itemsLeft := maxListItems
-	if in.err = in.ticket.Receive(int64(len(data))); in.err == nil {
+	if in.err = in.ticket.MayDecode(int64(len(data))); in.err == nil {
 		in.err = inspect(data, in.ProtoReflect().Descriptor(), &itemsLeft)
 	}
 	if in.err == nil {

@@ -54,11 +54,12 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 	}
 	// Left in place, the deadline would cancel a call that is still running.
 	_ = conn.SetReadDeadline(time.Time{})
-	return data, nil
+	// Not sooner: a client that is still sending would see a broken connection in place of the refusal.
+	return data, b.ticket.MayDecode(b.read)
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.limited.Read(p)
 	b.read += int64(n)
-	return n, cmp.Or(b.ticket.Receive(b.read), err)
+	return n, cmp.Or(b.ticket.Hold(b.read), err)
 }

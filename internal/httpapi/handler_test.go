@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/auth"
+	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/httpapi"
 	"github.com/harbor-mutual/recant/internal/service/servicetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -278,4 +279,12 @@ func FuzzRequest(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestALargeBodyIsReadToItsEndButNotDecodedInABacklog(t *testing.T) {
+	a, body := newAPI(t, nil), strings.NewReader(strings.Repeat("not JSON", 1<<20))
+	a.Backlogged = budget.Lane{Caller: "ann"}
+	if w := a.send(t, httptest.NewRequest(http.MethodPost, "/v1/write", body)); w.Code != http.StatusTooManyRequests || body.Len() > 0 {
+		t.Errorf("status %d, with %d bytes unread", w.Code, body.Len())
+	}
 }

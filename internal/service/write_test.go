@@ -137,7 +137,7 @@ func TestABacklogRefusesOnlyItsOwnLaneAndBeforeAnyWork(t *testing.T) {
 		wantEqual(t, len(b.Calls()), map[bool]int{true: 1, false: 2}[reads])
 
 		ticket := b.Service.Ticket(c, nil)
-		wantEqual(t, pb.CodeOf(ticket.Receive(64<<10)), ok)
-		wantEqual(t, pb.CodeOf(ticket.Receive(65<<10)), codes[!reads])
+		wantEqual(t, pb.CodeOf(ticket.MayDecode(64<<10)), ok)
+		wantEqual(t, pb.CodeOf(ticket.MayDecode(65<<10)), codes[!reads])
 	}
 }

@@ -54,7 +54,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - The Go client retried a call into the same reply, so when a connection ended between a reply and its trailers, the next attempt's rows were appended to it: a page of an audit, a scan or a list came twice. Found by reading the client, after a drill on saturated cores got a row out of order. `client.TestARetryKeepsNothingOfAReplyWhoseCallFailed`.
 - On a busy machine, writes got `outcome_unknown` in a node's first seconds: the head cache is indexed by hash and had huge pages, so its first keys kept every core in page faults until peers' pings timed out. Found by the fault suite. `arena.TestOnlyALogAsksForHugePages`; [fault-suite.md](fault-suite.md#the-stall-after-a-start) has the measurement.
 - Not a bug of the system: with `--rollback-keys 40000`, the fault suite asked for pages above the limit and counted the refusals as violations. Its pages are now capped, and the same seeds pass.
-- With data larger than memory, auditors' pages cost more than their floor of the background budget, and queued until the `large` drill gave up after 12 minutes. They now pay a quarter while the disk is being read. `budget.TestPeoplesPagesKeepUpWhenTheyNeedTheDisk`.
+- With data larger than memory, auditors' pages cost more than their floor of the background budget, and queued until the `large` drill gave up after 12 minutes. Their floor now rises while they read the disk. `budget.TestPeoplesPagesKeepUpWhenTheyNeedTheDisk`.
 - In a clean stop the Go client gave `outcome_unknown` when a repeat was refused. It closed a connection on which the node was still answering, and took calls that the node had never accepted for sent. Found by the fault suite's rolling restarts. `client.TestTheEndOfAStreamCutsOffNoOtherCall`, `TestACallThatAStoppingNodeRefusesCutsOffNoOther`, `TestAStoppingNodeMayFinishCallsAfterItRefusesProbes` and `TestACallThatAStoppingNodeNeverTookIsNotUnknown`.
 - When a node refused the token of a new stream, the Go client cut off the other calls on that connection and reported them as `unauthenticated`, which means not applied, though they might have been. Found by reading. `client.TestTheEndOfAStreamCutsOffNoOtherCall`.
 - After a zone was lost from a cluster of eight, removing a dead member of the control group never ended: the other dead nodes counted towards its five seats, and only four nodes could fill them. Found by fault seed 7754. `plan.TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive`.

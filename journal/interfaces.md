@@ -1,7 +1,7 @@
 # Single edits, and the gaps between interfaces
 
-The figures come from `recant-bench`, with three nodes on six cores of a 32-core AMD EPYC machine whose load average was 25 to 280. Each is one
-run. They rank the options; [the manual](../docs/interfaces-speed.md) has the current ones.
+The figures come from `recant-bench`, with three nodes on six cores of a 32-core AMD EPYC machine whose load average was 25 to 280, unless a section
+says that it was quiet. Each is one run. They rank the options; [the manual](../docs/interfaces-speed.md) has the current ones.
 
 ## Single edits on skewed keys
 
@@ -23,7 +23,7 @@ each read and commit, and those take about 4 ms under load on both systems. Thre
 | Hold a read until the key's write in flight commits | Reasoned about. It saves only the gap before the next reader, and delays every reader of a busy key |
 | Queue a key's editors in the client | 6,357, against 7,230 when they race |
 | The same, and hand the saved value on in place of a read | Reasoned about. One commit an edit is still at most about 20,000 |
-| Let an editor read the leader's uncommitted value | Rejected unbuilt: a read could then show a change that is later lost. It is the one option that might give three times without batching, as uniform keys gave 14,000 to 28,000 |
+| Let an editor read the leader's uncommitted value | Rejected at first, as a read could then show a change that is later lost. [Built later](#turns-for-editors-with-a-client-each), for updates only |
 | **Chain a key's edits in the client** | **54,900** with 1,024 editors, and 29,400 with 256 |
 
 `Update` runs a key's waiting functions in turn, each on the last one's result, and sends the results in one request. No node shows anything uncommitted.
@@ -36,13 +36,49 @@ Recent index rows then moved from a tree to a hash table, and with other changes
 
 A PostgreSQL client could chain too. The fair bound on that is its batched rate on uniform keys, so the manual gives that as well.
 
+## Turns, for editors with a client each
+
+Chains help only editors that share a client. For the rest, the hottest key's cycle was a probe, a round trip and a commit, and then a loser's sleep.
+A change that is computed in the client needs the round trip. The rest can go, because `Update` already promises nothing about a value until its save is applied.
+
+These runs lasted 3 or 4 s on a quiet machine. Each row has the best of 48 to 256 editors, where PostgreSQL made 7,200, or 8,100 with a key's editors queued in its client.
+
+| The read for an update | Edits a second | p99, ms | Lost races an edit |
+| --- | --- | --- | --- |
+| A plain read; losers sleep | 7,600 | 47 | 0.16 |
+| No probe; editors take turns, and a turn ends at the commit | 10,200 | 276 | 0 |
+| Turns that end at the proposal, whose value the next editor gets; with a probe | 14,600 | 401 | 0 |
+| No probe, and it sees proposals; no turns, so losers sleep | 17,500 | 70 | 0.11 |
+| **No probe, it sees proposals, and turns end at the proposal** | **25,900**, and 21,800 on cold memory | 18 | 0 |
+| The same with no 2 ms beats | 22,500 | 30 | 0 |
+| The same with replies padded to 1,000 bytes, below which gRPC's writer yields before it flushes | 24,300; 27,600 | 18 | 0 |
+
+Each of the three parts pays, and turns alone, the option that looked safest, pay least. The rows that were dropped are one-line changes to `4092ada`. The limit is now the nodes'
+CPU, about 210 µs an edit, with no hot spot: a quarter is system calls, half of that the two replies. With uniform keys the rate is about the same.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| What proves the value that was offered? | The save carries the leader's term | A later leader can give a lost version to another value, so the version is not enough. With a hash of the value, a save could be rejected while the version is lost, and its delayed first attempt applied once the same write is repeated. A term never returns |
+| And a decline? | It ends the turn, and waits for the proposals in flight and a probe, in the same term | A plain read to compare with would seldom match on a busy key. It runs beside the key's next round, which need not wait for it |
+| Who may end a turn? | Only its holder, or 20 ms | If any save did, one late editor would leave two in flight for ever, and every second save would lose |
+| Do shared requests wait for a turn? | No: a busy key is refused, and asked for alone | One hot key would hold up 31 others |
+| And the save of such a key? | It leaves at once, alone | It could be held 2 ms for company. With 512 editors on 16 clients and no chains, 26,900 and 27,000 became 28,800 and 29,100. With 256 it lost 4% |
+
+| Not kept | Why |
+| --- | --- |
+| A rejection that returns the current value | Not built. With turns there are no rejections left to save a read on |
+| Switching off gRPC's pings that size its windows | They were off already, as the windows are static |
+| A path through `route` for one group, with no maps and no deadline | They are 7% of the profile. My trial build crashed, as a retry cleared its caller's list, so this has no figure. Half of it is the deadline, which a handler needs |
+| A plain `Get` and `Put`, or `Edit`, that take turns | Their callers see versions and may act on a value, so it must be committed |
+
 ## Many writes to one key
 
 The worst gap between interfaces: a batch of 500 patches to one key ran at 46,600 a second as plain gRPC, and at 800 through the Go client or `recant import --replay`.
 The client sent them a round trip apart, [to keep their order](client.md#two-writes-to-one-key) when a reply is lost.
 
 `if_previous` gives that order in a form that the client can rely on: the second write cannot be applied without the first. Up to 128 now travel together,
-and those behind a failure are sent again. That gave 13,000 beside gRPC's 32,000, on a busier machine. Longer runs would close the gap, but each rejection resends the rest.
+and those behind a failure are sent again. That gave 13,000 beside gRPC's 32,000, on a busier machine. I blamed the rest of the gap on the runs' length. A profile showed
+the idempotency keys, which the plain gRPC caller does not send: each unconditional write looks for four retry rows and adds one, and that is about half of the nodes' time.
 
 A malformed value that was in flight when a node died left the updates behind it with an unknown outcome, so `Update` now checks each value first.
 The seeded test of order failed on my first version. Writes that were held back in different attempts came back in the order of their holding.
@@ -70,7 +106,8 @@ Most of the heap that remains is garbage, as the collector lets it grow to four 
 - HTTP is two to four times slower than gRPC for large values and long lists. Both ends check every value's JSON. Splicing stored values into a reply unchecked would save the node's
   part, but the encoder has no call for it. Not tried.
 - A single call costs a node up to three times as much through HTTP or unary gRPC as through the Go client. Two calls in three are forwarded to the leader, and none shares a request.
-- A command takes 13 ms to start, of which no package's set-up is more than 0.4 ms.
+- An HTTP write checked its value for repeated names twice, in the decoder and in the service. Dropping the first took a 1 MiB create from 54, 69 and 76 ms of the nodes' CPU to 51, 58 and 48.
+- A command takes 13 ms to start, of which no package's set-up is more than about 0.5 ms. It takes 1,500 page faults in a 58 MB program, and a build without cgo is no faster. Only a second, smaller program would help.
 - Nothing grew faster than its job. A read as of a time among ten times as many versions costs less than twice as much.
 
 ## One name for a field

@@ -202,4 +202,19 @@ The screening runs had mostly been too short to reach it.
 | 80,000 | 14.5, 11.4, 11.7 | 11.3 | 19, 18, 18 | 0 of 3 |
 
 Its slices ran at their floor while the cores had time to spare, so the floor rose from 11% to 16%. One run of that at 80,000, on a machine that was compiling and running other drills, made only 39,430 a
-second; `baseline` made 42,114 at peak just after it, against its usual 75,000. The four runs at 75,000 were all on contended hosts, so the gain is unproven; the manual has them.
+second; `baseline` made 42,114 at peak just after it, against its usual 75,000. The four runs at 75,000 were all on contended hosts, and held the gates in none (61,667, 74,781, 72,944 and 50,375 a second).
+The next day, on a nearly quiet machine, 1ac3db9 held every gate at 75,000 in two runs of two, with answers checked: the slowest undo took 7.1 and 8.6 s, and the staff's p99 was 22.8 and 19.1 ms.
+
+## 11. Three attempts that gained nothing
+
+| Attempt | Guess | Result |
+| --- | --- | --- |
+| Building with a profile of the drill (PGO) | The 2 to 14% that Go's manual reports | Peaks of 92, 107 and 97 thousand a second, against 69, 103 and 107 in alternate runs; about 1% when paired |
+| Huge pages for Go's heap too | Fewer misses of the address cache | No difference that we could measure |
+| Writing the log with `O_DIRECT` | Half of a sync's CPU | In a small program, 61 µs for a sync against 67. Overwriting a file, which the log already does, was what mattered: 67 against 141 for a growing one |
+
+None was kept. About 22% of the servers' time is now a fixed cost for each beat: on each node 14 writes, 16 reads and 1.7 syncs. Longer beats
+would save some of it, and break the staff's gate (section 5).
+
+The stalls of 139 to 312 ms at 150,000 a second on 20 cores did not come back in three runs of 1ac3db9 on a quieter host (15.9 to 24.9 ms, answers not checked). We had
+looked for them in the code, and now take them for the host's.

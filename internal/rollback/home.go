@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
@@ -22,6 +24,8 @@ const (
 	reviewEvery = 5 * time.Second
 	firstRetry  = 20 * time.Millisecond
 	slowRetry   = time.Second
+	// warnEvery is for one piece of work, which may be retried in thousands of groups at once.
+	warnEvery = 10 * time.Second
 )
 
 // home carries out what one group's system records ask for, for one term of leading it. Each
@@ -145,7 +149,8 @@ func (s *Rollbacks) persist(ctx context.Context, what string, work func() error)
 			return false
 		}
 		if !errors.Is(err, replica.ErrNotLeader) {
-			s.log.Warn("background work is delayed", "work", what, "error", err)
+			warning, _ := s.warnings.LoadOrStore(what, &rate.Sometimes{Interval: warnEvery})
+			warning.(*rate.Sometimes).Do(func() { s.log.Warn("background work is delayed", "work", what, "error", err) })
 		}
 	}
 }

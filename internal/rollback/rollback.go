@@ -64,6 +64,8 @@ type Rollbacks struct {
 	resolving
 
 	homes sync.Map // cluster.GroupID to *home, for the groups that this node leads
+	// warnings has a *rate.Sometimes for each piece of work that has ever been delayed here.
+	warnings sync.Map
 	// followTurn is held by the one complete rollback on this node that is being followed.
 	followTurn chan struct{}
 	// tracedKeys is how many keys all the node's traces hold in memory.

@@ -148,7 +148,7 @@ func (q inquiry) queriesByGroup() map[cluster.GroupID]*recantpb.AuditRequest {
 	layout, queries := q.router.Layout(), make(map[cluster.GroupID]*recantpb.AuditRequest, len(q.groups))
 	for _, g := range q.groups {
 		query := queryOf(q.req)
-		query.Keys = nil
+		query.Keys, query.Before, query.Fields = nil, q.req.Before, q.req.Fields
 		queries[g] = query
 	}
 	for _, key := range q.req.Keys {

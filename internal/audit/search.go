@@ -70,7 +70,6 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 		}
 		switch {
 		case s.withRows:
-			part.Query.Before, part.Query.Fields = q.req.Before, q.req.Fields
 			part.Limit, part.RowBytes = uint32(s.limit+2), uint32(max(source.WantBytes, leastRowBytes))
 		case source.Bound != nil:
 			part.UpTo, part.Limit = min(end, source.Bound.version), uint32(min(boundedGrowth*source.WantRows, s.limit+1))

@@ -71,6 +71,15 @@ func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
 			t.Errorf("group %d has decided %d keys, and reports {%v}", g, want, progress)
 		}
 	}
+	for g, former := range paused.Groups {
+		var targets uint64
+		for _, heir := range status.Groups[3*g:][:3] {
+			targets += heir.Targets
+		}
+		if targets != former.Targets {
+			t.Errorf("group %d had met %d targets, and its heirs report %d", g, former.Targets, targets)
+		}
+	}
 	must(wider.ControlRollback(ctx, id, recantpb.RollbackAction_ROLLBACK_ACTION_RESUME))
 	want := &recantpb.RollbackCounts{Targets: policies + 7000, Keys: policies, Reverted: policies - edited, Conflict: edited, Open: edited}
 	if diff := cmp.Diff(want, must(wider.WaitRollback(ctx, id, nil)).Counts, protocmp.Transform()); diff != "" {

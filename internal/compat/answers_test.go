@@ -95,18 +95,34 @@ var unstored = []string{
 }
 
 func (s *site) clearUnstored(reply protoreflect.Message) {
-	unstored := unstored
-	if s.regrouped {
-		unstored = append(slices.Clip(unstored), "Rollback.groups")
-	}
 	check(protorange.Range(reply, func(path protopath.Values) error {
-		if last := path.Index(-1); last.Step.Kind() == protopath.FieldAccessStep {
+		last := path.Index(-1)
+		if m, ok := last.Value.Interface().(protoreflect.Message); ok && s.regrouped && m.Descriptor().Name() == "Rollback" {
+			joinGroups(m)
+		}
+		if last.Step.Kind() == protopath.FieldAccessStep {
 			if field := last.Step.FieldDescriptor(); slices.Contains(unstored, strings.TrimPrefix(string(field.FullName()), "recant.v1.")) {
 				path.Index(-2).Value.Message().Clear(field)
 			}
 		}
 		return nil
 	}))
+}
+
+// joinGroups adds up the progress of a rollback's neighbouring groups, which dividing them must not change.
+func joinGroups(status protoreflect.Message) {
+	var apart, joined pb.Rollback
+	proto.Merge(&apart, status.Interface())
+	for _, g := range apart.Groups {
+		if n := len(joined.Groups); n > 0 && joined.Groups[n-1].LastShard+1 == g.FirstShard && joined.Groups[n-1].Done == g.Done {
+			run := joined.Groups[n-1]
+			run.LastShard, run.Targets, run.Keys = g.LastShard, run.Targets+g.Targets, run.Keys+g.Keys
+		} else {
+			joined.Groups = append(joined.Groups, g)
+		}
+	}
+	status.Clear(status.Descriptor().Fields().ByName("groups"))
+	proto.Merge(status.Interface(), &joined)
 }
 
 // wantAsWritten puts the archive's questions to every node, so that each reads its own history.

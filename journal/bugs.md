@@ -69,3 +69,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Nodes that were very short of CPU never connected: each TLS handshake was given up after a second and begun again, which kept them short. `peer.TestAStarvedNodeDoesNotGiveUpItsDial`.
 - A node that started with a compaction due took 14 to 19 s to serve, on 600,000 records: Pebble's `Open` waits for it, and ours rest for four fifths of their time. None now starts until `Open` has returned. `kv.TestOpenLeavesADueCompactionForLater`.
 - The Go client took a node with slow disks for a crowded one, as it compared writes with its quickest read or refusal. It then sent one write at a time, and a 30 ms write took 50 ms. `client.TestSlowDisksAreNotTakenForCrowding`.
+- While a rollback or a bulk merge was held up, as by a suspension, its driver logged a warning each second for every group: 14,848 lines in 25 s with 512 groups. Each piece of work now warns once in 10 s. Found in a test's log. `rollback.TestWorkThatIsHeldInEveryGroupDoesNotFloodTheLog`.
+- An audit's second round wrote to a query that a slow replica's first call could still be reading. It wrote the same values, so no answer could differ. Found by reading; no test.

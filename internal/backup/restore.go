@@ -75,7 +75,9 @@ func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Prog
 	if err := r.openPrepared(r.prepared, r.staging); err != nil {
 		return nil, err
 	}
-	if err := r.loadHistory(ctx, progress); err != nil {
+	if err := r.loadHistory(ctx, progress); ctx.Err() != nil {
+		return nil, fmt.Errorf("the restore was interrupted (%w); run it again to go on from %s", cmp.Or(err, ctx.Err()), r.prepared)
+	} else if err != nil {
 		return nil, err
 	}
 	return r, afterHistory(r)

@@ -71,3 +71,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - The Go client took a node with slow disks for a crowded one, as it compared writes with its quickest read or refusal. It then sent one write at a time, and a 30 ms write took 50 ms. `client.TestSlowDisksAreNotTakenForCrowding`.
 - While a rollback or a bulk merge was held up, as by a suspension, its driver logged a warning each second for every group: 14,848 lines in 25 s with 512 groups. Each piece of work now warns once in 10 s. Found in a test's log. `rollback.TestWorkThatIsHeldInEveryGroupDoesNotFloodTheLog`.
 - An audit's second round wrote to a query that a slow replica's first call could still be reading. It wrote the same values, so no answer could differ. Found by reading; no test.
+- From 9e5f944, a single edit of a value that was not cached waited for the disk under its group's write lock, and so held up the group's other writes: a prefetch had stopped reading a lone copy. Found by reading. `store.TestABatchOfColdKeysWaitsOnceForEachStep`.

@@ -55,11 +55,15 @@ func (g *Group) PrefetchValues(versions []hlc.Timestamp) {
 		}
 		return 0
 	})
-	if len(copies) > 1 { // for one, a read does as well
+	if len(copies) > 1 {
 		seeds := g.seeds()
 		g.columns[copyColumn].Gather(copies, func(version hlc.Timestamp, record []byte) {
 			g.store.copies.put(seeds.hashVersion(version), Record{Version: version, Value: record}, 0, 0)
 		})
+	}
+	// The caller may go on to take the write lock. So wait for a lone copy too, or the last that Gather only asked for.
+	if len(copies) > 0 {
+		_, _ = g.record(nil, copyColumn, copies[len(copies)-1])
 	}
 }
 

@@ -107,6 +107,12 @@ func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
 	}), 3)
 	same(t, "what is left uncached", len(g.Uncached(batch)), 0)
 
+	// An edit prefetches, and then reads under its group's write lock.
+	waitsOf(func() { g.Prefetch([]string{"512"}) })
+	disk.waits = 0
+	same(t, "a lone key's value", must(g.NewWriter().Record("512", hlc.Max))(t).Value, values["512"])
+	same(t, "its waits after a prefetch", disk.waits, 0)
+
 	scanned := 0
 	waits := waitsOf(func() {
 		for copies := g.columns[copyColumn].Scan(0); copies.Next(); {

@@ -6,9 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harbor-mutual/recant/internal/wire"
-
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/wire"
 )
 
 // A leader that crashed before its term was on disk could win that term again, with another log.

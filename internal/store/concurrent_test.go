@@ -46,6 +46,9 @@ func writeRound(w *Writer, round int) ([]byte, error) {
 func readRound(d dice, g *Group) error {
 	at := g.Applied()
 	round, key := int(at.Index), strconv.Itoa(d.IntN(roundKeys))
+	if d.oneIn(2) {
+		g.Prefetch([]string{key, strconv.Itoa(d.IntN(roundKeys))})
+	}
 	newest, err1 := g.Record(key, hlc.Max)
 	asOf, err2 := g.Record(key, at.Stamp)
 	rows, err3 := collect(g.Rows(Rollbacks, "", ""))

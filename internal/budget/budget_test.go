@@ -86,7 +86,7 @@ func TestTheSpareTimeFollowsTheWaitForACoreAndNothingElse(t *testing.T) {
 			job := b.Start(Export, "")
 			for i := range 1000 {
 				for range 8 {
-					b.pace.note(wait)
+					b.pace.ofAll.note(wait)
 				}
 				if err := job.Step(t.Context()); err != nil {
 					t.Fatal(err)

@@ -27,8 +27,22 @@ const (
 // is decoding, sending and applying, on threads that compete with people's as equals. So a limit on
 // turns alone still fills the run queues, and every step of every request waits in them.
 type pace struct {
-	// worked is the turns' time since one last gave way, and usualWait a moving average of giveWay.
-	worked, usualWait atomic.Int64
+	// worked is the turns' time since one last gave way.
+	worked atomic.Int64
+	// Background slices give way often and soon get their core back. So batches go by their own
+	// waits, or they would rest least while an undo runs.
+	ofAll, ofTurns usualWait
+	// turnPressed says that ofTurns has passed pressedWait since pressed was last asked.
+	turnPressed atomic.Bool
+}
+
+// usualWait is a moving average of waits for a core.
+type usualWait struct{ nanos atomic.Int64 }
+
+func (u *usualWait) get() time.Duration { return time.Duration(u.nanos.Load()) }
+
+func (u *usualWait) note(waited time.Duration) {
+	u.nanos.Store(int64((7*u.get() + min(waited, longestSample)) / 8))
 }
 
 // giveWay lets waiting goroutines and threads go first, and returns how long they took.
@@ -37,17 +51,17 @@ func (p *pace) giveWay() time.Duration {
 	runtime.Gosched()
 	yieldCore()
 	waited := time.Since(began)
-	p.note(waited)
+	p.ofAll.note(waited)
 	return waited
 }
 
-func (p *pace) note(waited time.Duration) {
-	p.usualWait.Store(int64((7*p.usual() + min(waited, longestSample)) / 8))
+func (p *pace) noteTurn(waited time.Duration) {
+	if p.ofTurns.note(waited); p.ofTurns.get() > pressedWait {
+		p.turnPressed.Store(true)
+	}
 }
 
-func (p *pace) usual() time.Duration { return time.Duration(p.usualWait.Load()) }
-
-func (p *pace) pressed() bool { return p.usual() > pressedWait }
+func (p *pace) pressed() bool { return p.turnPressed.Swap(false) || p.ofAll.get() > pressedWait }
 
 // run does one turn's work.
 func (p *pace) run(work func() error) error {
@@ -55,7 +69,7 @@ func (p *pace) run(work func() error) error {
 		runtime.Gosched() // a turn that is handed over would otherwise run ahead of all that is waiting
 	} else {
 		worked := time.Duration(p.worked.Swap(0))
-		p.giveWay()
+		p.noteTurn(p.giveWay())
 		if rest := p.restAfter(worked); rest > yieldEvery/2 {
 			time.Sleep(rest)
 		}
@@ -66,5 +80,5 @@ func (p *pace) run(work func() error) error {
 }
 
 func (p *pace) restAfter(worked time.Duration) time.Duration {
-	return min(worked*(p.usual()-calmWait)/waitPerRest, worked*mostRest)
+	return min(worked*(p.ofTurns.get()-calmWait)/waitPerRest, worked*mostRest)
 }

@@ -10,11 +10,11 @@ func TestBatchesRestOnlyWhileTheCoresHaveQueues(t *testing.T) {
 	var p pace
 	restAfterMany := func(waited time.Duration) time.Duration {
 		for range 100 {
-			p.note(waited)
+			p.noteTurn(waited)
 		}
 		return p.restAfter(worked)
 	}
-	p.note(time.Minute)
+	p.noteTurn(time.Minute)
 	if rest := p.restAfter(worked); rest > 0 {
 		t.Errorf("one long pause brings a rest of %v", rest)
 	}
@@ -24,5 +24,24 @@ func TestBatchesRestOnlyWhileTheCoresHaveQueues(t *testing.T) {
 	}
 	if rest := restAfterMany(calmWait / 2); rest > 0 {
 		t.Errorf("with the queues gone, the rest is still %v", rest)
+	}
+}
+
+func TestBackgroundSlicesDoNotHideTheBatchesQueues(t *testing.T) {
+	var p pace
+	for range 100 {
+		p.noteTurn(2 * calmWait)
+		for range 20 {
+			p.ofAll.note(0)
+		}
+	}
+	if rest := p.restAfter(sliceLength); rest < sliceLength {
+		t.Errorf("batches that wait for a core rest only %v", rest)
+	}
+	if !p.pressed() {
+		t.Error("background work keeps its spare time while batches rest")
+	}
+	if p.pressed() {
+		t.Error("the pressure outlasts the batches")
 	}
 }

@@ -88,7 +88,7 @@ func (l *Layout) ControlSeats() int {
 	// A seat that no node can take over would keep its dead holder from ever being removed.
 	case active >= largeCluster && usable >= 5 || l.Replicas() == 5:
 		return 5
-	case active >= 3 && (usable >= 3 || l.Replicas() > 1):
+	case usable >= 3 || l.Replicas() > 1: // never fewer than a shard has, however many nodes are on their way out
 		return 3
 	}
 	return 1

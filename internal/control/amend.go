@@ -104,9 +104,11 @@ func setState(draft *cluster.Layout, name string, state cluster.State) error {
 	case n.State == cluster.Removed:
 		return recantpb.Invalidf("node %s has been removed, which is final; its machine can join under a new name", name)
 	}
+	// An empty node is needed too, if it could take over the shards of one that is dead or draining.
+	needed := n.Usable() || len(draft.GroupsOn(n.ID)) > 0
 	draft.Nodes[n.ID-1].State = state
 	others := len(slices.DeleteFunc(slices.Clone(draft.Nodes), func(other cluster.Node) bool { return !other.Usable() }))
-	if state != cluster.Active && others < draft.Replicas() && len(draft.GroupsOn(n.ID)) > 0 {
+	if state != cluster.Active && others < draft.Replicas() && needed {
 		return recantpb.Invalidf("each shard has %d replicas, and without %s only %d nodes could hold them; add a node first",
 			draft.Replicas(), name, others)
 	}

@@ -391,3 +391,18 @@ func TestWithOneReplicaADeadNodeIsRemovedOrTheRemovalIsRefused(t *testing.T) {
 		})
 	})
 }
+
+func TestAnEmptyNodeThatADrainWaitsForCannotBeDrained(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		first, leaver, heir := s.machines[0], s.machines[2], s.grow(4, "")
+		heir.kill() // so that it stays empty
+		if err := first.ask(drain, leaver); err != nil {
+			t.Fatal(err)
+		}
+		if err := first.ask(drain, heir); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+			t.Errorf("draining the only heir gave %v", err)
+		}
+		heir.start()
+		s.change(drain, leaver)
+	})
+}

@@ -247,6 +247,15 @@ func TestTheControlGroupGrowsAndShrinksWithTheCluster(t *testing.T) {
 	}
 }
 
+func TestTheControlGroupIsNeverSmallerThanAShard(t *testing.T) {
+	w := newWorld(t, 4, 4, 3, 1)
+	w.set(3, cluster.Draining)
+	w.set(4, cluster.Draining)
+	if w.settle(); len(w.Control) != 3 {
+		t.Errorf("with two active nodes, it is on %v", w.Control)
+	}
+}
+
 // The other dead nodes keep the cluster large, but cannot take the seat.
 func TestADeadControlMemberIsRemovedWhenFewerThanFiveNodesLive(t *testing.T) {
 	w := newWorld(t, 8, 3, 3, 8)

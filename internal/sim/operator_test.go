@@ -93,20 +93,20 @@ func (w *world) vouchIfStranded(sound []*machine) {
 	began := time.Now()
 	w.await(func() error {
 		status, err := w.machines[0].status()
-		if err != nil || status.ShardsAvailable == status.Shards {
+		if err != nil || status.ShardsAvailable == status.Shards && status.Control.GetLeader() != "" {
 			return err
 		}
 		var vouches sync.WaitGroup
 		defer vouches.Wait()
 		for _, m := range sound {
-			if time.Since(began) > patience && slices.ContainsFunc(status.Groups, m.isStrandedIn) {
+			if time.Since(began) > patience && (slices.ContainsFunc(status.Groups, m.isStrandedIn) || m.isStrandedIn(status.Control)) {
 				w.logf("vouching for %s", m)
 				vouches.Go(func() { // it acts even if it cannot be recorded until the next one has
 					_, _ = call(m, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: m.name, Reason: "it only rebooted"})
 				})
 			}
 		}
-		return fmt.Errorf("some shards have no leader: %v", status.Groups)
+		return fmt.Errorf("some group has no leader: %v, and the control group %v", status.Groups, status.Control)
 	})
 }
 

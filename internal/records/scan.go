@@ -18,6 +18,9 @@ import (
 // maxSkippedKeys bounds one batch's work where most keys are absent.
 const maxSkippedKeys = 100_000
 
+// scanBatch keys have their heads looked up together, which takes well under a slice of the budget.
+const scanBatch = 64
+
 // Scan returns a page of the records under a prefix, in key order, from one snapshot.
 func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	query := []byte("scan " + req.Prefix)
@@ -76,7 +79,7 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	job := s.budget.Start(budget.Class(req.Class), req.Caller)
 	defer job.Pause()
 	rows, size, skipped := &wire.ScanRows{}, 0, 0
-	for key, err := range r.Store().Keys(req.Prefix, req.From) {
+	for key, err := range r.Store().KeysToRead(req.Prefix, req.From, min(int(req.Limit)+1, scanBatch)) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err
 		}

@@ -209,6 +209,7 @@ func (d dice) checkScans(t testing.TB, g *Group, m model) {
 	sameChanges(t, must(collectChanges(g.Changes(span, terms...)))(t), changes)
 	same(t, "KeyVersions", must(collect(g.KeyVersions(key, span)))(t), versions)
 	same(t, "Keys", must(collect(g.Keys(prefix, from)))(t), slices.Sorted(maps.Keys(keys)))
+	same(t, "KeysToRead", must(collect(g.KeysToRead(prefix, from, 3)))(t), slices.Sorted(maps.Keys(keys)))
 
 	table := d.table()
 	var rows []Row

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/hlc"
@@ -22,6 +23,29 @@ func (g *Group) PrefetchLinks(keys []string) {
 		}
 		return 0
 	})
+}
+
+// KeysToRead is Keys for a caller who reads each key. It looks up their heads a batch at a time.
+func (g *Group) KeysToRead(prefix, from string, batch int) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		keys := make([]string, 0, batch)
+		flush := func() bool {
+			g.headsOf(keys, g.hashKeys(keys))
+			stopped := slices.ContainsFunc(keys, func(key string) bool { return !yield(key, nil) })
+			keys = keys[:0]
+			return !stopped
+		}
+		for key, err := range g.Keys(prefix, from) {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if keys = append(keys, key); len(keys) == batch && !flush() {
+				return
+			}
+		}
+		flush()
+	}
 }
 
 // Uncached returns the heads of those keys whose newest values are not cached.

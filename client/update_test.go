@@ -305,3 +305,36 @@ func TestAnUpdateRunsAgainIfItsOfferIsLost(t *testing.T) {
 		}
 	}
 }
+
+// An update that declines shares a round with one that saves, before or after it, and their offer is lost.
+func TestNoUpdateDeclinesAValueThatALostSaveWasToProve(t *testing.T) {
+	for _, verdicts := range [][]error{{errors.ErrUnsupported, nil}, {nil, errors.ErrUnsupported}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFake(t)
+			c := dial(t, f.config())
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			queued := make(chan struct{})
+			defer close(queued)
+			callers.Go(func() {
+				_, err := c.Update(t.Context(), client.Write{Key: "k"}, func([]byte) ([]byte, error) { <-queued; return []byte("1"), nil })
+				wantCode(t, err, 0)
+			})
+			synctest.Wait()
+			f.with(func() { f.lostOffer = &recantpb.Record{Key: "k", Version: 1, Value: []byte("90"), Turn: lostTurn} })
+			for _, verdict := range verdicts {
+				callers.Go(func() {
+					var last int
+					_, err := c.Update(t.Context(), client.Write{Key: "k"}, func(old []byte) ([]byte, error) {
+						last, _ = strconv.Atoi(string(old))
+						return fmt.Append(nil, last+1), verdict
+					})
+					if !errors.Is(err, verdict) || last >= 90 {
+						t.Errorf("it was last given %d, and returned %v", last, err)
+					}
+				})
+				synctest.Wait()
+			}
+		})
+	}
+}

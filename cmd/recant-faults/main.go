@@ -38,4 +38,5 @@ func addMixFlags(cmd *cobra.Command, mix *workload.Mix) {
 	f := cmd.Flags()
 	f.IntVar(&mix.StoryKeys, "rollback-keys", mix.StoryKeys, "records that each bad job works on; more make rollbacks longer")
 	f.IntVar(&mix.Jobs, "jobs", mix.Jobs, "batch jobs, at about 1,000 changes a second each")
+	f.IntVar(&mix.Flood, "flood", 0, "batches to keep in flight besides, for 2 s in about every 6, so that some are refused")
 }

@@ -29,7 +29,7 @@ type longForm struct {
 	mix                                  workload.Mix
 	dir, binary                          string
 	only                                 []string
-	privileged, keep                     bool
+	privileged, restore, keep            bool
 }
 
 func longFormCommand() *cobra.Command {
@@ -53,6 +53,7 @@ A round that fails keeps its logs.`,
 	f.Uint64Var(&l.seed, "seed", 1, "the first round's seed")
 	f.StringArrayVar(&l.only, "only", nil, "draw only this fault; may be repeated")
 	f.BoolVar(&l.privileged, "privileged", false, "add packet loss, duplicates and full disks, in namespaces of each round's own; needs root, unshare, ip and nft")
+	f.BoolVar(&l.restore, "restore", false, "take backups during each round, and halfway through restore the last into more groups")
 	addMixFlags(cmd, &l.mix)
 	f.StringVar(&l.dir, "dir", "", "a folder for the clusters (default a new temporary one)")
 	f.StringVar(&l.binary, "binary", "", "the recant program to test (default the one built into this)")
@@ -62,17 +63,22 @@ A round that fails keeps its logs.`,
 }
 
 // options returns a round's options. Of every five seeds, two have five nodes, and one has six that come
-// and go. Of the others, a third have small disks. A quarter of all have small caches.
+// and go. Of the others, a third have small disks. Half of all have small caches, and half of those read directly.
 func (l *longForm) options(seed uint64, slot int) suite.Options {
 	shape := [][2]int{{5, 5}, {3, 3}, {3, 3}, {5, 3}, {3, 3}}[seed%5]
 	moving := len(l.only) == 0 && seed%5 == 4 || suite.ChangesMembers(l.only)
 	if moving {
 		shape = [2]int{6, 3}
 	}
+	faults := l.perRound
+	if l.restore {
+		faults = (faults + 1) / 2
+	}
 	return suite.Options{
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
-		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: l.perRound, Only: l.only,
-		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving, SmallCaches: seed%4 == 1, Moving: moving,
+		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: faults, Only: l.only,
+		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving && !l.restore, Moving: moving,
+		SmallCaches: seed%2 == 1, DirectReads: seed%4 == 3, Restore: l.restore,
 	}
 }
 
@@ -142,8 +148,8 @@ func (l *longForm) playRound(ctx context.Context, o suite.Options) (result *suit
 	case err == nil && result.Err() == nil:
 		err = os.RemoveAll(o.Dir)
 	default:
-		for _, name := range []string{"data", "old"} {
-			folders, _ := filepath.Glob(filepath.Join(o.Dir, "*", name)) // a folder that is missed is merely kept
+		for _, name := range []string{"*/data", "*/old", suite.RestoredDir + "/*/data", suite.RestoredDir + "/*/old"} {
+			folders, _ := filepath.Glob(filepath.Join(o.Dir, name)) // a folder that is missed is merely kept
 			for _, folder := range folders {
 				err = cmp.Or(err, os.RemoveAll(folder))
 			}

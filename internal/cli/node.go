@@ -36,6 +36,8 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		return err
 	})
 	countFlag(flags, &o.Cores, "cores", "the `number` of cores that are this node's to use (default all)")
+	flags.Uint64Var(&o.Store.MemoryBytes, "store-memory", 0, "for fault tests: the `bytes` beyond which the store reads past the system's cache")
+	cobra.CheckErr(flags.MarkHidden("store-memory"))
 	var joining joinFlags
 	joining.bind(cmd)
 	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour")

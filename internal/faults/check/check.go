@@ -54,6 +54,7 @@ func promises() []promise {
 		{"bad-clock-serves", (*checker).badClockServes, false},
 		{"future-refused", (*checker).futureRefused, false},
 		{"valid-requests-accepted", (*checker).validRequestsAccepted, false},
+		{"overload-spares-edits", (*checker).overloadSparesEdits, false},
 		{"fast-failover", (*checker).fastFailover, false},
 		{"calm-without-faults", (*checker).calmWithoutFaults, false},
 		{"invisible-clean-stop", (*checker).invisibleCleanStop, false},

@@ -169,6 +169,7 @@ func serviceSpoilers() []spoiler {
 		{"bad-clock-serves", "an error from the node with the bad clock", func(s *scene) { s.window(history.BadClock, "n1"); s.fail(pb.Code_CODE_UNAVAILABLE) }},
 		{"future-refused", "a snapshot of the future", func(s *scene) { s.snapshot.Future = true }},
 		{"valid-requests-accepted", "a good token refused", func(s *scene) { s.fail(pb.Code_CODE_UNAUTHENTICATED) }},
+		{"overload-spares-edits", "a single read refused", func(s *scene) { s.fail(pb.Code_CODE_OVERLOADED); s.Failures[0].Single = true }},
 		{"fast-failover", "a late first write", func(s *scene) { s.Windows[1].From = epoch.Add(-check.FailoverLimit) }},
 		{"fast-failover", "no write at all", func(s *scene) { s.Windows[1].From = s.now().At }},
 		{"calm-without-faults", "an election", func(s *scene) { s.Terms[1].Terms[0]++ }},

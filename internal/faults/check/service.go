@@ -115,6 +115,15 @@ func (c *checker) validRequestsAccepted() {
 	}
 }
 
+// overloadSparesEdits: however many batches wait, no read or write of one record is refused for them.
+func (c *checker) overloadSparesEdits() {
+	for _, f := range c.Failures {
+		if f.Err.Code == pb.Code_CODE_OVERLOADED && !c.holds(!f.Single) {
+			c.failf("%s of one record (%v): %v", f.What, f.Call, f.Err)
+		}
+	}
+}
+
 // fastFailover: soon after a node is lost, every group acknowledges a write that was sent after the loss.
 func (c *checker) fastFailover() {
 	for _, w := range c.windows(history.Failover) {

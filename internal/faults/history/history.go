@@ -71,6 +71,8 @@ func Clock(t time.Time) string { return t.UTC().Format("15:04:05.000000") }
 type Failure struct {
 	*Call
 	What string
+	// Single marks a read or a write of one record.
+	Single bool
 	// Err has no code if no reply came.
 	Err *pb.Error
 	// GaveUp marks a caller that left early on purpose.

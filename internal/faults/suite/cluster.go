@@ -35,15 +35,22 @@ type rig struct {
 	zoned   bool
 }
 
-// newRig creates a cluster and starts it. The caller must close the rig even if there is an error.
-func newRig(ctx context.Context, o Options) (r *rig, err error) {
+// newRig creates a cluster and starts it. options need only say where, and from what. The caller must close
+// the rig even if there is an error.
+func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err error) {
 	r = &rig{net: newNetwork(), zoned: o.Moving}
-	options := local.Options{Dir: o.Dir, Binary: o.Binary, Nodes: o.Nodes, Replicas: o.Replicas, BasePort: o.BasePort}
+	options.Binary, options.Nodes, options.Replicas, options.BasePort = o.Binary, o.Nodes, o.Replicas, o.BasePort
 	if o.Moving {
 		options.Zones = zones
 	}
 	if o.SmallCaches {
-		options.NodeArgs = []string{"--cache=4MiB"}
+		options.NodeArgs = append(options.NodeArgs, "--cache=4MiB")
+	}
+	if o.DirectReads {
+		options.NodeArgs = append(options.NodeArgs, "--store-memory=1")
+	}
+	if o.Mix.Flood > 0 { // with all of a large machine's cores, no batch would wait
+		options.NodeArgs = append(options.NodeArgs, "--cores=1")
 	}
 	if r.Cluster, err = local.Up(ctx, options); err != nil {
 		return r, err

@@ -168,7 +168,7 @@ func (e *episode) aim(status *pb.StatusResponse) (victim, how string) {
 	} else if victim, how = status.Groups[group].Leader, "a leader"; !atStep {
 		return victim, how
 	}
-	step, reached := e.awaitStep(name)
+	step, reached := e.awaitStep(name, stepPatience, 0)
 	if !reached {
 		return victim, how
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/faults/check"
 	"github.com/harbor-mutual/recant/internal/faults/history"
 	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/local"
 	"github.com/harbor-mutual/recant/internal/wait"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -56,6 +57,11 @@ type Options struct {
 	SmallDisks bool
 	// SmallCaches leaves the nodes so little memory that most heads and values come from their files.
 	SmallCaches bool
+	// DirectReads has the nodes read as they do once their stores have outgrown the memory.
+	DirectReads bool
+	// Restore takes backups during the faults. It then restores the last into more groups, in the midst of
+	// a rollback, and injects as many faults again. It does not go with SmallDisks.
+	Restore bool
 	// Moving makes the main faults changes of membership, in a cluster of three zones. Its links cannot be cut.
 	Moving bool
 }
@@ -96,6 +102,10 @@ type round struct {
 	// unlucky is the node whose files may be damaged.
 	unlucky string
 	damage  hiddenDamage
+	// restored says that the rig is the second of a round with Restore.
+	restored bool
+	// withheld is the step that the first rig's traffic stopped short of.
+	withheld workload.Step
 	// wanted is the step at which the next fault is aimed, if any.
 	wanted atomic.Pointer[wantedStep]
 }
@@ -103,6 +113,8 @@ type round struct {
 type wantedStep struct {
 	name    string
 	reached chan workload.Step
+	// delay holds up the caller who is about to take it.
+	delay time.Duration
 }
 
 // Run plays one round. An error means that it could not be set up; what went wrong in it is in the result.
@@ -111,7 +123,7 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	if r.faults, err = o.usableFaults(); err != nil {
 		return nil, err
 	}
-	r.rig, err = newRig(ctx, o)
+	r.rig, err = newRig(ctx, o, local.Options{Dir: o.Dir})
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err != nil {
 		return nil, err
@@ -122,19 +134,18 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	}
 	defer logFile.Close()
 	r.log = log.New(logFile, "", log.Ltime|log.Lmicroseconds|log.LUTC)
-	if o.Moving {
-		if err := r.shortenDelay(); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := r.recover(true); err != nil {
+	if err := r.makeReady(); err != nil {
 		return nil, err
 	}
 
-	h, err := workload.Run(ctx, workload.Config{
-		Nodes: r.workloadNodes(), Members: r.workloadNodes, Token: r.Token, Seed: o.Seed, Mix: o.Mix,
+	config := workload.Config{
+		Nodes: r.workloadNodes(), Members: func() []workload.Node { return r.workloadNodes() }, Token: r.Token, Seed: o.Seed, Mix: o.Mix,
 		Faults: r.playAll, OnStep: r.onStep, Patience: Patience, ClockTolerance: ClockTolerance,
-	})
+	}
+	if o.Restore {
+		config.Faults, config.Restore = r.playWithBackups, r.restore
+	}
+	h, err := workload.Run(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +160,17 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	}
 	r.result.Report, r.result.Changes, r.result.Rollbacks = check.All(h), len(h.Ledger), len(h.Listed)
 	return r.result, h.WriteLogs(o.Dir)
+}
+
+// makeReady waits until a new cluster has no cause left for an election.
+func (r *round) makeReady() error {
+	if r.options.Moving {
+		if err := r.shortenDelay(); err != nil {
+			return err
+		}
+	}
+	_, err := r.recover(true)
+	return err
 }
 
 func (o Options) usableFaults() ([]fault, error) {
@@ -172,18 +194,22 @@ func (o Options) usableFaults() ([]fault, error) {
 func (r *round) playAll(ctx context.Context) []history.Window {
 	began := time.Now()
 	stopWatching := r.watchStalls()
-	defer func() { r.result.WorstStall, r.result.Took = stopWatching(), time.Since(began) }()
+	defer func() {
+		r.result.WorstStall, r.result.Took = max(r.result.WorstStall, stopWatching()), r.result.Took+time.Since(began)
+	}()
 	wait.Sleep(ctx, calmTime)
-	r.windows = append(r.windows, history.Window{Kind: history.Calm, From: began, To: time.Now(), Label: "no fault"})
+	r.windows = []history.Window{{Kind: history.Calm, From: began, To: time.Now(), Label: "no fault"}}
 
-	random := rand.New(rand.NewPCG(r.options.Seed, 0))
+	earlier := Total(r.result.Faults)
+	seed := r.options.Seed + uint64(earlier)<<32 // a restored cluster gets other faults
+	random := rand.New(rand.NewPCG(seed, 0))
 	r.unlucky = pick(random, r.names...)
 	mains := r.faults
 	if r.options.Moving {
 		mains = slices.DeleteFunc(slices.Clone(mains), func(f fault) bool { return !f.family.needsWhole() })
 	}
 	status, err := r.recover(false)
-	for i := 0; err == nil && ctx.Err() == nil && (i < len(r.options.Script) || Total(r.result.Faults) < r.options.Faults); i++ {
+	for i := 0; err == nil && ctx.Err() == nil && (i < len(r.options.Script) || Total(r.result.Faults) < earlier+r.options.Faults); i++ {
 		main, scripted := pick(random, mains...), i < len(r.options.Script)
 		if scripted {
 			main = r.faults[slices.IndexFunc(r.faults, func(f fault) bool { return f.name == r.options.Script[i] })]
@@ -193,7 +219,7 @@ func (r *round) playAll(ctx context.Context) []history.Window {
 				break
 			}
 		}
-		e := &episode{round: r, Rand: rand.New(rand.NewPCG(r.options.Seed, uint64(i+1))), down: map[string]bool{}, mayStop: map[string]bool{}}
+		e := &episode{round: r, Rand: rand.New(rand.NewPCG(seed, uint64(i+1))), down: map[string]bool{}, mayStop: map[string]bool{}}
 		status, err = e.play(main, scripted, status)
 	}
 	if err == nil {
@@ -235,17 +261,18 @@ func (r *round) incidentf(format string, args ...any) {
 func (r *round) onStep(step workload.Step) {
 	if w := r.wanted.Load(); w != nil && w.name == step.Name && r.wanted.CompareAndSwap(w, nil) {
 		w.reached <- step
+		time.Sleep(w.delay)
 	}
 }
 
-func (r *round) awaitStep(name string) (step workload.Step, reached bool) {
-	w := &wantedStep{name, make(chan workload.Step, 1)}
+func (r *round) awaitStep(name string, patience, delay time.Duration) (step workload.Step, reached bool) {
+	w := &wantedStep{name, make(chan workload.Step, 1), delay}
 	r.wanted.Store(w)
 	defer r.wanted.Store(nil)
 	select {
 	case step = <-w.reached:
 		return step, true
-	case <-time.After(stepPatience):
+	case <-time.After(patience):
 		return step, false
 	}
 }

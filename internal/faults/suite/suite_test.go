@@ -31,6 +31,10 @@ func TestShortFormWithMovingMembers(t *testing.T) {
 	play(t, suite.Options{Nodes: 5, Moving: true, Script: []string{"join", "drain", "removal", "zone lost for good"}})
 }
 
+func TestShortFormAcrossARestore(t *testing.T) {
+	play(t, suite.Options{Restore: true, SmallCaches: true, DirectReads: true, Script: []string{"isolation", "power loss"}})
+}
+
 func play(t *testing.T, o suite.Options) {
 	if testing.Short() {
 		t.Skip("it takes up to a minute")

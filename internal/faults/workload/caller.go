@@ -88,10 +88,20 @@ func send[Req, Resp any](ctx context.Context, c *caller, what string, m method[R
 	if failure != nil && !history.FailedCondition(failure.Code) {
 		gaveUp := ctx.Err() != nil || opts.hasty && call.End.At.Sub(call.Begin.At) > hastyTimeout*9/10
 		c.note(func(h *history.History) {
-			h.Failures = append(h.Failures, &history.Failure{Call: call, What: what, Err: failure, GaveUp: gaveUp})
+			h.Failures = append(h.Failures, &history.Failure{Call: call, What: what, Single: isSingle(req), Err: failure, GaveUp: gaveUp})
 		})
 	}
 	return resp, call, pb.AsError(err, pb.Code_CODE_UNSPECIFIED)
+}
+
+func isSingle(req any) bool {
+	switch req := req.(type) {
+	case *pb.GetRequest:
+		return len(req.Keys) == 1
+	case *pb.WriteRequest:
+		return len(req.Writes) == 1
+	}
+	return false
 }
 
 // insist sends a request through one door after another, until it is answered or ctx ends.

@@ -233,13 +233,18 @@ func (c *caller) overwrite(key string) *pb.Write {
 }
 
 func (c *caller) actAsJob(ctx context.Context) {
-	keys := make([]string, c.Mix.JobBatch)
-	first := c.IntN(c.Mix.JobKeys)
+	c.editRange(ctx, "job", c.Mix.JobBatch, c.Mix.JobKeys, c.Mix.JobValueBytes)
+}
+
+// editRange edits a batch of neighbours among an area's keys.
+func (c *caller) editRange(ctx context.Context, area string, batch, areaKeys, padding int) {
+	keys := make([]string, batch)
+	first := c.IntN(areaKeys)
 	for i := range keys {
-		keys[i] = c.key("job", (first+i)%c.Mix.JobKeys)
+		keys[i] = c.key(area, (first+i)%areaKeys)
 	}
 	c.move()
-	c.editAll(ctx, keys, c.actor("job", c.id%4), "", c.Mix.JobValueBytes)
+	c.editAll(ctx, keys, c.actor("job", c.id%4), "", padding)
 }
 
 // probe writes to every group in one call, and reports whether all took it.

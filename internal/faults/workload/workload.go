@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
+
+// repeatedWrites are sent again after a restore.
+const repeatedWrites = 5000
 
 // Node says where a node takes calls.
 type Node struct {
@@ -46,6 +50,9 @@ type Config struct {
 	// Faults runs beside the traffic, which stops when it returns. By then it must have healed the
 	// cluster. It returns the windows in which the promises about time and availability apply.
 	Faults func(ctx context.Context) []history.Window
+	// Restore, if set, is called once the traffic has stopped. It backs the cluster up, and puts a restored one
+	// in its place. The traffic and Faults then run again, and both runs are judged as one history.
+	Restore func(ctx context.Context) (nodes []Node, token string, err error)
 	// OnStep, if set, is told of each step of a rollback or an audit just before it is taken.
 	OnStep func(Step)
 	// Patience is how long a healed cluster may take to answer, or to finish a rollback.
@@ -69,6 +76,8 @@ type Mix struct {
 	JobBatch, JobKeys int
 	// JobValueBytes is about the size of a job's record.
 	JobValueBytes int
+	// Flood is how many more batches are kept in flight now and then, for long enough to be refused.
+	Flood int
 	// A story is a bad job on StoryKeys new records, and its rollback. Zero means no stories.
 	StoryKeys  int
 	StoryPause time.Duration
@@ -159,7 +168,7 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 	r := &run{Config: cfg, name: fmt.Sprintf("f%d-%x", cfg.Seed, time.Now().UnixMilli())}
 	r.h = &history.History{Prefix: r.name + "/", ClockTolerance: cfg.ClockTolerance}
 	porter := newPorter(r)
-	defer porter.close()
+	defer func() { porter.close() }()
 	if err := porter.open(ctx); err != nil {
 		return nil, err
 	}
@@ -167,6 +176,25 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 		return nil, err
 	}
 
+	var following feed
+	err := r.sendTraffic(ctx, porter, &following)
+	if err == nil && r.Restore != nil {
+		porter.close()
+		porter, following = newPorter(r), feed{} // the old cluster's token and cursors are refused
+		if err = r.moveToRestored(ctx, porter); err != nil {
+			r.h.Unsettled = err.Error()
+			return r.h, nil
+		}
+		err = r.sendTraffic(ctx, porter, &following)
+	}
+	if err := errors.Join(err, r.newCaller(r.doors.Load().byNode[0]).settle(ctx, &following)); err != nil {
+		r.h.Unsettled = err.Error()
+	}
+	return r.h, nil
+}
+
+// sendTraffic returns once Faults has, and every call has ended. It fails if a new member could not be reached.
+func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) (unreachable error) {
 	traffic, stop := context.WithCancel(ctx)
 	var callers sync.WaitGroup
 	repeat := func(n int, pause time.Duration, act func(*caller, context.Context)) {
@@ -179,34 +207,45 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 			})
 		}
 	}
-	m := cfg.Mix
+	m := r.Mix
 	repeat(m.Staff, m.StaffPause, (*caller).actAsStaff)
 	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
 	repeat(m.Jobs, m.JobPause, (*caller).actAsJob)
+	repeat(min(m.Flood, 1), floodPause, (*caller).flood)
 	repeat(min(m.StoryKeys, 1), m.StoryPause, (*caller).tellStory)
-	var following feed
 	repeat(1, m.AuditorPause, func(c *caller, ctx context.Context) {
 		c.next.hasty = c.chance(70)
-		_ = c.follow(ctx, &following, c.pageSize()) // a failure is in the history, and the cursor stays
+		_ = c.follow(ctx, following, c.pageSize()) // a failure is in the history, and the cursor stays
 	})
 	repeat(1, 250*time.Millisecond, (*caller).noteTerms)
 	if m.ProbeEvery > 0 {
 		callers.Go(func() { r.probeOften(traffic) })
 	}
-	var unreachable error
-	if cfg.Members != nil {
+	if r.Members != nil {
 		callers.Go(func() { unreachable = porter.follow(traffic) })
 	}
-	windows := cfg.Faults(ctx)
+	windows := r.Faults(ctx)
 	stop()
 	callers.Wait()
 	r.loose.Wait()
+	r.h.Windows = append(r.h.Windows, windows...)
+	return unreachable
+}
 
-	r.h.Windows = windows
-	if err := errors.Join(unreachable, r.newCaller(r.doors.Load().byNode[0]).settle(ctx, &following)); err != nil {
-		r.h.Unsettled = err.Error()
+// moveToRestored also sends the last keyed writes again, which the new cluster must know for repeats.
+func (r *run) moveToRestored(ctx context.Context, porter *porter) (err error) {
+	if r.Nodes, r.Token, err = r.Restore(ctx); err != nil {
+		return fmt.Errorf("restoring: %w", err)
 	}
-	return r.h, nil
+	if err := porter.open(ctx); err != nil {
+		return err
+	}
+	keyed := slices.DeleteFunc(slices.Clone(r.h.Writes), func(w *history.Write) bool { return w.Request.IdempotencyKey == nil })
+	c := r.newCaller(r.doors.Load().byNode[0])
+	for batch := range slices.Chunk(keyed[max(0, len(keyed)-repeatedWrites):], 50) {
+		c.attempt(ctx, batch)
+	}
+	return nil
 }
 
 // learnGroups asks which shards fail over together, and finds a key in each group.

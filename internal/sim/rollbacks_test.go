@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -79,4 +80,64 @@ func TestARepeatedCallWaitsForTheChunkInFlight(t *testing.T) {
 			})
 		}
 	})
+}
+
+// Slow disks keep several chunks in flight when the nodes end. The first node back is alone for a while,
+// and the first two may finish the rollback without the third.
+func TestARollbackOutlastsNodesThatEndTogetherAndReturnOneByOne(t *testing.T) {
+	const keys = 6000
+	ends := map[string]func(*machine){"killed": (*machine).kill, "power lost": func(m *machine) { m.losePower(50) }}
+	for name, end := range ends {
+		for _, gap := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint(name, ", ", gap, " apart"), func(t *testing.T) {
+				runScenario(t, withGroups(oneGroup(3), 3, 3), func(s *scenario) {
+					via, writes := s.machines[0], make([]*recantpb.Write, keys)
+					for i := range writes {
+						writes[i] = &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: fmt.Sprint("bad/", i), Value: []byte("1"), Actor: "job"}
+					}
+					if _, err := call(via, recantpb.RecantClient.Write, &recantpb.WriteRequest{Writes: writes}); err != nil {
+						t.Fatal(err)
+					}
+					for _, m := range s.machines {
+						m.disk.SetSyncTime(100 * time.Millisecond)
+					}
+					rollback, err := call(via, recantpb.RecantClient.CreateRollback,
+						&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}})
+					get := &recantpb.GetRollbackRequest{Id: rollback.GetId()}
+					for err == nil && rollback.Counts.Keys == 0 {
+						rollback, err = call(via, recantpb.RecantClient.GetRollback, get)
+					}
+					if err != nil {
+						t.Fatal(err)
+					}
+					ended := hlc.Timestamp(time.Now().UnixNano())
+					for _, m := range s.machines {
+						m.disk.SetSyncTime(s.syncTime)
+						end(m)
+					}
+					for _, m := range s.machines {
+						time.Sleep(gap)
+						m.start()
+					}
+					s.await(func() error {
+						status, err := call(via, recantpb.RecantClient.GetRollback, get)
+						if err == nil && (status.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE || status.Counts.Reverted != keys) {
+							err = fmt.Errorf("the rollback should be complete, with each key reverted: %v", status)
+						}
+						return err
+					})
+					page, err := call(via, recantpb.RecantClient.Audit, &recantpb.AuditRequest{Rollback: get.Id, Limit: recantpb.MaxPageRows})
+					reverted, later := map[string]bool{}, 0
+					for _, c := range page.GetChanges() {
+						if reverted[c.Key] = true; hlc.Timestamp(c.Version) > ended.Add(gap) {
+							later++
+						}
+					}
+					if t.Logf("%d reverts followed the outage", later); err != nil || len(page.Changes) != keys || len(reverted) != keys || later == 0 {
+						t.Errorf("%d reverts of %d keys: %v", len(page.GetChanges()), len(reverted), err)
+					}
+				})
+			})
+		}
+	}
 }

@@ -72,3 +72,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - While a rollback or a bulk merge was held up, as by a suspension, its driver logged a warning each second for every group: 14,848 lines in 25 s with 512 groups. Each piece of work now warns once in 10 s. Found in a test's log. `rollback.TestWorkThatIsHeldInEveryGroupDoesNotFloodTheLog`.
 - An audit's second round wrote to a query that a slow replica's first call could still be reading. It wrote the same values, so no answer could differ. Found by reading; no test.
 - From 9e5f944, a single edit of a value that was not cached waited for the disk under its group's write lock, and so held up the group's other writes: a prefetch had stopped reading a lone copy. Found by reading. `store.TestABatchOfColdKeysWaitsOnceForEachStep`.
+- While one node drained, an empty fourth could be drained too, so the first drain had no heir. With two active nodes the control group then shrank to one replica, and was lost with that disk. Found by moving seed 9120168. `sim.TestAnEmptyNodeThatADrainWaitsForCannotBeDrained`, `plan.TestTheControlGroupIsNeverSmallerThanAShard`.
+- Not a bug of the system: in moving seed 9120245 the control group's floor was on a lost disk, the known case that needs a vouch, and the simulated operator vouched only for shards. With that vouch, the replayed seed passes.
+- A scan looked up each uncached head on its own, and with 4 MiB of cache on saturated cores it missed the minute of `recovers` (`--restore`, seed 911101). It now looks up 64 at a time. On that cluster's folders, 230,714 rows took 3.2 s, where 195,000 had taken 8.1 s (one run each). No test holds the speed.

@@ -155,3 +155,40 @@ rollback waits up to 5 s for its trace, as the manual says. That this was the wa
 One run on five machines failed `recovers` (`watch --seed 32105`), and was not repeated. The last page had been out for only 154 ms, so I first took the check's fixed minute to be at fault. But during one
 export on the idle cluster, `recant_background_cores` fell to 0.01 to 0.03 on all five nodes. The two slowest nodes also lost 6 to 9% of their time to the host. Whether late
 timers or late round trips raised the pressure was not measured. The check is unchanged.
+
+## Updates that take turns
+
+The author of the turns extended the workload and the checker. Every change there only adds a caller, a case or a condition. To see whether a wrong `Update` is caught,
+ten bugs were planted at `a6812cc`, and each met 150 seeds of the simulation and the tests of updates.
+
+| Bug | Seeds that failed | A test failed |
+| --- | --- | --- |
+| A save with a turn skips its condition | 146 | Yes |
+| The client declines on a chain that broke | 89 | No |
+| The leader confirms a decline without a majority | 16 | Yes |
+| The client declines without asking | 12 | Yes |
+| A decline does not wait for proposals in flight | 11 | Yes |
+| A plain read sees a proposal in flight | 7 | Yes |
+| A decline ignores the term | 2 | Yes |
+| The client takes a failed save as proof of its offer | 1 | No |
+| A save ignores the term | **0** | Yes |
+| The client leaves out the turn | **0** | Yes |
+
+The last two need a new leader to give a lost version to another value, and versions are nanoseconds, so only a test that forges one meets them. The two with no test now have one.
+
+## Restores, floods and direct reads
+
+None of these had met the checker. The suite's nodes saw 125 GB of memory and the simulation's files have no descriptors, so no direct read ran, and three jobs never made a batch wait.
+
+A restore is judged by carrying one record across it, so that every check applies with no new model. The first version stopped the traffic at a step of a rollback and then took the backup. Its cut
+fell among no reverts in the rounds that I looked at: they take about 40 ms, and a cut is 100 ms ahead. The suite now withholds a start or a resumption, and sends it while the backup is fixing its cut.
+In three rounds of six, the reverts then lay on both sides of the restore.
+
+With `--flood 200`, three nodes refused 185 batches and five nodes none.
+
+| Commit | Run | Faults | Result |
+| --- | --- | --- | --- |
+| `a6812cc` | `--privileged --parallel 2 --seed 910000 --faults 400`, on saturated cores | 405 | One pair out of `tokenless-order`, by 1.1 ms, in 6.6 million changes. The slowest failover was 759 ms |
+| `a6812cc`, with the first `--restore` | `--privileged --restore --rollback-keys 20000 --jobs 1 --per-round 8 --seed 911003`, stopped after three rounds | 29 | No violation |
+| `a6812cc`, with `--restore` | The same with `--per-round 4 --seed 911101 --faults 24`, on saturated cores | 32 | `recovers` in one round of six: a scan took over a minute |
+| `2b389e5` | `--privileged --flood 200 --jobs 0 --per-round 8 --seed 912007 --faults 16` | 17 | No violation |

@@ -54,7 +54,7 @@ type Options struct {
 	BlockBytes int
 	// SegmentBytes is the raw size at which a segment is sealed. The default is 32 MiB.
 	SegmentBytes int64
-	// OpenSegments bounds the segments that are open for reading. The default is 1,024.
+	// OpenSegments bounds the segments that are open for reading. The default is 4,096.
 	OpenSegments int
 	// Unpaced has checkpoints and compactions take no rests. It is for a store that serves nobody.
 	Unpaced bool
@@ -68,7 +68,7 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 512<<20)
 	o.BlockBytes = cmp.Or(o.BlockBytes, 4<<10)
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 32<<20), column.MaxSegmentBytes)
-	o.OpenSegments = cmp.Or(o.OpenSegments, 1024)
+	o.OpenSegments = cmp.Or(o.OpenSegments, 4096)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	if o.OnDamage == nil {
 		o.OnDamage = func(cluster.GroupID) {}

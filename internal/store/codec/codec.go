@@ -51,6 +51,9 @@ func (r *Reader) Failed() bool { return r.failed }
 // More reports whether any bytes are left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Done reports whether the fields used up the buffer exactly.
 func (r *Reader) Done() bool { return !r.failed && !r.More() }
 

@@ -50,17 +50,23 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 	p.end = p.seg.Size
 	c.mu.RUnlock()
 
+	var block, next blockRef
+	var more bool
 	if sealed {
-		var err error
-		if index, err = p.seg.sealedIndex(); err != nil {
+		packed, err := p.seg.sealedIndex()
+		if err != nil {
 			return p, err
 		}
 		p.end = p.seg.IndexAt
+		block, next, more = packed.find(version)
+	} else {
+		i = blockAt(index, version)
+		if block, more = index[i], i+1 < len(index); more {
+			next = index[i+1]
+		}
 	}
-	i = max(sort.Search(len(index), func(i int) bool { return index[i].first > version })-1, 0)
-	p.id.first, p.offset = index[i].first, index[i].offset
-	if i+1 < len(index) {
-		p.next, p.end = index[i+1].first, index[i+1].offset
+	if p.id.first, p.offset = block.first, block.offset; more {
+		p.next, p.end = next.first, next.offset
 	}
 	return p, nil
 }

@@ -1,7 +1,6 @@
 package column
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -19,41 +17,6 @@ const fileHeader = "RECANTS\x01"
 // errReplaced tells a reader that Install took its segment away, and that it must look again.
 var errReplaced = errors.New("the segment was replaced")
 
-// blockRef is an entry of a segment's sparse index. A block ends where the next begins.
-type blockRef struct {
-	first  hlc.Timestamp
-	offset int64
-}
-
-func appendIndex(dst []byte, index []blockRef) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(index)))
-	var last blockRef
-	for _, ref := range index {
-		dst = codec.AppendUvarints(dst, uint64(ref.first-last.first), uint64(ref.offset-last.offset))
-		last = ref
-	}
-	return dst
-}
-
-// parseIndex decodes a footer. Offsets rise and stay below end.
-func parseIndex(data []byte, end int64) ([]blockRef, error) {
-	r := codec.NewReader(data)
-	index := make([]blockRef, r.Count())
-	var last blockRef
-	for i := range index {
-		gap, length := r.Uvarint(), r.Uvarint()
-		if length >= uint64(end-last.offset) {
-			return nil, errBadFrame
-		}
-		last = blockRef{last.first + hlc.Timestamp(gap), last.offset + int64(length)}
-		index[i] = last
-	}
-	if !r.Done() || len(index) == 0 {
-		return nil, errBadFrame
-	}
-	return index, nil
-}
-
 // segment is a Segment's file, opened for reading on demand.
 type segment struct {
 	Segment // guarded by the column's lock, and constant once sealed
@@ -62,8 +25,8 @@ type segment struct {
 
 	damaged  atomic.Bool
 	replaced atomic.Bool
-	used     atomic.Bool                // read since the pool's hand last passed
-	index    atomic.Pointer[[]blockRef] // of a sealed segment, while its file is open
+	used     atomic.Bool                 // read since the pool's hand last passed
+	index    atomic.Pointer[packedIndex] // of a sealed segment, while its file is open
 
 	mu   sync.RWMutex // held for reading while file is in use
 	file vfs.File
@@ -161,10 +124,10 @@ func (s *segment) retire() {
 }
 
 // sealedIndex returns the index in the footer.
-func (s *segment) sealedIndex() ([]blockRef, error) {
+func (s *segment) sealedIndex() (*packedIndex, error) {
 	if index := s.index.Load(); index != nil {
 		s.touch()
-		return *index, nil
+		return index, nil
 	}
 	b := buffers{stored: make([]byte, s.Size-s.IndexAt)}
 	if err := s.readAt(b.stored, s.IndexAt); err != nil {
@@ -178,7 +141,7 @@ func (s *segment) sealedIndex() ([]blockRef, error) {
 	if err != nil {
 		return nil, s.damage(err)
 	}
-	s.index.Store(&index)
+	s.index.Store(index)
 	return index, nil
 }
 

@@ -148,7 +148,7 @@ func (j *Job) Step(ctx context.Context) error {
 	select {
 	case <-j.granted:
 		j.budget.pace.giveWay() // whatever became runnable during the last slice goes first
-		j.began, j.yielded, j.disk.waited = time.Now(), 0, 0
+		j.began, j.yielded, j.disk = time.Now(), 0, diskMeter{}
 		j.disk.start()
 		return nil
 	case <-ctx.Done():
@@ -163,20 +163,25 @@ func (j *Job) Pause() {
 		return
 	}
 	j.disk.stop()
-	used := min(time.Since(j.began)-j.disk.waited, longestCharge)
+	worked := time.Since(j.began) - j.disk.waited
 	j.began = time.Time{}
 
 	b := j.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
+	cold := j.disk.waited > min(worked, longestCharge)
+	if now.Before(b.coldUntil) { // other slices are known to wait for the disk, so this one will have too
+		worked -= j.disk.mayHaveWaited
+	}
+	used := min(worked, longestCharge)
 	j.account.used += used / weights[j.key.class]
 	j.account.lastUsed = now
-	if j.disk.waited > used {
+	if cold {
 		b.coldUntil = now.Add(coldFor)
 	}
 	if j.key.class == Query {
-		b.setQueryFloor(now, j.disk.waited > used)
+		b.setQueryFloor(now, cold)
 	}
 	if now.Sub(b.spare.adjusted) >= adjustEvery {
 		b.spare.adjust(now, b.pace.pressed() || b.bulk.behind.Swap(false))

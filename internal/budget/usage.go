@@ -23,8 +23,19 @@ type diskMeter struct {
 	since  time.Time
 	usage  threadUsage
 	waited time.Duration
+	// mayHaveWaited is the time beyond usualStretch in stretches that ended on another thread. That is what
+	// happens when a read blocks for long enough to lose its Go processor.
+	mayHaveWaited time.Duration
 }
+
+// usualStretch is about the time on a core that a job takes between two looks at the clock, when it reads the disk.
+const usualStretch = sliceLength / 2
 
 func (m *diskMeter) start() { m.since, m.usage = time.Now(), readThreadUsage() }
 
-func (m *diskMeter) stop() { m.waited += readThreadUsage().diskWait(m.usage, time.Since(m.since)) }
+func (m *diskMeter) stop() {
+	usage, elapsed := readThreadUsage(), time.Since(m.since)
+	if m.waited += usage.diskWait(m.usage, elapsed); usage.thread != m.usage.thread {
+		m.mayHaveWaited += max(0, elapsed-usualStretch)
+	}
+}

@@ -46,6 +46,28 @@ func TestPeoplesPagesKeepUpWhenTheyNeedTheDisk(t *testing.T) {
 	})
 }
 
+func TestAReadThatEndsOnAnotherThreadIsChargedOnlyWhileTheDiskIsIdle(t *testing.T) {
+	const took = 4 * sliceLength
+	for cold, want := range map[bool]time.Duration{true: usualStretch, false: took} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(2)
+			if cold {
+				b.coldUntil = never
+			}
+			job := b.Start(Upkeep, "")
+			if err := job.Step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(took)
+			job.disk.usage.thread = -1
+			job.Pause()
+			if got := job.account.used * weights[Upkeep]; got != want {
+				t.Errorf("cold %v: charged %v, want %v", cold, got, want)
+			}
+		})
+	}
+}
+
 func TestAFloodOfPagesGetsOnlyItsFloor(t *testing.T) {
 	for name, c := range map[string]struct {
 		cold Class

@@ -46,10 +46,12 @@ func setOf(names []string) map[string]bool {
 // Matches reports whether the filter selects c.
 func (m *Matcher) Matches(c *change.Change) bool {
 	return (m.Via == "" || m.Via == c.Via) && (m.Run == "" || m.Run == c.Run) && (m.Rollback == "" || m.Rollback == c.Rollback) &&
-		(len(m.actors) == 0 || m.actors[c.Actor]) && (len(m.keys) == 0 || m.keys[c.Key]) &&
+		m.matchesActor(c.Actor) && (len(m.keys) == 0 || m.keys[c.Key]) &&
 		strings.HasPrefix(c.Key, m.Prefix) &&
 		(len(m.keys) > 0 || m.Prefix != "" || !recantpb.IsSystemKey(c.Key))
 }
+
+func (m *Matcher) matchesActor(actor string) bool { return len(m.actors) == 0 || m.actors[actor] }
 
 // Groups returns the groups that can hold a match.
 func (m *Matcher) Groups(layout *cluster.Layout) []cluster.GroupID {
@@ -74,7 +76,8 @@ func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, 
 	}
 }
 
-// Candidates yields all the matches and as little else as the indexes allow. It ends at an error.
+// Candidates yields all the matches and as little else as the indexes allow. Of those that do not
+// match, only the version, key and actor are sure to be set. It ends at an error.
 func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		if span.After >= span.UpTo {
@@ -87,7 +90,7 @@ func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Grou
 		}
 		changes := g.Changes(span, m.terms()...)
 		if few {
-			changes = changesOfKeys(ctx, job, g, keys, span)
+			changes = m.changesOfKeys(ctx, job, g, keys, span)
 		}
 		for c, err := range changes {
 			if err = cmp.Or(err, job.Step(ctx)); !yield(c, err) || err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -18,7 +17,7 @@ const firstRun, longestRun = 16, 1024
 // keyHistory is the part of one key's history that has not been yielded.
 type keyHistory struct {
 	key      string
-	versions []hlc.Timestamp
+	versions []store.KeyVersion
 	// rest is where more may follow. It is empty once the key is exhausted.
 	rest store.Range
 	run  int
@@ -27,20 +26,30 @@ type keyHistory struct {
 func (k *keyHistory) refill(g *store.Group) error {
 	span := k.rest
 	k.rest, k.run = store.Range{}, min(max(2*k.run, firstRun), longestRun)
-	for version, err := range g.KeyVersions(k.key, span) {
+	for found, err := range g.KeyVersions(k.key, span) {
 		if err != nil {
 			return err
 		}
-		if k.versions = append(k.versions, version); len(k.versions) == k.run {
-			k.rest = store.Range{After: version, UpTo: span.UpTo}
+		if k.versions = append(k.versions, found); len(k.versions) == k.run {
+			k.rest = store.Range{After: found.Version, UpTo: span.UpTo}
 			break
 		}
 	}
 	return nil
 }
 
+// next returns the key's oldest change that has not been yielded. If its actor rules it out, the
+// change record is not read.
+func (m *Matcher) next(g *store.Group, k *keyHistory) (*change.Change, error) {
+	found := k.versions[0]
+	if !m.matchesActor(found.Actor) {
+		return &change.Change{Key: k.key, Version: found.Version, Actor: found.Actor}, nil
+	}
+	return g.Change(found.Version)
+}
+
 // changesOfKeys merges the keys' histories, oldest first.
-func changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[*change.Change, error] {
+func (m *Matcher) changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		var queue []*keyHistory // sorted by next version, the oldest last
 		enqueue := func(k *keyHistory) error {
@@ -50,14 +59,14 @@ func changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []
 				}
 			}
 			if len(k.versions) > 0 {
-				i, _ := slices.BinarySearchFunc(queue, k, func(a, b *keyHistory) int { return cmp.Compare(b.versions[0], a.versions[0]) })
+				i, _ := slices.BinarySearchFunc(queue, k, func(a, b *keyHistory) int { return cmp.Compare(b.versions[0].Version, a.versions[0].Version) })
 				queue = slices.Insert(queue, i, k)
 			}
 			return nil
 		}
 		for i, key := range keys {
 			if i%store.PrefetchBatch == 0 && job.Step(ctx) == nil {
-				g.PrefetchLinks(keys[i:min(i+store.PrefetchBatch, len(keys))])
+				g.PrefetchVersions(keys[i:min(i+store.PrefetchBatch, len(keys))], span, firstRun)
 			}
 			if err := enqueue(&keyHistory{key: key, rest: span}); err != nil {
 				yield(nil, err)
@@ -66,7 +75,7 @@ func changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []
 		}
 		for len(queue) > 0 {
 			k := queue[len(queue)-1]
-			if !yield(g.Change(k.versions[0])) {
+			if !yield(m.next(g, k)) {
 				return
 			}
 			k.versions, queue = k.versions[1:], queue[:len(queue)-1]

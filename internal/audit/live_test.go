@@ -81,6 +81,7 @@ func TestASummaryAgreesWithItsAudit(t *testing.T) {
 	all := audit(t, c, &pb.AuditRequest{})
 	for _, query := range []*pb.AuditRequest{
 		{}, {Actors: []string{"actor-1", "actor-4"}}, {Prefix: "p/1"}, {Keys: []string{"p/1", "p/2", "p/1"}}, {Run: "none"},
+		{Actors: []string{"actor-1"}, Keys: []string{"p/1", "p/2", "p/3"}},
 		{From: all[1000].Version, To: all[2000].Version},
 	} {
 		summary, err := c.Summarize(t.Context(), &pb.SummarizeRequest{Audit: query})

@@ -149,11 +149,11 @@ func (s *Rollbacks) handleExpand(ctx context.Context, r *replica.Replica, req *p
 	g, set := r.Store(), targetSet(req.GetTargets())
 	resp, valueBytes := &pb.ExpandResponse{}, 0
 	for _, versions := range req.GetRanges() {
-		for version, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
+		for found, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
 			if err := cmp.Or(err, job.Step(ctx)); err != nil {
 				return nil, err
 			}
-			c, err := g.Change(version)
+			c, err := g.Change(found.Version)
 			if err != nil {
 				return nil, err
 			}
@@ -161,10 +161,10 @@ func (s *Rollbacks) handleExpand(ctx context.Context, r *replica.Replica, req *p
 				continue
 			}
 			if len(resp.Changes) == int(req.GetLimit()) || valueBytes > recantpb.MaxPageBytes {
-				resp.Next = uint64(version)
+				resp.Next = uint64(found.Version)
 				return resp, nil
 			}
-			value, err := g.Value(version)
+			value, err := g.Value(found.Version)
 			if err != nil {
 				return nil, err
 			}

@@ -189,7 +189,7 @@ func (d dice) checkScans(t testing.TB, g *Group, m model) {
 	listed := func(key string) bool { return strings.HasPrefix(key, prefix) && key >= from }
 
 	var changes []change.Change
-	var versions []hlc.Timestamp
+	var versions []KeyVersion
 	keys := map[string]bool{}
 	for _, c := range m.changes {
 		if listed(c.Key) {
@@ -199,7 +199,7 @@ func (d dice) checkScans(t testing.TB, g *Group, m model) {
 			continue
 		}
 		if c.Key == key {
-			versions = append(versions, c.Version)
+			versions = append(versions, KeyVersion{c.Version, c.Actor})
 		}
 		names := map[Field]string{ByActor: c.Actor, ByVia: c.Via, ByRun: c.Run, ByRollback: c.Rollback}
 		if len(terms) == 0 || slices.ContainsFunc(terms, func(t Term) bool { return t.Name != "" && names[t.Field] == t.Name }) {
@@ -239,6 +239,7 @@ func (d dice) checkAll(t testing.TB, g *Group, m model) {
 	keys := []string{d.key(), d.key(), d.key(), d.key(), d.key(), "absent"}
 	g.Prefetch(keys)
 	g.PrefetchLinks(keys)
+	g.PrefetchVersions(keys, Range{UpTo: hlc.Max}, 4)
 	for _, key := range keys {
 		same(t, "VersionAt after a prefetch", must(g.VersionAt(key, hlc.Max))(t), m.record(key, hlc.Max).Version)
 	}

@@ -25,6 +25,20 @@ func (g *Group) PrefetchLinks(keys []string) {
 	})
 }
 
+// PrefetchVersions gets ready for KeyVersions of some keys. It goes back through all their histories
+// together, for at most steps links each.
+func (g *Group) PrefetchVersions(keys []string, span Range, steps int) {
+	g.prefetchLinks(g.headsOf(keys, g.hashKeys(keys)), func(l link, step int) hlc.Timestamp {
+		switch {
+		case step+1 >= steps || l.prev <= span.After:
+			return 0
+		case l.skip > span.UpTo:
+			return l.skip
+		}
+		return l.prev
+	})
+}
+
 // KeysToRead is Keys for a caller who reads each key. It looks up their heads a batch at a time.
 func (g *Group) KeysToRead(prefix, from string, batch int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {

@@ -113,8 +113,18 @@ func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
 	same(t, "a lone key's value", must(g.NewWriter().Record("512", hlc.Max))(t).Value, values["512"])
 	same(t, "its waits after a prefetch", disk.waits, 0)
 
-	scanned := 0
+	check(t, g.store.Close())
+	g = openStore(t, disk, opts).Group(g.id)
 	waits := waitsOf(func() {
+		g.PrefetchVersions(batch, Range{UpTo: hlc.Max}, 16)
+		for _, key := range batch {
+			same(t, "the versions", len(must(collect(g.KeyVersions(key, Range{UpTo: hlc.Max})))(t)), 1+edits)
+		}
+	})
+	same(t, fmt.Sprint("histories are followed together; their waits: ", waits), waits <= 1+edits, true)
+
+	scanned := 0
+	waits = waitsOf(func() {
 		for copies := g.columns[copyColumn].Scan(0); copies.Next(); {
 			scanned++
 		}

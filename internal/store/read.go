@@ -108,10 +108,16 @@ func (g *Group) Change(version hlc.Timestamp) (*change.Change, error) {
 	return c, g.notice(err)
 }
 
+// KeyVersion is what a link tells of a change.
+type KeyVersion struct {
+	Version hlc.Timestamp
+	Actor   string
+}
+
 // KeyVersions yields a key's versions in a range, ascending. Of a key with n versions it reads
 // O(log² n) links before the first, and about one for each after that.
-func (g *Group) KeyVersions(key string, span Range) iter.Seq2[hlc.Timestamp, error] {
-	return func(yield func(hlc.Timestamp, error) bool) {
+func (g *Group) KeyVersions(key string, span Range) iter.Seq2[KeyVersion, error] {
+	return func(yield func(KeyVersion, error) bool) {
 		r := g.borrowReader()
 		defer r.giveBack()
 		// walk yields the versions in (after, last]: those up to last's skip pointer, those between
@@ -123,14 +129,15 @@ func (g *Group) KeyVersions(key string, span Range) iter.Seq2[hlc.Timestamp, err
 			}
 			l, err := r.link(last)
 			if err != nil {
-				yield(0, g.notice(dangling(err)))
+				yield(KeyVersion{}, g.notice(dangling(err)))
 				return false
 			}
-			return walk(after, l.skip) && walk(max(after, l.skip), l.prev) && yield(last, nil)
+			found := KeyVersion{last, string(l.actor)}
+			return walk(after, l.skip) && walk(max(after, l.skip), l.prev) && yield(found, nil)
 		}
 		last, _, err := r.seek(key, span.UpTo)
 		if err != nil {
-			yield(0, g.notice(err))
+			yield(KeyVersion{}, g.notice(err))
 			return
 		}
 		walk(span.After, last)

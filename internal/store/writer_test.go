@@ -81,7 +81,7 @@ func TestApplyRefusesABadEntryWhole(t *testing.T) {
 	}
 	same(t, "Applied", g.Applied(), before)
 	check(t, g.Apply(6, 1, slices.Concat(fragments[1:]...)))
-	same(t, "versions", must(collect(g.KeyVersions("k", Range{UpTo: hlc.Max})))(t), []hlc.Timestamp{1, 2, 3})
+	same(t, "versions", must(collect(g.KeyVersions("k", Range{UpTo: hlc.Max})))(t), []KeyVersion{{Version: 1}, {Version: 2}, {Version: 3}})
 }
 
 func TestARefusedAppendAddsNothing(t *testing.T) {

@@ -19,6 +19,7 @@ type Clock struct {
 	origin time.Time
 	offset atomic.Int64 // agreed time less monotonic time; zero until known
 	latest atomic.Uint64
+	waited atomic.Int64
 }
 
 // NewClock returns a clock that does not know the time yet.
@@ -63,6 +64,7 @@ func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
 	if t > c.agreed().Add(maxLead) {
 		return recantpb.Invalidf("%s (%s) is in the future", t, min(t, Max).Time().Format(time.RFC3339Nano))
 	}
+	defer func(from time.Duration) { c.waited.Add(int64(c.monotonic() - from)) }(c.monotonic())
 	for t > c.Now() {
 		if !wait.Sleep(ctx, min(time.Duration(t-c.agreed()), maxLead)) {
 			return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
@@ -70,6 +72,9 @@ func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
 	}
 	return nil
 }
+
+// Waited returns the time that all callers together have spent in Admit.
+func (c *Clock) Waited() time.Duration { return time.Duration(c.waited.Load()) }
 
 func (c *Clock) monotonic() time.Duration { return time.Since(c.origin) }
 

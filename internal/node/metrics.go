@@ -37,5 +37,8 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Namespace: "recant", Name: "elections_won_total", Help: "Times that this node became a leader."},
 		func() float64 { return float64(h.Elections()) }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Namespace: "recant", Name: "token_wait_seconds_total", Help: "Time that requests waited for this node's time to reach their tokens."},
+		func() float64 { return h.Clock.Waited().Seconds() }))
 	return registry
 }

@@ -159,12 +159,12 @@ func (a *Agreement) Settle() {
 	switch {
 	case len(zones) >= min(3, a.zones):
 		a.medians = keepLast(append(a.medians, lowerMedian(zones)), mediansKept)
-		a.clock.offset.Store(int64(lowerMedian(slices.Clone(a.medians))))
+		a.clock.setOffset(lowerMedian(slices.Clone(a.medians)))
 	case a.clock.Known(): // two clocks cannot outvote each other, so the last offset stands
 	case len(agreed) > 0:
-		a.clock.offset.Store(int64(lowerMedian(agreed)))
+		a.clock.setOffset(lowerMedian(agreed))
 	case len(walls[a.zone])+len(zones) > 2 && now > startPatience: // the earlier: lag heals and lead does not
-		a.clock.offset.Store(int64(lowerMedian(zones)))
+		a.clock.setOffset(lowerMedian(zones))
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	tripsKept = 16
 	// quickTrip is a round trip so short that it hardly matters how it was split.
 	quickTrip = 10 * time.Millisecond
+	// firstTrips with a peer may all have been slowed by a start, so their quickest is only a bound.
+	firstTrips = 3
 	// mediansKept medians are smoothed into the offset. One bad clock giving way to another can
 	// look like two for a moment, and a lead, once in a log, never heals.
 	mediansKept = 31
@@ -68,6 +70,16 @@ type trip struct {
 func (t trip) estimate(clock, believed time.Duration) time.Duration {
 	doubt := max(0, t.length-quickTrip) / 2
 	return min(max(believed, clock+t.lead-doubt), clock+t.lead+doubt)
+}
+
+// cautious is estimate for a trip that may have been slow in one direction, however short it was. Unless
+// the time that this node believes fits, it takes the earliest that does: lag heals and lead does not.
+func (t trip) cautious(clock, believed time.Duration) time.Duration {
+	earliest := clock + t.lead - t.length/2
+	if earliest <= believed && believed <= earliest+t.length {
+		return believed
+	}
+	return earliest
 }
 
 // NewAgreement returns an agreement between this node and its peers, given as zones by name.
@@ -146,9 +158,13 @@ func (a *Agreement) Settle() {
 			continue
 		}
 		best := slices.MinFunc(p.trips, func(x, y trip) int { return cmp.Compare(x.length, y.length) })
-		walls[p.zone] = append(walls[p.zone], best.estimate(p.last.Wall, believed))
+		estimate := best.estimate
+		if len(p.trips) <= firstTrips {
+			estimate = best.cautious
+		}
+		walls[p.zone] = append(walls[p.zone], estimate(p.last.Wall, believed))
 		if p.last.Agreed != 0 {
-			agreed = append(agreed, best.estimate(p.last.Agreed, believed))
+			agreed = append(agreed, estimate(p.last.Agreed, believed))
 		}
 	}
 	var zones []time.Duration

@@ -192,3 +192,8 @@ With `--flood 200`, three nodes refused 185 batches and five nodes none.
 | `a6812cc`, with the first `--restore` | `--privileged --restore --rollback-keys 20000 --jobs 1 --per-round 8 --seed 911003`, stopped after three rounds | 29 | No violation |
 | `a6812cc`, with `--restore` | The same with `--per-round 4 --seed 911101 --faults 24`, on saturated cores | 32 | `recovers` in one round of six: a scan took over a minute |
 | `2b389e5` | `--privileged --flood 200 --jobs 0 --per-round 8 --seed 912007 --faults 16` | 17 | No violation |
+| `669a99f` | `--privileged --restore --rollback-keys 20000 --jobs 1 --per-round 4 --seed 911101 --faults 32`, after the fix of scans, on less busy cores | 42 | No violation |
+| `2823f66` | `--privileged --parallel 2 --seed 913001 --faults 300` | 306 | No violation |
+| `9459d1c` | `--privileged --seed 910013 --faults 25`, after the fix of starts. The timing differs, so this does not show the fix | 26 | No violation |
+| `9459d1c` | `--privileged --parallel 2 --seed 914001 --faults 150`, with only clock faults, power losses, delays and resets | 152 | No violation |
+| `9459d1c` | `--privileged --flood 400 --jobs 0 --per-round 6 --seed 912101 --faults 12` | 12 | No violation, with 1,218 calls refused as `overloaded` |

@@ -84,6 +84,9 @@ The bugs are in [bugs.md](bugs.md).
 | 833aaf0 | 10,000 | No violation; seed 7485 hung, through the harness (see above) |
 | bcff4d0 | 10,000, and 500 with moves | No violation. Moving seed 220372 passed the 20 s limit twice. Two runs with a longer limit, to tell slow from stuck, ended in 19 and 21 s; the limit was left as it is |
 | a6812cc | 4,000, and 300 with moves | Moving seeds 9120168 and 9120245 failed; both are in `bugs.md` |
+| 669a99f | 800 with moves | No violation |
+| 2823f66 | 923 | No violation |
+| 9459d1c | 2,500 | No violation |
 
 The planted skip of a shard had stopped applying when the audit was rewritten, and nobody noticed, as CI does not run `scripts/planted.sh`. It was planted again in the new code.
 

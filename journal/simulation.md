@@ -86,7 +86,7 @@ The bugs are in [bugs.md](bugs.md).
 | a6812cc | 4,000, and 300 with moves | Moving seeds 9120168 and 9120245 failed; both are in `bugs.md` |
 | 669a99f | 800 with moves | No violation |
 | 2823f66 | 923 | No violation |
-| 9459d1c | 2,500 | No violation |
+| 9459d1c | 2,500, and 400 with moves | No violation |
 
 The planted skip of a shard had stopped applying when the audit was rewritten, and nobody noticed, as CI does not run `scripts/planted.sh`. It was planted again in the new code.
 

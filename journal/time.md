@@ -25,6 +25,27 @@ window was the first idea; it turns the mirror case into three seconds of lag. T
 trips filters load, but would hide a step of the wall clock for 1.6 s. Each heartbeat carries wall less
 monotonic exactly, so a step shows at once and the filter stays valid.
 
+## Nodes that agree different times
+
+A node takes its median among about four peers, so in a large cluster the agreed times differ by as much as sound clocks do. A caller's token comes from the
+foremost node, and waited out the difference at every other. Three nodes never show this, as they share one median. A counter of those waits confirmed it on virtual machines
+with unsynchronized clocks, in single runs of 15 or 20 s:
+
+| Servers, and changes a second | Clocks apart | Pull | Seconds waited each second, all requests | Saves, median and p99, ms | First page, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 12, 20,000 | 14 ms | None | About 6 | 4.2; 14 | 47 |
+| | 50 ms | None | About 18 | 5.8; 77 | 63 |
+| | 50 ms | First form | 0 | 4.7; 17 | 67 |
+| 48, 50,000 | 50 ms | None | 271 | 83; 366 | 469 |
+| | 50 ms | As built | 9 | 5.2; 12 | 65 |
+
+So a node that sees a peer's timestamp up to 100 ms ahead runs on from it. Only peers' timestamps do that, so callers still never push. Versions were already
+following the foremost node, through the hybrid clock; the pull keeps time moving between messages.
+
+The first form shrank a pull at each settling of the offset. It passed 1,700 simulation seeds, but a unit test showed that it hardly faded: nodes settle at
+different moments, and each was pulled back up by a peer that had not yet settled. Pulled time now runs a sixteenth slow, which no order of messages can undo. The price is
+some waiting far from the foremost node, and that a lead outlasts its cause by a little over a second more than it did.
+
 ## Known limit
 
 A node that starts with one peer, neither knowing the agreed time, takes the earlier clock. If that is

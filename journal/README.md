@@ -9,6 +9,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | **Speed** | |
 | [main-job](main-job.md) | The speed of the main job: an undo amid live writes and audits |
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |
+| [overload](overload.md) | When a node refuses a batch, and what counts as load |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |

@@ -1,7 +1,8 @@
 // Package budget keeps background work from starving writes. Go has no goroutine priorities, so
 // audits, traces, reverts and copies run in slices of about a millisecond, and a node hands out
 // only so much slice time a second. Each class has a floor of its own, so that its work finishes. The
-// spare time beyond that shrinks when threads wait for a core, and is divided fairly between classes and callers.
+// spare time beyond that shrinks when threads wait for a core on a node with traffic, and is divided fairly between
+// classes and callers.
 package budget
 
 import (
@@ -73,6 +74,7 @@ type Budget struct {
 	mu                          sync.Mutex
 	floors                      [classCount]allowance
 	spare                       spare
+	traffic                     traffic
 	running                     int
 	waiting                     []*Job
 	wakeSet                     bool
@@ -184,7 +186,8 @@ func (j *Job) Pause() {
 		b.setQueryFloor(now, cold)
 	}
 	if now.Sub(b.spare.adjusted) >= adjustEvery {
-		b.spare.adjust(now, b.pace.pressed() || b.bulk.behind.Swap(false))
+		pressed, serving := b.pace.pressed() || b.bulk.behind.Swap(false), b.traffic.recent(now)
+		b.spare.adjust(now, pressed && serving)
 		maps.DeleteFunc(b.accounts, func(_ accountKey, a *account) bool { return now.Sub(a.lastUsed) > accountLife })
 	}
 	j.payer.charge(now, used)

@@ -126,6 +126,7 @@ func (n *node) assemble(st *store.Store) error {
 	notary := evidence.NewNotary(signer, n.watch)
 	n.backups = source.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
+	background.Protect(func() uint64 { return recs.Calls() + n.host.EntriesApplied() })
 	n.tokens = auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
 	if n.signIn, err = signin.New(n.tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
 		return err

@@ -69,6 +69,7 @@ func (s *Records) byGroup(keys []string) map[cluster.GroupID][]int {
 
 // fetch returns a record or an error for each key.
 func (s *Records) fetch(ctx context.Context, req *recantpb.GetRequest, todo map[cluster.GroupID][]int) []*recantpb.Record {
+	s.calls.Add(1)
 	keys, method := req.Keys, s.readNow
 	if req.AsOf != 0 {
 		method = s.readPast
@@ -142,6 +143,7 @@ var errReplyTooLarge = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 
 // readFromGroup reads keys from the start of the list until their values pass the request's size.
 func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
+	s.calls.Add(1)
 	if req.ForUpdate {
 		return s.offer(ctx, r, req)
 	}

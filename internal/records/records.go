@@ -48,7 +48,11 @@ type Records struct {
 	appetites   appetites
 	turns       turns
 	mark        func(cluster.GroupID, []*recantpb.Record)
+	calls       atomic.Uint64
 }
+
+// Calls rises with each read or write that this node takes or serves. Scans do not count.
+func (s *Records) Calls() uint64 { return s.calls.Load() }
 
 // MarkWith has mark add to the records of each linearizable read, on their group's leader. It must
 // be called before the node runs.

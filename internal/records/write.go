@@ -27,6 +27,7 @@ var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "th
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
 // A write with if_previous must come just after another of its key.
 func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
+	s.calls.Add(1)
 	results := make([]*recantpb.WriteResult, len(writes))
 	todo := map[cluster.GroupID][]int{}
 	method := s.writeKeyed
@@ -104,6 +105,7 @@ func failAll(results []*recantpb.WriteResult, items []int, sent int, err error) 
 // writeToGroup judges as many of the writes as fit one transaction. A rejection, too, is reported
 // only once the transaction commits: until then, what it was judged against is not certain.
 func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wire.Writes) (*recantpb.WriteResponse, error) {
+	s.calls.Add(1)
 	keys := make([]string, len(req.Writes))
 	for i, write := range req.Writes {
 		keys[i] = write.Key

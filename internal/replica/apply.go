@@ -164,6 +164,7 @@ func (r *Replica) notYetApplied(entries []*raftpb.Entry) []*raftpb.Entry {
 func (r *Replica) applyFragments(e *raftpb.Entry) error {
 	bytes := entryOverheadBytes + len(e.Data)
 	r.host.beats.appliedBytes.Add(int64(bytes))
+	r.host.applied.Add(1)
 	r.work.Add(uint64(bytes))
 	r.host.Clock.Observe(store.StampOf(e.Data)) // first, so that whatever a reader goes on to cause is stamped later
 	return r.store.Apply(e.GetIndex(), e.GetTerm(), e.Data)

@@ -65,6 +65,7 @@ type Host struct {
 	proposedBytes atomic.Int64
 	epoch         atomic.Uint64
 	elections     atomic.Uint64
+	applied       atomic.Uint64
 
 	// The rest belongs to the loop.
 	ticks   int
@@ -100,6 +101,9 @@ func (h *Host) Epoch() uint64 { return h.epoch.Load() }
 
 // Elections counts the elections that this node has won, the control group's aside.
 func (h *Host) Elections() uint64 { return h.elections.Load() }
+
+// EntriesApplied counts the entries that this node has applied, as a leader or a follower.
+func (h *Host) EntriesApplied() uint64 { return h.applied.Load() }
 
 // OnLead has run called in a goroutine for each term in which this node leads some shards, with a
 // context that ends with the term. Call it before Run.

@@ -154,7 +154,25 @@ rollback waits up to 5 s for its trace, as the manual says. That this was the wa
 
 One run on five machines failed `recovers` (`watch --seed 32105`), and was not repeated. The last page had been out for only 154 ms, so I first took the check's fixed minute to be at fault. But during one
 export on the idle cluster, `recant_background_cores` fell to 0.01 to 0.03 on all five nodes. The two slowest nodes also lost 6 to 9% of their time to the host. Whether late
-timers or late round trips raised the pressure was not measured. The check is unchanged.
+timers or late round trips raised the pressure was not measured. The check is unchanged. `f102c6d` made the spare time follow only the wait for a core. Its run had other faults and 5% fewer
+changes, so it did not show how much that gained.
+
+| Commit | Replicas | Power lost on 1, 3 or all 5 machines | Partitions, and of those one-way | Clock steps of 500 ms or a year, either way | Changes | Rollbacks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bcff4d0` | 3 | 4, 0, 3 | 11, 6 | 15 | 1,454,515 | 69 | None |
+| `36333d4` | 3 | 8, 0, 5 | 9, 4 | 10 | 1,429,259 | 67 | `recovers` |
+| `36333d4` | 5 | 2, 3, 4 | 4, 2 | 4 | 507,538 | 44 | None |
+| `36333d4` | 3, with disks held to 600 operations a second | 0, 0, 5 | 0 | 0 | 35,110 | 9 | None |
+| `f102c6d` | 3 | 9 on fewer than all, and 3 | 11 | 9 | 1,358,172 | 58 | None |
+
+Of the 87 faults before the last row, 19 began among a rollback's reverts. The slowest failover was 919 ms. On one machine it was 784 ms:
+
+| Commit | `recant-faults` with | Faults | Changes | Rollbacks | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `bcff4d0` | `--privileged --parallel 4 --seed 31000` | 511 | 8,210,083 | 1,150 | None |
+| `bcff4d0` | `--seed 7754 --faults 25 --rollback-keys 12000` | 25 | 1,976,682 | 70 | None |
+| `36333d4` | `--privileged --parallel 4 --seed 33001 --faults 100` | 101 | 1,320,359 | 158 | None |
+| `f102c6d` | `--privileged --parallel 3 --seed 771900 --faults 150` | 151 | 2.0 million | 219 | None |
 
 ## Updates that take turns
 
@@ -197,3 +215,19 @@ With `--flood 200`, three nodes refused 185 batches and five nodes none.
 | `9459d1c` | `--privileged --seed 910013 --faults 25`, after the fix of starts. The timing differs, so this does not show the fix | 26 | No violation |
 | `9459d1c` | `--privileged --parallel 2 --seed 914001 --faults 150`, with only clock faults, power losses, delays and resets | 152 | No violation |
 | `9459d1c` | `--privileged --flood 400 --jobs 0 --per-round 6 --seed 912101 --faults 12` | 12 | No violation, with 1,218 calls refused as `overloaded` |
+
+## The final check
+
+| Commit | Run | Faults | Changes | Rollbacks | Result |
+| --- | --- | --- | --- | --- | --- |
+| `9308a85` | `--privileged --parallel 3 --seed 920001` | 508 | 7,365,810 | 1,085 | No violation. The slowest failover was 746 ms |
+| `9308a85` | `--privileged --restore --rollback-keys 20000 --jobs 1 --per-round 4 --faults 32 --seed 921001` | 38 | 2,325,666 | 68 | No violation |
+| `9308a85` | `--privileged --flood 400 --jobs 0 --per-round 6 --faults 24 --seed 922001` | 25 | 1,527,955 | 66 | No violation |
+| `9308a85` | Five machines, five replicas, direct reads (`watch --seed 940002`) | 22 | 841,554 | 107 | `recovers`: an audit was on page 127 of 169 after its minute |
+
+That was the earlier failure's symptom again, from another cause. During an export from the failed cluster, the serving node's cores were 70% idle, and its `recant_background_cores` was 0.01 to 0.04.
+Nothing else was running, so the waits for a core were the export's own. Once slices wait for the disk six may run on two cores, beside the encoding of pages; which of those made the waits was not measured.
+With five replicas on five nodes, one node reads every group.
+
+Leaving such slices out of the average was considered. It would have changed the behaviour under load, which had been measured. Instead the spare time now shrinks only on a node that has had
+a read or a write in the last second. On the same folders, one run each, an export went from 52 pages in 25 s to all 169 in 28.5 s; the nodes were restarted in between. Beside even light traffic, such an export can still hold itself at its floor.

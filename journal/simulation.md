@@ -37,6 +37,11 @@ Addresses always differed first, and the schedule thousands of switches later, p
 - Type-assertion caches grow on a thread's random stream, which contended runtime locks also draw from. This one is from reading the runtime.
 - A status held the process's real CPU time, whose digits changed the reply's length.
 
+Those comparisons kept the form of the command and the cores fixed. At a6812cc, moving seed 9120245 failed 3 of 3 replays on 18 cores, and passed 2 of 2 on two.
+Measured again at 9308a85, the environment mattered most: with one more variable, 36 or 37 of 40 seeds took another course. A range exports two shell functions that a single
+seed does not, so the printed command replayed only 2 of 20. With `env -i` in the script, 20 of 20 matched. That was tried in a scratch copy after the code was frozen, and is not in the script.
+Why some seeds differ with nothing changed was not found.
+
 ## A spin in gRPC
 
 Seed 7485 at 833aaf0 hung in 5 of 12 replays, and in 6 of 6 on another occasion. When a write to a connection fails, gRPC's writer closes its queue, but leaves
@@ -82,11 +87,13 @@ The bugs are in [bugs.md](bugs.md).
 | 212f9ee | 2,156 | No violation. 17 passed the 20 s limit on saturated cores, and passed when run again |
 | da90965 | 5,043 | Seeds 3099 and 4028 failed; both are in `bugs.md` |
 | 833aaf0 | 10,000 | No violation; seed 7485 hung, through the harness (see above) |
-| bcff4d0 | 10,000, and 500 with moves | No violation. Moving seed 220372 passed the 20 s limit twice. Two runs with a longer limit, to tell slow from stuck, ended in 19 and 21 s; the limit was left as it is |
+| bcff4d0 | 10,000, and 500 with moves | No violation, with 7.9 million changes and 76,023 rollbacks in the 10,000. Moving seed 220372 passed the 20 s limit twice. Two runs with a longer limit, to tell slow from stuck, ended in 19 and 21 s; the limit was left as it is |
+| f102c6d | 1,000 | No violation |
 | a6812cc | 4,000, and 300 with moves | Moving seeds 9120168 and 9120245 failed; both are in `bugs.md` |
 | 669a99f | 800 with moves | No violation |
 | 2823f66 | 923 | No violation |
 | 9459d1c | 2,500, and 400 with moves | No violation |
+| 9308a85 | 3,000, and 500 with moves | No violation, in 3.9 million changes and 34,889 rollbacks. All six planted bugs were caught |
 
 The planted skip of a shard had stopped applying when the audit was rewritten, and nobody noticed, as CI does not run `scripts/planted.sh`. It was planted again in the new code.
 

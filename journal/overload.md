@@ -48,3 +48,5 @@ but tried the cure. These runs lasted 36 s, two at a time on separate cores and 
 
 The reads show the gain more clearly than the saves. It is the old trade again: jobs fall behind during an undo and catch up after it, so a run that ends just after an undo can miss the backlog's gate.
 Lower thresholds cost throughput and bought nothing.
+
+In six full runs of a41d4f8 the staff's gate held in five, but jobs fell behind in three of those. That cure was not run alternately with 1ac3db9, so how much of this is its price, and how much the hosts', is not known.

@@ -65,7 +65,7 @@ which proved right. The third gave the guide's figures. The machines differ as w
 | Doubling: the saves' worst p99, and its ratio to the usual | 596 to 639 ms; 2.0 to 2.6, near the limit of one-core machines | 64 to 79 ms; 3.8 to 5.0, at a third of the limit |
 
 Doubling three nodes on one machine, at `ef4c848`, had given ratios of 2.1, 4.0 and 2.8. The cures of `5ab3993` were therefore not enough on real machines. The third round
-only sampled counters there; the next step is a trace of one slow save during a move.
+only sampled counters there; [a later trace](#why-doubling-slows-saves) found why.
 
 Runs of the third round that the guide leaves out:
 
@@ -80,3 +80,66 @@ The first bad day was spoilt by its set-up. Only 8 GiB of a machine's disk could
 clears that folder, link and all. The small disk filled, and the node gave up its shards long before its power was cut. The second run linked single groups' folders after the first start.
 
 Reading all history back is slow on many nodes: about 240,000 rows a second on the 48, with nothing else running, and 550,000 on the 30. That was not looked into.
+
+## Why doubling slows saves
+
+A trial build of `a41d4f8` logged every slow step of a save, in the client and on the nodes. Followers put their own waits into their acknowledgements, so no two clocks were compared.
+A small program on each machine timed UDP round trips to the others, and stalls of each core. Two clusters, A and B, each went from 6 four-core servers to 12, with two eight-core clients.
+The load was the guide's, for 55 to 75 s, and the nodes joined after 22 to 38 s.
+
+The 32,573 saves over 25 ms during the moves of the first five runs without a cure, by their longest part:
+
+| Part | Share |
+| --- | --- |
+| The ten reads before it ran past the time to save | 85.5% |
+| Between the client and the node | 5.9% |
+| Between the leader and the follower whose answer committed it | 3.2% |
+| On the node, outside the leader's handler: forwarding, retries and tokens | 2.5% |
+| Held or repeated by the client | 1.6% |
+| Waiting for the beat | 0.5% |
+| The log's queue and sync | 0.3% |
+| The write lock, judging, the loop, applying and waking | 0.4% |
+
+So the saves' ratio is larger than the reads' because the drill adds ten reads up. The reads were slowed by two faults, and each had a trial cure.
+
+- **Wrong routes.** When a move ends, the layout prefers the new node as leader, but that waits until 3 s after its last copy. A node with no replica names the preferred one, or the last that it heard of.
+  The client takes all its routes from whichever node it asked last, and does not ask the wrongly named node, whose routes have not changed. *Cure:* in `adopt`, keep a group's leader if it is still listed and
+  working and the source holds no replica; and when the leader does change, forget the epoch of the new one, so that its next reply has the client ask it.
+- **Copies fill the path.** *Cure:* all of a node's copies share 20 MB a second, sent in chunks of 32 KiB. The round trip's p90 between the two nodes was then 3 to 6 ms. A fixed rate suits neither repairs nor
+  faster networks; a limit on a copy's bytes in flight might, and was not tried.
+
+Each row is one run, named by its cluster and its turn. None had a wrong answer or dropped work.
+
+| Change | Run | Saves over 25 ms: before, and in the moves | Usual p99, ms | Worst | Ratio | Calls forwarded in the moves | Moves, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | A1 | 2.8%, 20% | 41 | 234 | 5.7 | | 17 |
+| | B2 | 7.8%, 21% | 62 | 214 | 3.5 | | 19 |
+| | A3 | 2.9%, 34% | 57 | 170 | 3.0 | 11,563 | 18 |
+| | B4 | 2.1%, 17% | 63 | 100 | 1.6 | 11,428 | 15 |
+| | A8 | 7.4%, 29% | 56 | 108 | 1.9 | 11,170 | 16 |
+| | B9 | 10%, 22% | 85 | 167 | 2.0 | 8,221 | 17 |
+| Data in memory, not on the disk | B1 | 1.9%, 4.1% | 40 | 72 | 1.8 | | 16 |
+| No huge pages | A2 | 2.8%, 12% | 43 | 141 | 3.3 | | 16 |
+| Copies at 10 MB a second, in the usual chunks | B3 | 2.2%, 2.3% | 32 | 101 | 3.2 | 25,872 | Under half done in 27 |
+| Copies at 20 MB a second | A4 | 4.4%, 14% | 87 | 120 | 1.4 | 48,690 | 36 |
+| Routes | B7 | 20%, 29% | 451 | 212 | 0.5 | 896 | 14 |
+| | A10 | 1.4%, 9.0% | 31 | 89 | 2.9 | 605 | 15 |
+| Routes, and copies at 20 | B6 | 0.7%, 0.9% | 18 | 36 | 2.0 | 1,426 | 38 |
+| | A7 | 27%, 26% | 225 | 133 | 0.6 | 1,335 | 37 |
+| | B8 | 24%, 19% | 115 | 162 | 1.4 | 2,641 | 37 |
+| | A9 | 3.5%, 7.7% | 29 | 73 | 2.5 | 2,658 | 39 |
+| | B10 | 12%, 12% | 66 | 93 | 1.4 | 4,674 | 40 |
+
+The paced moves lasted until about the end of their runs, so their times are lower bounds, and the last handovers may be missing. Three more runs with cures were lost to the scripts:
+two were cut off in their final check, and the third's report was not collected.
+
+**Each cure removes its own symptom, but the goal is not shown to be met.** With both, the moves added at most 4 points to the share of slow saves, against 12 to 32 without. But the hosts took up to 1.5 cores
+from a machine, the usual p99 varied 25-fold, and a bad start flatters the ratio. The two quietest runs with both gave 2.0 and 2.5. Neither cure is in the release, which was frozen.
+
+| Guess | Finding |
+| --- | --- |
+| Log syncs wait for copies, or for growing files | Wrong. Under 0.1% of the syncs during moves took over 10 ms. But the one run without a disk was much better, and lacked the stalls of up to 50 ms that single cores of the receivers otherwise had. That was not followed up |
+| Handovers pause a group | Slight. A run had 13 to 31, and at most 290 retries of reads and writes |
+| First touches of memory | They are slow, about 9 ms for a huge page, but slow reads coincided with them no more often than by chance in the two runs examined |
+| A new leader's backlog or cold cache | Slight. Reading the value was the longest part of under 1% of the slow reads in the runs examined |
+| Hosts withhold cores | Fits the slowness long after the moves. In two runs of the third round, outside the moves, the median second's p99 was 13 and 15 ms while no server lost 0.1 of a core, and 35 and 26 ms while one lost 0.3 or more. None lost that much in the other run. A wrong route can outlast the moves too: in B4, about 1,000 calls a second were forwarded for 13 s, starting 11 s after them |

@@ -218,3 +218,9 @@ would save some of it, and break the staff's gate (section 5).
 
 The stalls of 139 to 312 ms at 150,000 a second on 20 cores did not come back in three runs of 1ac3db9 on a quieter host (15.9 to 24.9 ms, answers not checked). We had
 looked for them in the code, and now take them for the host's.
+
+## 12. Where it ended
+
+Work on audits, overload and large data moved the staff's p99 at 75,000 from 19-21 ms to 23-26, in alternate screening runs against 1ac3db9. Background slices' short waits for a core had diluted the
+average by which batches rest, and acc5625 separates them. That brought the p99 back, and may be why jobs then fell behind in three full runs of six at 75,000. The fixed build was not run
+alternately with 1ac3db9, so that is unproven. At 70,000 every gate held in three runs of three, and the manual gives that as the rate.

@@ -1,7 +1,7 @@
 # Data larger than memory
 
 **The problem.** The drill's `large` profile should reach half the `standard` rate, with a flat backlog, within a memory limit. A node should
-restart on that data within 10 s. Neither had been measured. **The restart is met. The rate is not.**
+restart on that data within 10 s. Neither had been measured. **The restart is met. The rate came close, and is not.**
 
 All runs had three nodes on six reserved cores, in one memory cgroup, which counts the page cache. The rest of the machine, and the disk, were busy with
 other work at a load average of 13 to 470. On those cores `standard` cost 92 µs a change when the work began, against about 80 on a quiet machine. Each row is one
@@ -22,7 +22,7 @@ These skipped the drill's final check of answers.
 More slices may now run while they wait for the disk (eaeb818). Other changes were not measured alone: single edits read before they take the write lock, scans read
 ahead, small caches give a quarter to heads, and the log pads its writes so that the kernel need not read a reused file's page first.
 
-## Full runs
+## The first long runs
 
 Both had 6 million records, 3 million bad changes, 32 job sessions and 5,700 MiB of memory, from which each node took a cache of 475 MiB. The records came to 26 GB over
 three replicas, 4.4 times the memory. The disk allowed about 20 minutes and not 30.
@@ -55,7 +55,7 @@ All three nodes were killed with SIGKILL when the load stopped, and started toge
 
 So it follows the log and not the history. A node that restarts while writes go on, and may need a copy, was not timed.
 
-## What is left
+## What was left then
 
 At saturation a change costs about 200 µs, and the profile is flat: 22% in calls that read the disk, 5% in Go's monitor thread, which polls while
 threads block, 5% in searching segments' indexes and 4% in decompressing. There is over one disk read for each change. Most are not for the jobs' own keys,
@@ -64,3 +64,33 @@ whose blocks are neighbours, but for the 0.6 random keys that staff and declared
 - *Direct asynchronous reads* cost 8 µs each in `fio`, against 40 or more for a read through a full page cache. They do not fit `vfs.FS`, on which the simulation rests.
 - *Shorter chains*, folding at every fourth version, would save a read in old keys and almost none in a run this short, for a quarter more bytes in links.
 - *A file of current values on the leader* would make every read a single one, for 1.4 KB more written with each change and an index that grows with the keys.
+
+## Direct reads
+
+The first of those was built after all (9e5f944), beside `vfs.FS`, with heads that a new leader reads in and a value cache that keeps what people read. The figures of those
+steps were lost. With them a change took 144 µs in the best full run, against about 200.
+
+## Thirty minutes
+
+All three runs were offered 37,500 a second, on the same 6 million records and 5,700 MiB. [The manual](../docs/performance.md#data-larger-than-memory) has the last two.
+
+**The first, on 0a5b06b, failed in its 29th minute,** again because an auditor's page had waited two minutes. The undo had taken 28 s, and the staff's p99 was under 18 ms in every second
+sampled in the first quarter of an hour. No shorter run would have shown the failure. We kept its cluster, and played a like load on it, which brought back queues of 4 to 7 s for pages.
+
+| Finding | How we knew | Change |
+| --- | --- | --- |
+| Each node had 1,023 segments, and kept 1,024 open | Counting files. A heap profile had 103 MB in their indexes | Indexes stay packed, with a mark at every 16th entry, and 4,096 stay open (7783f7b) |
+| "One actor and 100 keys" read the disk 380 times, mostly one read after another, and more as history grew | Asking each kind of question alone, and counting the disk's reads | The keys' links are followed together, and a link's actor spares the change record (2823f66) |
+| Pages were charged for waiting | Counters in the budget: three quarters of their time was in stretches that ended on another thread, where the wait for the disk is unknown. They were charged 0.2 cores a node | While the disk is busy, such a stretch costs half a slice (2a050b1) |
+
+| That load, at 50,000 offered; each cell spans the 10 s windows of one or two runs | Changes a second | That page's median, ms | Its p99 |
+| --- | --- | --- | --- |
+| Before | 35,000 to 41,000 | 122 to 4,075 | 248 to 7,298 |
+| With the first two changes, once the caches had warmed | 41,000 to 46,000 | 58 to 65 | 131 to 189 |
+
+The third change was not measured alone. Locking a slice to its thread would give the exact time, but a trace pulls iterators, and Go forbids that on a thread whose lock has changed.
+One guess was wrong: we expected the packed index to make searches cheaper, and finding a block stayed at 6 to 7% of the profile. It saves memory only.
+
+Both later runs lasted, with a p99 for pages of 105 and 142 ms. They made 37,128 and 31,667 a second with nearly the same code. We had planned the last as the quiet one; a repeat of the fault suite
+filled the other cores for its first half, and its second half was slower still, with the machine otherwise idle. The drill's own CPU for a change was a third higher, so we suspect the host, but did not prove it.
+At this rate six cores have nothing to spare, and the cost of a cold read still grows until each key's 16th version. Shorter chains, and a file of current values, remain untried.

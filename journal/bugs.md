@@ -77,3 +77,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A scan looked up each uncached head on its own, and with 4 MiB of cache on saturated cores it missed the minute of `recovers` (`--restore`, seed 911101). It now looks up 64 at a time. On that cluster's folders, 230,714 rows took 3.2 s, where 195,000 had taken 8.1 s (one run each). No test holds the speed.
 - A write sorted 1.1 ms before one that had been acknowledged through a node 80 ms old, on saturated cores (fault seed 910013). A starting node took its first round trips for even, so a lopsided one of 8 ms put it 4 ms ahead. That this was the cause is inferred from the timing. It now takes the earliest time that fits. `hlc.TestAStartingNodeTakesNoLeadFromALopsidedTrip`.
 - An export that read the disk made its own threads wait for a core, and so cut its own spare time to 0.01 cores on an idle node. Found when `recovers` failed on five machines. The spare time now shrinks only beside reads or writes. `budget.TestWaitsForACoreCutTheSpareTimeOnlyBesideTraffic`.
+- Not bugs of the system: two tests failed by their own set-up. The backup amid reverts found no cut among them in one run of three on a quick machine, as a cut lies 100 ms ahead and the reverts took 50. It now aims its three cuts at them, and hit at the first try in eight runs of nine. And the budget's tests sleep in place of computing, which changed threads and so was charged as a wait for the disk. They now keep their thread.

@@ -37,7 +37,8 @@ func (s *site) staff(stop context.Context, name string, dice *rand.Rand) {
 }
 
 // backUpThroughout takes backups in three series at once, from before work begins until it has ended.
-// They start out of step, so that their cuts spread over even a short rollback.
+// A cut lies 100 ms after its backup's start, and a quick machine's reverts take less than that. So the
+// series start out of step, and work starts just before their first cuts.
 func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 	shelves := []shelf.Shelf{folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir())}
 	for _, to := range shelves {
@@ -48,7 +49,7 @@ func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 	var takers sync.WaitGroup
 	for i, to := range shelves {
 		takers.Go(func() {
-			for time.Sleep(time.Duration(i) * 45 * time.Millisecond); working.Err() == nil; {
+			for time.Sleep(time.Duration(i) * 20 * time.Millisecond); working.Err() == nil; {
 				b, _ := s.take(to)
 				mu.Lock()
 				backups = append(backups, b)
@@ -56,7 +57,7 @@ func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 			}
 		})
 	}
-	time.Sleep(45 * time.Millisecond)
+	time.Sleep(85 * time.Millisecond)
 	work()
 	stop()
 	takers.Wait()

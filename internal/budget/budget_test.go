@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,9 @@ func work(t *testing.T, b *Budget, keys ...accountKey) []time.Duration {
 	var wg sync.WaitGroup
 	for i, key := range keys {
 		wg.Go(func() {
+			// A sleep stands for computing here, which does not change threads as a wait does.
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			job := b.Start(key.class, key.caller)
 			defer job.Pause()
 			for ; job.Step(ctx) == nil; worked[i] += item {

@@ -33,8 +33,7 @@ func appendIndex(dst []byte, index []blockRef) []byte {
 // markEvery is how many entries of a packedIndex follow from each mark.
 const markEvery = 16
 
-// packedIndex is a sealed segment's index, left as it is stored. That takes less than half the
-// memory, and a search of its marks misses the processor's caches less often.
+// packedIndex is a sealed segment's index, left as it is stored. That takes less than half the memory.
 type packedIndex struct {
 	marks []blockRef
 	// after has, for each mark, where the next entry lies in entries.

@@ -52,11 +52,6 @@ func (d *drill) badDay(c *crew) error {
 	if err := waitFor(c.ctx, d.mix.spread.reached); err != nil {
 		return err
 	}
-	// The edits that used up the quotas may still be on their way.
-	offered := d.meters.offered.Load()
-	if err := waitFor(c.ctx, func() bool { return d.meters.saved.Load()+d.meters.dropped.Load() >= offered }); err != nil {
-		return err
-	}
 	d.figures.RewrittenByJobs, d.figures.RewrittenByStaff = int(d.mix.spread.jobs.used.Load()), int(d.mix.spread.staff.used.Load())
 	c.Go(func() { // so that edits keep racing the undo
 		for from := time.Now(); sleep(c.open, lookEvery) == nil; {
@@ -148,8 +143,8 @@ func (d *drill) undoOnce(ctx context.Context, of *undo) (u *undo, err error) {
 	return u, saves.Wait()
 }
 
-// readForLateEdits returns edits built on what bad records hold now. Half are of that record, and
-// will have to be sent again on top of its revert. Half are of another.
+// readForLateEdits returns edits built on what tainted records hold now. Half are of a bad record itself,
+// and will have to be sent again on top of its revert. The rest are of another, built on a bad record or on a derived one.
 func (d *drill) readForLateEdits(ctx context.Context) ([]edit, error) {
 	r := d.mix.random()
 	var keys []check.Key
@@ -158,6 +153,9 @@ func (d *drill) readForLateEdits(ctx context.Context) ([]edit, error) {
 		target := source
 		if i%2 == 1 {
 			target = d.mix.anyKey(r)
+		}
+		if i%4 == 3 {
+			source = d.mix.spread.derivedFrom(source)
 		}
 		d.mix.spread.mark(target, markDerived)
 		keys = append(keys, source, target)

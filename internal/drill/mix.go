@@ -146,10 +146,12 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 		time.Sleep(think)
 		m.meters.lag.add(saveDue)
 	}
-	if err := m.staff.saveAll(ctx, author{actor: m.anyStaff(r)}, []edit{e}); err != nil {
+	by := author{actor: m.anyStaff(r)}
+	if err := m.staff.saveAll(ctx, by, []edit{e}); err != nil {
 		return err
 	}
 	m.meters.staffSaves.add(saveDue)
+	m.spread.saved(by.actor, target)
 	m.meters.saved.Add(1)
 	return nil
 }
@@ -172,7 +174,7 @@ func (m *mix) nextChunk(r *rand.Rand) (author, []check.Key) {
 		keys := m.badTodo[:n]
 		m.badTodo = m.badTodo[n:]
 		for _, k := range keys {
-			m.spread.mark(k, markBad)
+			m.spread.mark(k, markBad|markBadUnsaved)
 		}
 		return author{badJob, m.badRun}, keys
 	}
@@ -226,13 +228,30 @@ func (m *mix) chunk(ctx context.Context, r *rand.Rand) error {
 			m.buildOn(&edits[i], otherRefs[at])
 		}
 	}
-	if err := m.jobs.saveAll(ctx, by, edits); err != nil {
+	saved, err := m.saveChunk(ctx, by, edits)
+	if err != nil {
 		return err
 	}
-	m.meters.saved.Add(int64(len(keys)))
-	m.meters.offered.Add(int64(len(keys) - chunkRecords)) // the bad job's last chunk may be short
+	m.spread.saved(by.actor, keys...)
+	m.meters.saved.Add(int64(saved))
+	m.meters.offered.Add(int64(saved - chunkRecords)) // a chunk may be short
 	if by.actor == badJob {
-		m.badDone.Add(int64(len(keys)))
+		m.badDone.Add(int64(saved))
 	}
 	return nil
+}
+
+// saveChunk saves a job's edits, and returns how many. Before each attempt it asks the spread
+// again, as the bad job may have reached a record since it was picked.
+func (m *mix) saveChunk(ctx context.Context, by author, edits []edit) (saved int, _ error) {
+	refused := func(e edit) bool { return by.actor != badJob && !m.spread.mayWrite(e.base.Key, &m.spread.jobs) }
+	for edits = slices.DeleteFunc(edits, refused); len(edits) > 0; {
+		again, err := m.jobs.attempt(ctx, by, edits)
+		if err != nil {
+			return 0, err
+		}
+		saved += len(edits) - len(again)
+		edits = slices.DeleteFunc(again, refused)
+	}
+	return saved, nil
 }

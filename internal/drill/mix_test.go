@@ -67,6 +67,7 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 				}
 			}
 		}
+		m.spread.saved(by.actor, keys...)
 	}
 	var conflicts float64
 	for _, again := range rewritten {
@@ -79,6 +80,34 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 	near(t, "rate tables read a change", tableReads/changes, 0.15, 0.02)
 	near(t, "bad records rewritten", conflicts, 0.2*bad, 0)
 	near(t, "derived records", float64(len(tainted)-bad), 0.1*bad, 0.15)
+}
+
+// On a slow cluster, many writes are on their way at once, and a read may or may not find them.
+func TestSpreadIsChargedOnlyForDamageThatIsSure(t *testing.T) {
+	const bad, derived, chained = 1, 2, 3
+	s := newSpread(4, 10)
+	s.jobs.limit.Store(1)
+	s.mark(bad, markDoomed|markBad|markBadUnsaved)
+	s.saved(firstJob, bad) // an edit that was sent before the bad one
+	if s.mayWrite(bad, &s.jobs) || s.mayBuild(derived, bad) {
+		t.Fatal("damage was built on a bad write that is not saved")
+	}
+	s.saved(badJob, bad)
+	if !s.mayBuild(derived, bad) || !s.mayWrite(bad, &s.jobs) {
+		t.Fatal("no damage may be built on a saved bad write")
+	}
+	s.saved(firstJob, bad)
+	if s.reached() {
+		t.Error("the shares are reached before the derived record is saved")
+	}
+	s.allow(2)
+	if s.mayBuild(chained, derived) {
+		t.Error("a chain was built on an edit that is not saved")
+	}
+	s.saved(firstJob, derived)
+	if s.allow(0); !s.reached() || s.derivedFrom(chained) != derived {
+		t.Errorf("%d edits are unsaved, and record %d is derived", s.unsaved.Load(), s.derivedFrom(chained))
+	}
 }
 
 // With few bad records, the jobs' cursors may never reach them by themselves.
@@ -98,6 +127,7 @@ func TestTheDamageSpreadsWhereFewRecordsAreBad(t *testing.T) {
 		for _, k := range keys {
 			m.sources(k, r, m.anyKey)
 		}
+		m.spread.saved(by.actor, keys...)
 	}
 	near(t, "bad records rewritten", float64(m.spread.jobs.used.Load()), jobsShare*bad, 0)
 	near(t, "derived records", float64(m.spread.derived.used.Load()), derivedShare*bad, 0)

@@ -127,28 +127,34 @@ func (s *session) prepare(by author, e edit, values []byte) (client.Write, check
 	return w, entry, values
 }
 
-// saveAll saves every edit. It reads again, and sends again, those that lose a race.
-func (s *session) saveAll(ctx context.Context, by author, edits []edit) error {
-	for {
-		lost, err := s.save(ctx, by, edits)
-		if err != nil || len(lost) == 0 {
-			return err
-		}
-		keys := make([]check.Key, len(lost))
-		for i, e := range lost {
-			keys[i] = e.base.Key
-		}
-		bases, err := s.getMany(ctx, keys)
-		if err != nil {
-			return err
-		}
-		for i, base := range bases {
-			if base == lost[i].base {
-				return fmt.Errorf("wrong answer: a save of %s was refused as a version mismatch, but version %v is still the newest",
-					s.names.key(base.Key), client.Version(base.Version))
-			}
-			lost[i].base = base
-		}
-		edits = lost
+// saveAll saves every edit. It sends again those that lose a race.
+func (s *session) saveAll(ctx context.Context, by author, edits []edit) (err error) {
+	for len(edits) > 0 && err == nil {
+		edits, err = s.attempt(ctx, by, edits)
 	}
+	return err
+}
+
+// attempt sends the edits once. It returns those that lost a race, on top of what their records hold now.
+func (s *session) attempt(ctx context.Context, by author, edits []edit) (again []edit, _ error) {
+	lost, err := s.save(ctx, by, edits)
+	if err != nil || len(lost) == 0 {
+		return nil, err
+	}
+	keys := make([]check.Key, len(lost))
+	for i, e := range lost {
+		keys[i] = e.base.Key
+	}
+	bases, err := s.getMany(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	for i, base := range bases {
+		if base == lost[i].base {
+			return nil, fmt.Errorf("wrong answer: a save of %s was refused as a version mismatch, but version %v is still the newest",
+				s.names.key(base.Key), client.Version(base.Version))
+		}
+		lost[i].base = base
+	}
+	return lost, nil
 }

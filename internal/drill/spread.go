@@ -19,6 +19,8 @@ const (
 	markBad
 	markRewritten
 	markDerived
+	markBadUnsaved     // the bad job's write is on its way
+	markChargedUnsaved // so is an edit that a quota was charged for
 
 	// mayBeTainted: without one of these, nothing bad can have reached the record.
 	mayBeTainted = markBad | markDerived
@@ -30,11 +32,13 @@ const (
 // would make every record a conflict within seconds. So it chooses keys freely until a share is
 // used up, and then chooses again where a choice would add to that share. It does as many reads and
 // writes as before. A record is marked before the write that taints it is sent, so whoever has read
-// a tainted version sees the mark.
+// a tainted version sees the mark. Until that write is saved, a read may find either version, so
+// no quota is charged for it: on a slow cluster, most such charges would buy no damage.
 type spread struct {
 	badChanges           int
 	marks                []atomic.Uint32
 	jobs, staff, derived quota
+	unsaved              atomic.Int64 // the records with markChargedUnsaved
 }
 
 type quota struct{ used, limit atomic.Int64 }
@@ -64,31 +68,62 @@ func (s *spread) allow(scale float64) {
 	s.derived.limit.Store(int64(scale * derivedShare))
 }
 
-func (s *spread) reached() bool { return s.jobs.spent() && s.staff.spent() && s.derived.spent() }
+// reached reports whether the quotas are used up, by edits that are saved.
+func (s *spread) reached() bool {
+	return s.jobs.spent() && s.staff.spent() && s.derived.spent() && s.unsaved.Load() == 0
+}
 
 func (s *spread) mark(k check.Key, mark uint32) { s.marks[k].Or(mark) }
 
-// mayWrite reports whether k may be edited, and charges q if that makes a new conflict.
-func (s *spread) mayWrite(k check.Key, q *quota) bool {
-	if s.marks[k].Load()&(markBad|markRewritten) != markBad {
-		return true
-	}
+// charge marks k for an edit that is yet to be saved, if q has room.
+func (s *spread) charge(k check.Key, mark uint32, q *quota) bool {
 	if !q.take() {
 		return false
 	}
-	s.mark(k, markRewritten)
+	if s.marks[k].Or(mark|markChargedUnsaved)&markChargedUnsaved == 0 {
+		s.unsaved.Add(1)
+	}
 	return true
+}
+
+// saved notes that an actor's edits of keys are saved.
+func (s *spread) saved(by check.Actor, keys ...check.Key) {
+	mark := markChargedUnsaved
+	if by == badJob {
+		mark = markBadUnsaved
+	}
+	for _, k := range keys {
+		if s.marks[k].And(^mark)&mark == markChargedUnsaved {
+			s.unsaved.Add(-1)
+		}
+	}
+}
+
+// mayWrite reports whether k may be edited, and charges q if that makes a new conflict.
+func (s *spread) mayWrite(k check.Key, q *quota) bool {
+	marks := s.marks[k].Load()
+	if marks&(markBad|markRewritten) != markBad {
+		return true
+	}
+	return marks&markBadUnsaved == 0 && s.charge(k, markRewritten, q)
 }
 
 // mayBuild reports whether an edit of k may be built on source, and charges for a new derived record.
 func (s *spread) mayBuild(k, source check.Key) bool {
-	marks := s.marks[k].Load()
-	if s.marks[source].Load()&mayBeTainted == 0 || marks&mayBeTainted != 0 {
+	marks, sourceMarks := s.marks[k].Load(), s.marks[source].Load()
+	if sourceMarks&mayBeTainted == 0 || marks&mayBeTainted != 0 {
 		return true
 	}
-	if marks&markDoomed != 0 || !s.derived.take() { // the share is of other records than the bad ones
-		return false
+	// The share is of other records than the bad ones.
+	return marks&markDoomed == 0 && sourceMarks&(markBadUnsaved|markChargedUnsaved) == 0 && s.charge(k, markDerived, &s.derived)
+}
+
+// derivedFrom returns the first derived record at or after k, going round, or k if there is none.
+func (s *spread) derivedFrom(k check.Key) check.Key {
+	for i := range s.marks {
+		if at := (int(k) + i) % len(s.marks); s.marks[at].Load() == markDerived {
+			return check.Key(at)
+		}
 	}
-	s.mark(k, markDerived)
-	return true
+	return k
 }

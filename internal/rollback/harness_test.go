@@ -106,6 +106,21 @@ func patch(actor, key string) *recantpb.Write {
 	return &recantpb.Write{Op: recantpb.Op_OP_PATCH, Actor: actor, Run: actor, Key: key, Value: fmt.Appendf(nil, `{"by":%q}`, actor), Unconditional: true}
 }
 
+// send repeats a batch under one idempotency key, until each write has a result that is final.
+func (h *harness) send(batch []*recantpb.Write) (results []*recantpb.WriteResult) {
+	h.t.Helper()
+	ctx := h.keyed(fmt.Sprint("turn ", h.turn))
+	h.eventually("every write has its result", func() bool {
+		resp, err := try(ctx, h, api.Write, &recantpb.WriteRequest{Writes: batch})
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		results = resp.GetResults()
+		return !slices.ContainsFunc(results, func(r *recantpb.WriteResult) bool { return r.GetError() != nil && passing(r.GetError()) })
+	})
+	return results
+}
+
 // write makes n writes, all of which must succeed, and returns their versions.
 func (h *harness) write(n int, nth func(i int) *recantpb.Write) (refs []*recantpb.Ref) {
 	h.t.Helper()
@@ -114,7 +129,7 @@ func (h *harness) write(n int, nth func(i int) *recantpb.Write) (refs []*recantp
 		writes[i] = nth(i)
 	}
 	for batch := range slices.Chunk(writes, 5000) {
-		for i, result := range call(h, api.Write, &recantpb.WriteRequest{Writes: batch}).GetResults() {
+		for i, result := range h.send(batch) {
 			if result.GetError() != nil {
 				h.t.Fatal(result.GetError())
 			}

@@ -94,7 +94,7 @@ func TestRequests(t *testing.T) {
 		for i := range d.n {
 			req.Writes = append(req.Writes, put("job", fmt.Sprint("other/", i), "{}"))
 		}
-		for _, result := range call(h, api.Write, req).GetResults() {
+		for _, result := range h.send(req.GetWrites()) {
 			codes = append(codes, result.GetError().GetCode())
 		}
 		return slices.Compact(codes)

@@ -17,6 +17,18 @@ The quotas gave 20.0%, 2.0% and 10.4% derived (0.7% by chains) in `standard`, an
 Two mistakes. Records that the bad job had yet to reach could use up the derived share, though the share is meant to be of other
 records. And the quotas grew with time, without a cap, so a run held up by a kill of every node reached 13% derived; a test caught that.
 
+A third showed only under the race detector on a slow machine: derived shares of 1.9 to 4.8% in four runs, and once 18.4% of conflicts. A quota was charged when a
+key was picked, on a mark that is set before the bad write is sent. With 16 chunks in flight for seconds, most picks then read the good value.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the quotas shut until the bad job is done | Reasoned only. One line, but it takes the spread out of the bad job's time, and lengthens every run |
+| Refund a charge once the versions show that it bought nothing | Reasoned only. A read can find the bad version before its writer has learnt the number |
+| Pass over a record while its tainting write is on its way | Chosen. Six runs under the race detector, on two to six busy cores, gave 10.4 to 11.4% derived and 22.1 to 22.5% of conflicts |
+
+It has two costs. A job must drop an edit if the bad job has reached its record since, or conflicts would overshoot. And all the derived quota can go before any derived
+record is saved, which leaves no chain, so five of the late edits make one. With less than a core for all four processes, that drill still runs out of its two minutes' patience.
+
 ## Filling a quarter of the run with undo
 
 A new bad job for each undo does not work: at 30,000 changes a second the bad job took 20 s and the damage 11 s more, for an undo that

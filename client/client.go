@@ -87,7 +87,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 
 	reply, err := c.service.Routes(ctx, &recantpb.RoutesRequest{})
 	if err == nil {
-		err = c.adopt(reply)
+		err = c.adopt(reply, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -30,9 +30,11 @@ type fakeCluster struct {
 	// bytesPerSecond, if set before the first connection, is how fast each one is read.
 	bytesPerSecond int
 
-	mu       sync.Mutex
-	leaders  [fakeNodes]uint32
-	epoch    uint64
+	mu      sync.Mutex
+	leaders [fakeNodes]uint32
+	epoch   uint64
+	// amend, if set, changes the routes that a node gives.
+	amend    func(node int, routes *recantpb.RoutesResponse)
 	version  uint64
 	records  map[string]*recantpb.Record
 	repeats  map[string]uint64 // by idempotency key
@@ -206,6 +208,9 @@ func (n *fakeNode) Routes(ctx context.Context, _ *recantpb.RoutesRequest) (*reca
 		reply.Groups = append(reply.Groups, &recantpb.GroupRoute{
 			FirstShard: uint32(i), Replicas: []uint32{leader, (leader + 1) % fakeNodes, (leader + 2) % fakeNodes},
 		})
+	}
+	if f.amend != nil {
+		f.amend(n.index, reply)
 	}
 	return reply, nil
 }

@@ -126,7 +126,7 @@ func (c *Client) refreshRoutes() {
 		case n := <-c.stale:
 			// On any failure the old routes stay, and the next reply asks again.
 			if l, err := n.link(interactive); err == nil {
-				if reply, err := c.fetchRoutes(l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply) == nil {
+				if reply, err := c.fetchRoutes(l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply, n) == nil {
 					n.epoch.Store(reply.RoutesEpoch)
 				}
 			}
@@ -135,8 +135,21 @@ func (c *Client) refreshRoutes() {
 	}
 }
 
-// adopt replaces the routes. One goroutine at a time calls it.
-func (c *Client) adopt(reply *recantpb.RoutesResponse) error {
+// weigh settles a difference with the old ring over who leads. While replicas move, a node that holds
+// none guesses wrong for seconds, so against a guess a working leader stays first: it will say so itself
+// when it stops leading. A newly named leader is asked after its next reply, as it knows best.
+func (r *ring) weigh(old *ring, guessed bool) {
+	leader := old.nodes[0]
+	switch at := slices.Index(r.nodes, leader); {
+	case at > 0 && guessed && old.live(0) == leader:
+		r.nodes = slices.Insert(slices.Delete(r.nodes, at, at+1), 0, leader)
+	case at != 0:
+		r.nodes[0].epoch.Store(0)
+	}
+}
+
+// adopt replaces the routes with those from source, which may be nil. One goroutine at a time calls it.
+func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 	malformed := recantpb.Errorf(CodeUnavailable, "the node sent malformed routes")
 	if reply.Shards == 0 || len(reply.Groups) == 0 || reply.Groups[0].FirstShard != 0 {
 		return malformed
@@ -153,6 +166,7 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse) error {
 	}
 	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards)}
 	next.all.shunned.Store(old.all.shunned.Load())
+	identified := slices.Contains(next.all.nodes[:len(reply.Nodes)], source) // a load balancer is not
 	for i, route := range reply.Groups {
 		end := reply.Shards
 		if i+1 < len(reply.Groups) {
@@ -164,6 +178,9 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse) error {
 		group := &ring{}
 		for _, replica := range route.Replicas {
 			group.nodes = append(group.nodes, next.all.nodes[replica])
+		}
+		if i < len(old.groups) {
+			group.weigh(old.groups[i], identified && !slices.Contains(group.nodes, source))
 		}
 		if i < len(old.groups) && old.groups[i].nodes[0] == group.nodes[0] { // a new leader starts afresh
 			group.shunned.Store(old.groups[i].shunned.Load())

@@ -40,6 +40,64 @@ func TestCallsFollowTheLeader(t *testing.T) {
 	})
 }
 
+// Nodes 0 and 1 hold shard 0, and node 2 takes the wrong one for its leader.
+func TestAGuessAtTheLeaderDoesNotLast(t *testing.T) {
+	for name, guess := range map[string]struct {
+		replicas  []uint32
+		firstCall int
+	}{
+		"the leader is listed":     {[]uint32{1, 0}, 0},
+		"the leader is not listed": {[]uint32{1}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFake(t)
+				c := dial(t, f.config())
+				f.with(func() {
+					f.amend = func(node int, routes *recantpb.RoutesResponse) {
+						if routes.Groups[0].Replicas = []uint32{0, 1}; node == 2 {
+							routes.Groups[0].Replicas = guess.replicas
+						}
+					}
+				})
+				for shard := range uint32(fakeNodes) { // the client hears from node 2 last
+					wantServedBy(t, f, c, keyOn(shard), int(shard))
+					time.Sleep(100 * time.Millisecond)
+				}
+				wantServedBy(t, f, c, keyOn(0), guess.firstCall)
+				time.Sleep(100 * time.Millisecond)
+				wantServedBy(t, f, c, keyOn(0), 0)
+			})
+		})
+	}
+}
+
+// Nodes 0 and 1 hold shard 0. Node 2 holds no replica, but is the first to say that node 1 has taken over.
+func TestALeaderThatWasKeptAgainstAGuessIsLeftWhenItHandsOverOrDies(t *testing.T) {
+	for name, dies := range map[string]bool{"hands over": false, "dies": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startFake(t)
+				c := dial(t, f.config())
+				wantServedBy(t, f, c, keyOn(0), 0)
+				time.Sleep(100 * time.Millisecond)
+				f.with(func() {
+					f.epoch++
+					f.amend = func(_ int, routes *recantpb.RoutesResponse) { routes.Groups[0].Replicas = []uint32{1, 0} }
+				})
+				wantServedBy(t, f, c, keyOn(2), 2)
+				time.Sleep(100 * time.Millisecond)
+				if dies {
+					f.nodes[0].kill()
+				}
+				mustPut(t, c, keyOn(0), "1")
+				time.Sleep(100 * time.Millisecond)
+				wantServedBy(t, f, c, keyOn(0), 1)
+			})
+		})
+	}
+}
+
 func TestCallsGoRoundAFailedNodeAndReturnToIt(t *testing.T) {
 	faults := map[string]struct{ begin, end func(*fakeNode) }{
 		"killed": {(*fakeNode).kill, (*fakeNode).start},

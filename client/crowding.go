@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -13,28 +12,49 @@ import (
 const (
 	crowdedBy   = 10 * time.Millisecond
 	longestHold = 50 * time.Millisecond
+	// A quick reply is remembered for one or two periods. A queue lets some reply through quickly in
+	// that time, and a node that has become slower or more distant does not.
+	quickestPeriod = 30 * time.Second
 )
 
 // crowding tells a node that has a queue from one that is only far away, or has slow disks.
 type crowding struct {
-	quickestGet, quickestWrite time.Duration
+	gets, writes quickest
 	// queueing is a moving average of how much longer than the quickest of its kind a reply takes.
 	queueing time.Duration
 }
 
 // note leaves out refusals, which need neither a majority nor a disk.
 func (c *crowding) note(reply *recantpb.StreamResponse, took time.Duration) {
-	var quickest *time.Duration
+	var kind *quickest
 	switch records, results := reply.GetGet().GetRecords(), reply.GetWrite().GetResults(); {
 	case len(records) > 0 && records[0].Error == nil:
-		quickest = &c.quickestGet
+		kind = &c.gets
 	case len(results) > 0 && results[0].Error == nil:
-		quickest = &c.quickestWrite
+		kind = &c.writes
 	default:
 		return
 	}
-	*quickest = min(cmp.Or(*quickest, took), took)
-	c.queueing += (min(took-*quickest, longestHold) - c.queueing) / 8
+	c.queueing += (min(kind.excess(took), longestHold) - c.queueing) / 8
 }
 
 func (c *crowding) crowded() bool { return c.queueing > crowdedBy }
+
+// quickest holds the shortest time that a reply took in this period, and in the last one that had any.
+type quickest struct {
+	current, last time.Duration
+	began         time.Time
+}
+
+// excess notes a reply, and returns how much longer than the quickest it took.
+func (q *quickest) excess(took time.Duration) time.Duration {
+	switch now := time.Now(); {
+	case q.began.IsZero():
+		*q = quickest{current: took, last: took, began: now}
+	case now.Sub(q.began) >= quickestPeriod:
+		*q = quickest{current: took, last: q.current, began: now}
+	default:
+		q.current = min(q.current, took)
+	}
+	return took - min(q.current, q.last)
+}

@@ -265,11 +265,13 @@ func TestSmallPartsOfBatchesShareRequestsAndStayBulk(t *testing.T) {
 func TestACrowdedNodeGetsFewerRequestsAndADistantOneDoesNot(t *testing.T) {
 	const trip, calls = 40 * time.Millisecond, 200
 	for name, test := range map[string]struct {
-		quickest, slowestCall time.Duration
-		mostRequests          int
+		quickest, slowFor, slowestCall time.Duration
+		mostRequests                   int
 	}{
-		"crowded": {time.Millisecond, 2 * trip, calls / 10},
-		"distant": {trip, trip + 2*time.Millisecond, calls},
+		"crowded":            {time.Millisecond, 20 * trip, 2 * trip, calls / 10},
+		"crowded for a time": {time.Millisecond, 25 * time.Second, 2 * trip, calls / 10},
+		"distant":            {trip, 20 * trip, trip + 2*time.Millisecond, calls},
+		"slowed for good":    {time.Millisecond, 62 * time.Second, trip + 2*time.Millisecond, calls},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -278,7 +280,7 @@ func TestACrowdedNodeGetsFewerRequestsAndADistantOneDoesNot(t *testing.T) {
 				f.delay = func(*recantpb.StreamRequest) time.Duration { return test.quickest }
 				mustPut(t, c, key, "1")
 				f.with(func() { f.delay = func(*recantpb.StreamRequest) time.Duration { return trip } })
-				for range 20 {
+				for range test.slowFor / trip {
 					mustPut(t, c, key, "1")
 				}
 				f.seen()

@@ -78,3 +78,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A write sorted 1.1 ms before one that had been acknowledged through a node 80 ms old, on saturated cores (fault seed 910013). A starting node took its first round trips for even, so a lopsided one of 8 ms put it 4 ms ahead. That this was the cause is inferred from the timing. It now takes the earliest time that fits. `hlc.TestAStartingNodeTakesNoLeadFromALopsidedTrip`.
 - An export that read the disk made its own threads wait for a core, and so cut its own spare time to 0.01 cores on an idle node. Found when `recovers` failed on five machines. The spare time now shrinks only beside reads or writes. `budget.TestWaitsForACoreCutTheSpareTimeOnlyBesideTraffic`.
 - Not bugs of the system: two tests failed by their own set-up. The backup amid reverts found no cut among them in one run of three on a quick machine, as a cut lies 100 ms ahead and the reverts took 50. It now aims its three cuts at them, and hit at the first try in eight runs of nine. And the budget's tests sleep in place of computing, which changed threads and so was charged as a wait for the disk. They now keep their thread.
+- When a whole machine stalled for over 600 ms, its nodes took their own stall for each other's silence, and deposed sound leaders. All three short forms of the fault suite failed `calm-without-faults` under such pauses. A peer's silence is now measured in time for which the node could run. `peer.TestANodesOwnStallIsNotItsPeersSilence`.
+- A node that stalled as it started used up its 1.5 s of asking for the sign-in policy, and accepted a token that had been revoked while it was down, until its next poll ended. Found by pausing the test processes. `service.TestAStallAtTheStartLetsInNoRevokedToken`.

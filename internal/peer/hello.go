@@ -20,6 +20,7 @@ const (
 // greet sends every peer a heartbeat with this node's clocks, and keeps the agreed time, until ctx ends.
 func (t *Transport) greet(ctx context.Context) {
 	for followed := (*cluster.Layout)(nil); ctx.Err() == nil; {
+		t.awake.beginRound()
 		if layout := t.View.Layout(); layout != followed {
 			t.follow(ctx, layout)
 			followed = layout
@@ -57,7 +58,7 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 		return err
 	}
 	now := time.Now()
-	l.heard.Store(&now)
+	l.heard.Store(new(t.awake.now()))
 	if h.Needed {
 		l.keep()
 	}
@@ -79,5 +80,5 @@ func (t *Transport) Silent(id cluster.NodeID) bool {
 		return false
 	}
 	heard := l.heard.Load()
-	return heard == nil || time.Since(*heard) > silentAfter
+	return heard == nil || t.awake.now()-*heard > silentAfter
 }

@@ -40,8 +40,10 @@ type link struct {
 	needed     atomic.Bool
 	lastNeeded atomic.Pointer[time.Time]
 	unflushed  atomic.Bool
-	// heard is when the peer's last hello arrived, and echoed when the last one that it heard was sent.
-	heard, echoed atomic.Pointer[time.Time]
+	// heard is when the peer's last hello arrived, by the transport's awakeClock.
+	heard atomic.Pointer[time.Duration]
+	// echoed is when the last hello that the peer heard was sent.
+	echoed atomic.Pointer[time.Time]
 
 	// carrying is held for as long as a connection is in use.
 	carrying sync.Mutex

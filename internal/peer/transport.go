@@ -68,6 +68,7 @@ type Transport struct {
 	Config
 	tls       *tls.Config
 	agreement *hlc.Agreement
+	awake     awakeClock
 	links     atomic.Pointer[linkSet] // replaced under mu
 	running   sync.WaitGroup
 	receiver  Receiver

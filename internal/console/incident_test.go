@@ -65,7 +65,7 @@ func call[Reply any](s *site, method, path string, body object) (reply Reply) {
 	req, err := http.NewRequest(method, s.url+path, strings.NewReader(string(sent)))
 	check(s.t, err)
 	req.Header.Set("Authorization", "Bearer "+s.Token)
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := nodetest.Patient(s.t).Do(req)
 	check(s.t, err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)

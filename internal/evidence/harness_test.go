@@ -74,7 +74,7 @@ func (h *harness) forge(nodes []int, policies ...int) {
 func (h *harness) get(node int, path string) string {
 	req := must(http.NewRequestWithContext(h.t.Context(), http.MethodGet, h.Layout.Nodes[node].URL()+path, nil))
 	req.Header.Set("Authorization", "Bearer "+h.Token)
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := nodetest.Patient(h.t).Do(req)
 	if err != nil {
 		h.t.Fatal(err)
 	}

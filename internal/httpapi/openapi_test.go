@@ -141,7 +141,7 @@ func (t *tour) send(request string) (*http.Request, *http.Response, []byte) {
 	noError(t.T, err)
 	req.Header.Set("Authorization", "Bearer "+t.token)
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := nodetest.Patient(t).Do(req)
 	noError(t.T, err)
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)

@@ -3,6 +3,7 @@ package service_test
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -32,9 +32,7 @@ type live struct {
 
 func startLive(t *testing.T) live {
 	c := nodetest.Start(t, 3)
-	conn := must[*grpc.ClientConn](t)(grpc.NewClient(c.Layout.Nodes[1].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials())))
-	t.Cleanup(func() { _ = conn.Close() })
-	return live{t, c, conn}
+	return live{t, c, c.Conn(t, 1)}
 }
 
 // httpReply has the fields that the tests look at, and the whole text.
@@ -57,7 +55,7 @@ func (l live) http(token, request string) (reply httpReply) {
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := nodetest.Patient(l.t).Do(req)
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -96,17 +94,33 @@ func (l live) grpc(token string, req proto.Message) map[string]error {
 		unary, item.Call = firstError(resp.GetRecords(), err), &pb.StreamRequest_Get{Get: req}
 	case *pb.WriteRequest:
 		resp, err := client.Write(ctx, req)
-		unary, item.Call = firstError(resp.GetResults(), err), &pb.StreamRequest_Write{Write: req}
+		unary, item.Call = firstError(resp.GetResults(), err), &pb.StreamRequest_Write{Write: keyed(req)}
 	default:
 		return map[string]error{"gRPC": l.conn.Invoke(ctx, fullMethod(methodOf(req)), req, new(emptypb.Empty))}
 	}
-	stream := must[pb.Recant_StreamClient](l.t)(client.Stream(ctx))
-	_, _ = stream.Send(&item), stream.CloseSend() // Recv reports a failure
-	resp, err := stream.Recv()
+	streamed := nodetest.Repeat(l.t, func() error {
+		stream := must[pb.Recant_StreamClient](l.t)(client.Stream(ctx))
+		_, _ = stream.Send(&item), stream.CloseSend() // Recv reports a failure
+		return errorOf(stream.Recv())
+	})
+	return map[string]error{"gRPC": unary, "a stream": streamed}
+}
+
+// keyed returns a copy of a batch that is safe to repeat on a stream.
+func keyed(req *pb.WriteRequest) *pb.WriteRequest {
+	req = proto.CloneOf(req)
+	for _, w := range req.Writes {
+		w.IdempotencyKey = []byte(rand.Text())
+	}
+	return req
+}
+
+// errorOf returns the error of a stream, of its reply, or of the reply's one item.
+func errorOf(resp *pb.StreamResponse, err error) error {
 	if resp.GetError() != nil {
 		err = resp.GetError()
 	}
-	return map[string]error{"gRPC": unary, "a stream": firstError(resp.GetGet().GetRecords(), firstError(resp.GetWrite().GetResults(), err))}
+	return firstError(resp.GetGet().GetRecords(), firstError(resp.GetWrite().GetResults(), err))
 }
 
 func withToken(ctx context.Context, token string) context.Context {

@@ -28,6 +28,26 @@ type caller struct {
 	bare bool
 }
 
+// keyless gives a test a bare caller. Its requests are not safe to repeat, so if the cluster asks
+// for that, the test starts over in a new space.
+func keyless(test func(caller)) func(caller) {
+	return func(c caller) {
+		for attempt := range 5 {
+			finished := false
+			c.Run(fmt.Sprint("attempt ", attempt+1), func(t *testing.T) {
+				sub := c
+				sub.T, sub.space, sub.bare = t, fmt.Sprint(c.space, attempt, "/"), true
+				test(sub)
+				finished = true
+			})
+			if finished || c.Failed() {
+				return
+			}
+		}
+		c.Error("every attempt was asked to repeat a request")
+	}
+}
+
 // name returns a key or an actor that belongs to this test.
 func (c caller) name(short string) string { return c.space + short }
 
@@ -89,8 +109,11 @@ func (c caller) call(method, path string, body any) reply {
 	}
 	for giveUp := time.Now().Add(30 * time.Second); ; time.Sleep(200 * time.Millisecond) {
 		r := c.send(method, path, text)
-		if c.bare || !strings.HasPrefix(path, "/v1/") || !r.asksForRetry() || time.Now().After(giveUp) {
+		if !strings.HasPrefix(path, "/v1/") || !r.asksForRetry() || time.Now().After(giveUp) {
 			return r
+		}
+		if c.bare {
+			c.Skipf("starting over, as %s got %.300s", r.request, r.body)
 		}
 		c.Logf("repeating %s after %.300s", r.request, r.body)
 	}

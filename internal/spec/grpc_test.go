@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -21,14 +21,11 @@ func testGRPC(c caller) {
 
 // dial returns a stub for one node, and a context that carries the caller's headers.
 func (c caller) dial(node int) (context.Context, pb.RecantClient) {
-	conn, err := grpc.NewClient(c.site.nodes[node].grpc, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(c.T, err)
-	c.Cleanup(func() { conn.Close() })
 	ctx := c.Context()
 	for name := range c.header {
 		ctx = metadata.AppendToOutgoingContext(ctx, name, c.header.Get(name))
 	}
-	return ctx, pb.NewRecantClient(conn)
+	return ctx, pb.NewRecantClient(c.site.cluster.Conn(c.T, node))
 }
 
 func asText(version uint64) string { return fmt.Sprintf("%016x", version) }
@@ -99,22 +96,28 @@ func testGRPCBadItems(c caller) {
 func testGRPCStream(c caller) {
 	keys := c.numbered("k", 50)
 	ctx, stub := c.dial(2)
-	stream, err := stub.Stream(ctx)
-	must(c.T, err)
-	for i, key := range keys {
-		write := &pb.WriteRequest{Writes: []*pb.Write{{Op: pb.Op_OP_PUT, Key: key, Value: []byte("1")}}}
-		must(c.T, stream.Send(&pb.StreamRequest{Id: uint64(i), Call: &pb.StreamRequest_Write{Write: write}}))
-	}
-	must(c.T, stream.CloseSend())
 	versions := make([]string, len(keys))
-	for range keys {
-		r, err := stream.Recv()
+	must(c.T, nodetest.Repeat(c.T, func() error {
+		stream, err := stub.Stream(ctx)
 		must(c.T, err)
-		results := r.GetWrite().GetResults()
-		if len(results) != 1 || r.After < results[0].Version {
-			c.Fatalf("got %v", r)
+		for i, key := range keys {
+			write := &pb.WriteRequest{Writes: []*pb.Write{{Op: pb.Op_OP_PUT, Key: key, Value: []byte("1"), IdempotencyKey: []byte(key)}}}
+			must(c.T, stream.Send(&pb.StreamRequest{Id: uint64(i), Call: &pb.StreamRequest_Write{Write: write}}))
 		}
-		versions[r.Id] = asText(results[0].Version)
-	}
+		must(c.T, stream.CloseSend())
+		for range keys {
+			r, err := stream.Recv()
+			must(c.T, err)
+			results := r.GetWrite().GetResults()
+			if len(results) != 1 || r.After < results[0].Version {
+				c.Fatalf("got %v", r)
+			}
+			if results[0].Error != nil {
+				return results[0].Error
+			}
+			versions[r.Id] = asText(results[0].Version)
+		}
+		return nil
+	}))
 	same(c.T, "the versions", versions, each(c.read(object{"keys": keys}).Records, versionOf))
 }

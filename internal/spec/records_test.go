@@ -10,12 +10,12 @@ import (
 
 func testRecords(c caller) {
 	c.runAll(map[string]func(caller){
-		"life of a record":       testLifeOfARecord,
-		"conditions":             testConditions,
+		"life of a record":       keyless(testLifeOfARecord),
+		"conditions":             keyless(testConditions),
 		"no lost update":         testNoLostUpdate,
 		"values are exact":       testValuesAreExact,
 		"any text is a key":      testAnyTextIsAKey,
-		"batches":                testBatches,
+		"batches":                keyless(testBatches),
 		"causal token":           testCausalToken,
 		"reads follow any write": testReadsFollowWrites,
 	})
@@ -29,7 +29,6 @@ func (c caller) wantValue(key, value string) reply {
 }
 
 func testLifeOfARecord(c caller) {
-	c.bare = true
 	key, ann := c.name("k"), c.as("ann", "writer")
 	same(c.T, "the version of a key that never existed", c.get(key).fails("not_found").Version, "")
 
@@ -65,7 +64,6 @@ func testLifeOfARecord(c caller) {
 }
 
 func testConditions(c caller) {
-	c.bare = true
 	key, absent, gone := c.name("k"), c.name("absent"), c.name("gone")
 	old := c.set(key, 1).Version
 	c.set(key, 1) // versions are compared, never values
@@ -173,7 +171,6 @@ func keyOf(r record) string { return r.Key }
 func codeOf(r record) string { return r.Error.Code }
 
 func testBatches(c caller) {
-	c.bare = true
 	a, b := c.name("a"), c.name("b")
 	results := c.batch(
 		object{"op": "put", "key": a, "value": object{"n": 1}},

@@ -14,7 +14,7 @@ func testRetries(c caller) {
 		"scoped to the caller":     testRetryScope,
 		"another body":             testRetryWithAnotherBody,
 		"a rollback":               testRetriedRollback,
-		"no key means no sameness": testRepeatWithoutKey,
+		"no key means no sameness": keyless(testRepeatWithoutKey),
 	})
 }
 
@@ -172,7 +172,6 @@ func testRetriedRollback(c caller) {
 }
 
 func testRepeatWithoutKey(c caller) {
-	c.bare = true
 	key := c.name("k")
 	made := c.put(key, object{"value": 1}).ok()
 	c.put(key, object{"value": 1}).fails("exists")

@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/cork"
 	"github.com/harbor-mutual/recant/internal/grpcapi"
 	"github.com/harbor-mutual/recant/internal/httpapi"
+	"github.com/harbor-mutual/recant/internal/wait"
 )
 
 // clockPatience is how long a starting node keeps callers waiting while it learns the time, and what has been revoked.
@@ -67,9 +68,11 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 32 << 10,
 	}
-	for began := time.Now(); (!n.host.Clock.Known() || !n.signIn.Informed()) && time.Since(began) < clockPatience && ctx.Err() == nil; {
+	learning, giveUp := wait.WithPatience(ctx, clockPatience)
+	for (!n.host.Clock.Known() || !n.signIn.Informed()) && learning.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
+	giveUp()
 
 	failed := make(chan error, 2)
 	var servers sync.WaitGroup

@@ -1,10 +1,12 @@
 package service_test
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -57,10 +59,11 @@ func (l live) revoked(by string) string {
 func (l live) streamOf(token string) func() pb.Code {
 	stream := must[pb.Recant_StreamClient](l.t)(pb.NewRecantClient(l.conn).Stream(withToken(l.t.Context(), token)))
 	return func() pb.Code {
-		w := &pb.Write{Op: pb.Op_OP_PUT, Key: "p/1", Value: []byte("1"), Overwrite: true}
-		_ = stream.Send(&pb.StreamRequest{Call: &pb.StreamRequest_Write{Write: batchOf(w)}}) // Recv reports a failure
-		resp := must[*pb.StreamResponse](l.t)(stream.Recv())
-		return max(resp.GetError().GetCode(), pb.CodeOf(firstError(resp.GetWrite().GetResults(), nil)))
+		batch := keyed(batchOf(&pb.Write{Op: pb.Op_OP_PUT, Key: "p/1", Value: []byte("1"), Overwrite: true}))
+		return pb.CodeOf(nodetest.Repeat(l.t, func() error {
+			_ = stream.Send(&pb.StreamRequest{Call: &pb.StreamRequest_Write{Write: batch}}) // Recv reports a failure
+			return errorOf(must[*pb.StreamResponse](l.t)(stream.Recv()), nil)
+		}))
 	}
 }
 
@@ -150,8 +153,29 @@ func listens(address string) bool {
 	return err == nil && conn.Close() == nil
 }
 
-func TestSignInOutlivesItsShard(t *testing.T) {
-	c := nodetest.Start(t, 5)
+func TestSignInOutlivesItsShard(t *testing.T) { outliveTheShard(t, func() {}) }
+
+// The whole test process gets no CPU for longer than a starting node asks, so this test cannot be parallel.
+func TestAStallAtTheStartLetsInNoRevokedToken(t *testing.T) {
+	outliveTheShard(t, func() {
+		if err := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 2; kill -CONT $PPID").Run(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// outliveTheShard calls beforeAsking as the node that missed a revocation starts, before it can reach a peer.
+func outliveTheShard(t *testing.T, beforeAsking func()) {
+	var returning atomic.Bool
+	c := nodetest.StartWith(t, 5, node.Init, func(o *node.Options) {
+		if returning.Swap(false) {
+			first := sync.OnceFunc(beforeAsking)
+			o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				first()
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}
+		}
+	})
 	home := c.Layout.Groups[c.Layout.GroupOf(auth.PolicyKey)]
 	// The node that the test calls holds no replica of the policy.
 	away := slices.IndexFunc(c.Layout.Nodes, func(n cluster.Node) bool { return !slices.Contains(home, n.ID) })
@@ -174,6 +198,7 @@ func TestSignInOutlivesItsShard(t *testing.T) {
 	survivor.mustHTTP(c.Token, `POST /v1/revocations {"subject":"bad"}`)
 	c.Kill(int(home[0] - 1))
 	c.Kill(int(home[1] - 1))
+	returning.Store(true)
 	c.Restart(away)
 	l.await("the node listens", func() bool { return listens(c.Layout.Nodes[away].HTTP) })
 	l.wantCode(bad, "GET /v1/routes", "unauthenticated")

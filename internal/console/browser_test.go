@@ -161,16 +161,16 @@ func (b *tab) typeInto(name, text string) {
 	b.keys(kb.Backspace + text)
 }
 
-// download waits for a saved file whose name ends in suffix.
-func (b *tab) download(suffix string) []byte {
+// download waits for a saved file whose name ends in suffix. The browser first takes the name with an
+// empty file, and then renames the whole download over it.
+func (b *tab) download(suffix string) (content []byte) {
 	b.t.Helper()
-	var files []string
 	b.await("a download of *"+suffix, func() bool {
-		files, _ = filepath.Glob(filepath.Join(b.downloads, "*"+suffix))
-		return len(files) > 0
+		if files, _ := filepath.Glob(filepath.Join(b.downloads, "*"+suffix)); len(files) > 0 {
+			content, _ = os.ReadFile(files[0]) // the name may be free again for a moment
+		}
+		return len(content) > 0
 	})
-	content, err := os.ReadFile(files[0])
-	check(b.t, err)
 	return content
 }
 

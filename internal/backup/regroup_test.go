@@ -40,8 +40,11 @@ func (s *site) edit(actor, fields string, end int) {
 }
 
 // There are enough conflicts for the groups' copies of the list to be packed.
-func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
-	const edited, unmergeable = 20_000, 500
+const edited, unmergeable = 20_000, 500
+
+// pauseMidway starts to undo a job in a new cluster, and pauses the rollback once it has decided a key.
+// The ID is empty if the rollback was complete before the pause arrived.
+func pauseMidway(t *testing.T) (original *site, id string) {
 	original, ctx := start(t, 1), t.Context()
 	original.put("loader", policies)
 	original.edit("job", `{"premium":-1}`, policies)
@@ -49,13 +52,28 @@ func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
 	original.edit("ann", `{"seen":true}`, edited)
 	original.edit("bob", `{"premium":5}`, unmergeable)
 
-	id := must(original.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}})).Id
+	id = must(original.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}})).Id
 	for must(original.Rollback(ctx, id)).Counts.Keys == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	paused := must(original.ControlRollback(ctx, id, recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE))
-	t.Logf("paused after %d keys", paused.Counts.Keys)
-	paused = must(original.Rollback(ctx, id))
+	paused, err := original.ControlRollback(ctx, id, recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE)
+	if client.CodeOf(err) == client.CodeInvalid && must(original.Rollback(ctx, id)).State == recantpb.RollbackState_ROLLBACK_STATE_COMPLETE {
+		return original, ""
+	}
+	t.Logf("paused after %d keys", must(paused, err).Counts.Keys)
+	return original, id
+}
+
+func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
+	ctx := t.Context()
+	original, id := pauseMidway(t)
+	for attempt := 1; id == ""; attempt++ {
+		if attempt == 5 {
+			t.Fatal("every rollback was complete before its pause")
+		}
+		original, id = pauseMidway(t)
+	}
+	paused := must(original.Rollback(ctx, id))
 	b, _ := original.take(folderShelf(t.TempDir()))
 	wider := regroup(t, b, 3, 12)
 	status := must(wider.Rollback(ctx, id))

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/backup"
 	"github.com/harbor-mutual/recant/internal/backup/shelf"
+	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -36,21 +38,44 @@ func (s *site) staff(stop context.Context, name string, dice *rand.Rand) {
 	}
 }
 
-// backUpThroughout takes backups in three series at once, from before work begins until it has ended.
+// aimed asks for one cut after another, until one has a revert before it. On a slow machine, to copy
+// an earlier cut would take longer than all the reverts do.
+type aimed struct {
+	recantpb.BackupsClient
+	site     *site
+	rollback func() (id string)
+}
+
+func (c aimed) BeginBackup(ctx context.Context, req *recantpb.BeginBackupRequest, _ ...grpc.CallOption) (*recantpb.BackupCut, error) {
+	for {
+		begun, err := c.BackupsClient.BeginBackup(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		cut := must(evidence.OpenCheckpoint(begun.Checkpoint, evidence.SignerOf(begun.Checkpoint))).Cut
+		if page := must(c.site.AuditPage(ctx, &recantpb.AuditRequest{Rollback: c.rollback(), To: uint64(cut) + 1, Limit: 1})); len(page.Changes) > 0 {
+			return begun, nil
+		}
+	}
+}
+
+// backUpThroughout runs a rollback, and takes backups in three series at once, from its first revert until it has ended.
 // A cut lies 100 ms after its backup's start, and a quick machine's reverts take less than that. So the
-// series start out of step, and work starts just before their first cuts.
-func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
+// series start out of step, and the rollback starts just before their first cuts.
+func (s *site) backUpThroughout(req *recantpb.CreateRollbackRequest) (id string, backups []*backup.Backup) {
 	shelves := []shelf.Shelf{folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir()), folderShelf(s.t.TempDir())}
 	for _, to := range shelves {
 		s.take(to)
 	}
-	working, stop := context.WithCancel(s.t.Context())
+	ctx := s.t.Context()
+	rollback := sync.OnceValue(func() string { return must(s.CreateRollback(ctx, req)).Id })
+	working, stop := context.WithCancel(ctx)
 	var mu sync.Mutex
 	var takers sync.WaitGroup
 	for i, to := range shelves {
 		takers.Go(func() {
 			for time.Sleep(time.Duration(i) * 20 * time.Millisecond); working.Err() == nil; {
-				b, _ := s.take(to)
+				b := must(backup.Take(ctx, aimed{s.Backups(), s, rollback}, to, false, &backup.Progress{}))
 				mu.Lock()
 				backups = append(backups, b)
 				mu.Unlock()
@@ -58,10 +83,10 @@ func (s *site) backUpThroughout(work func()) (backups []*backup.Backup) {
 		})
 	}
 	time.Sleep(85 * time.Millisecond)
-	work()
+	must(s.WaitRollback(ctx, rollback(), nil))
 	stop()
 	takers.Wait()
-	return backups
+	return rollback(), backups
 }
 
 // backUpAmidReverts undoes a job under load in a new cluster, and returns the backups that fell among the
@@ -75,11 +100,8 @@ func backUpAmidReverts(t *testing.T) (original *site, id string, reverts []*reca
 	for i := range uint64(8) {
 		staff.Go(func() { original.staff(load, fmt.Sprint(i), rand.New(rand.NewPCG(i, 1))) })
 	}
-	backups = original.backUpThroughout(func() {
-		id = must(original.CreateRollback(ctx, &recantpb.CreateRollbackRequest{
-			Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, SuspendActor: true,
-		})).Id
-		must(original.WaitRollback(ctx, id, nil))
+	id, backups = original.backUpThroughout(&recantpb.CreateRollbackRequest{
+		Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, SuspendActor: true,
 	})
 	stop()
 	staff.Wait()

@@ -286,13 +286,30 @@ func TestLoadRidesThroughFailures(t *testing.T) {
 func TestAnExpiredTokenIsARefusalNotAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	nodes, admin := startReal(t)
-	token, err := admin.Service().IssueToken(t.Context(), &recantpb.IssueTokenRequest{Subject: "brief", Roles: []string{"writer"}, TtlS: 3})
+	var clients []*client.Client // the last one has been used
+	var expiry time.Time
+	prepare := func(ttl uint64) error {
+		token, err := admin.Service().IssueToken(t.Context(), &recantpb.IssueTokenRequest{Subject: "brief", Roles: []string{"writer"}, TtlS: ttl})
+		wantCode(t, err, 0)
+		clients, expiry = make([]*client.Client, 2), time.Unix(token.ExpiresUnixS, 0)
+		for i := range clients {
+			c, err := client.Dial(t.Context(), client.Config{Addrs: []string{nodes.Layout.Nodes[0].GRPC}, Token: token.Token})
+			if err != nil {
+				return err
+			}
+			t.Cleanup(func() { _ = c.Close() })
+			clients[i] = c
+		}
+		_, err = clients[1].Put(t.Context(), overwrite("k", "1"))
+		return err
+	}
+	err := prepare(3)
+	if err != nil && time.Now().After(expiry) { // a slow machine needs a longer-lived token
+		err = prepare(30)
+	}
 	wantCode(t, err, 0)
-	config := client.Config{Addrs: []string{nodes.Layout.Nodes[0].GRPC}, Token: token.Token}
-	used, unused := dial(t, config), dial(t, config)
-	mustPut(t, used, "k", "1")
-	time.Sleep(time.Until(time.Unix(token.ExpiresUnixS+1, 0)))
-	for _, c := range []*client.Client{used, unused} {
+	time.Sleep(time.Until(expiry.Add(time.Second)))
+	for _, c := range clients {
 		_, err = c.Put(t.Context(), overwrite("k", "2"))
 		wantCode(t, err, client.CodeUnauthenticated)
 	}

@@ -39,7 +39,15 @@ Addresses always differed first, and the schedule thousands of switches later, p
 
 Those comparisons kept the form of the command and the cores fixed. At a6812cc, moving seed 9120245 failed 3 of 3 replays on 18 cores, and passed 2 of 2 on two.
 Measured again at 9308a85, the environment mattered most: with one more variable, 36 or 37 of 40 seeds took another course. A range exports two shell functions that a single
-seed does not, so the printed command replayed only 2 of 20. With `env -i` in the script, 20 of 20 matched. That was tried in a scratch copy after the code was frozen, and is not in the script.
+seed does not, so the printed command replayed only 2 of 20. With `env -i` in the script, 20 of 20 matched. The script now does that. Before it did:
+
+| Compared, at `9308a85` | Seeds with the same fingerprint |
+| --- | --- |
+| One binary and environment, five runs on 8 or 10 cores | 39 of 40. Another pair of runs gave 29 |
+| The same, on one core or on two | 33 and 28 of 40 |
+| The same, with one more variable | 3 or 4 of 40 |
+| `run.sh` on a range, and again on that range, with 1 to 18 cores | 12 to 19 of 20 |
+| `run.sh` on a range, and then on each seed alone | 2 of 20 |
 Why some seeds differ with nothing changed was not found.
 
 ## A spin in gRPC
@@ -104,15 +112,3 @@ With every package at once, 13 tests failed under `-race`. Most were writes that
 workload fell short of their rates. Unchanged, on five cores of their own, `client`, `drill`, `evidence` and `faults/workload` passed in 29, 163, 24 and 6 s.
 So did `rollback`, except that `TestResolutionResumesAfterCrashes` was in its last round when my three minutes ran out; it passed later on shared cores.
 At a load average near 100 on 14 cores, `drill` and `rollback` still fail, so CI runs three packages at a time.
-
-## The environment and replay
-
-| Compared, at `9308a85` | Seeds with the same fingerprint |
-| --- | --- |
-| One binary and environment, five runs on 8 or 10 cores | 39 of 40. Another pair of runs gave 29 |
-| The same, on one core or on two | 33 and 28 of 40 |
-| The same, with one more variable | 3 or 4 of 40 |
-| `run.sh` on a range, and again on that range, with 1 to 18 cores | 12 to 19 of 20 |
-| `run.sh` on a range, and then on each seed alone | 2 of 20 |
-
-The two forms of `run.sh` set different variables, which moved addresses and with them the schedule. With the environment cleared, the last comparison gave 20 of 20.

@@ -57,7 +57,14 @@ func (c countingConn) Read(p []byte) (int, error) {
 // fails within about a second if the node is paused or cut off.
 func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
 	conn, err := t.conn(to)
-	if err != nil || !t.awaitReady(ctx, conn.ClientConn) {
+	if err != nil {
+		return UnreachableError{t.View.Layout().Node(to).Name}
+	}
+	return t.callOn(ctx, to, conn, call)
+}
+
+func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callConn, call func(context.Context, *grpc.ClientConn) error) error {
+	if !t.awaitReady(ctx, conn.ClientConn) {
 		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -125,6 +132,15 @@ func (t *Transport) conn(to cluster.NodeID) (*callConn, error) {
 	if conn := t.conns[to]; conn != nil {
 		return conn, nil
 	}
+	conn, err := t.newConn(to, callWindowBytes)
+	if err == nil {
+		t.conns[to] = conn
+	}
+	return conn, err
+}
+
+// newConn returns a connection that dials on first use. Each reply on it may be windowBytes ahead of its reader.
+func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, error) {
 	node := t.View.Layout().Node(to)
 	if node.Peer == "" || node.State == cluster.Removed {
 		return nil, UnreachableError{node.Name}
@@ -146,11 +162,8 @@ func (t *Transport) conn(to cluster.NodeID) (*callConn, error) {
 			MinConnectTimeout: 2 * dialTimeout,
 		}),
 		grpc.WithIdleTimeout(idleAfter),
-		grpc.WithStaticStreamWindowSize(callWindowBytes), grpc.WithStaticConnWindowSize(4*callWindowBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(4*windowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
-	if err == nil {
-		t.conns[to] = conn
-	}
 	return conn, err
 }
 

@@ -37,9 +37,14 @@ type slowPair struct {
 	cut        atomic.Bool
 	replying   atomic.Int32
 	sentBytes  atomic.Int64
+	// The link takes chunkTime to send a chunk, which arrives delay later.
+	chunkTime, delay time.Duration
+	mostQueuedBytes  atomic.Int64
 }
 
-func startSlowPair(t *testing.T) *slowPair {
+func startSlowPair(t *testing.T) *slowPair { return startPair(t, chunkTime, 0) }
+
+func startPair(t *testing.T, chunkTime, delay time.Duration) *slowPair {
 	layout, err := cluster.NewLayout([]cluster.Node{
 		{Name: "a", HTTP: "a:1", GRPC: "a:2", Peer: "a:3"}, {Name: "b", HTTP: "b:1", GRPC: "b:2", Peer: "b:3"},
 	}, 0, 1, 0)
@@ -50,7 +55,7 @@ func startSlowPair(t *testing.T) *slowPair {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &slowPair{listener: newHandoverListener(&net.TCPAddr{})}
+	p := &slowPair{listener: newHandoverListener(&net.TCPAddr{}), chunkTime: chunkTime, delay: delay}
 	transport := func(id *cluster.Identity, dial DialFunc) *Transport {
 		tr, err := New(Config{Identity: id, View: cluster.NewView(layout), Clock: hlc.NewClock(), Wall: time.Now, Dial: dial, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
@@ -93,12 +98,18 @@ func (c writeCounter) Write(p []byte) (int, error) {
 // relay loses all that it is given once the link is cut, and never passes on a close.
 func (p *slowPair) relay(ctx context.Context, from, to net.Conn) {
 	context.AfterFunc(ctx, func() { from.Close() })
-	queue := make(chan []byte, queuedChunks)
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	var queuedBytes atomic.Int64
+	queue := make(chan packet, queuedChunks+int(p.delay/time.Millisecond)*queuedChunks)
 	defer close(queue)
 	go func() {
-		for data := range queue {
-			if time.Sleep(chunkTime * time.Duration(len(data)) / chunkBytes); !p.cut.Load() {
-				_, _ = to.Write(data)
+		for next := range queue {
+			time.Sleep(max(0, time.Until(next.due)) + p.chunkTime*time.Duration(len(next.data))/chunkBytes)
+			if queuedBytes.Add(-int64(len(next.data))); !p.cut.Load() {
+				_, _ = to.Write(next.data)
 			}
 		}
 	}()
@@ -108,7 +119,10 @@ func (p *slowPair) relay(ctx context.Context, from, to net.Conn) {
 		if err != nil {
 			return
 		}
-		queue <- data[:n]
+		if queued := queuedBytes.Add(int64(n)); queued > p.mostQueuedBytes.Load() {
+			p.mostQueuedBytes.Store(queued)
+		}
+		queue <- packet{data[:n], time.Now().Add(p.delay)}
 	}
 }
 
@@ -124,7 +138,11 @@ func (p *slowPair) Fetch(_ *wire.FetchRequest, stream grpc.ServerStreamingServer
 }
 
 func (p *slowPair) fetch(ctx context.Context) (chunks int, err error) {
-	err = p.caller.Call(ctx, serverID, func(ctx context.Context, conn *grpc.ClientConn) error {
+	return p.fetchBy(ctx, p.caller.Call)
+}
+
+func (p *slowPair) fetchBy(ctx context.Context, call func(context.Context, cluster.NodeID, func(context.Context, *grpc.ClientConn) error) error) (chunks int, err error) {
+	err = call(ctx, serverID, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := wire.NewCopiesClient(conn).Fetch(ctx, &wire.FetchRequest{})
 		for err == nil {
 			if _, err = stream.Recv(); err == nil {

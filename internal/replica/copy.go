@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/budget"
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/peer"
 	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -106,13 +107,23 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	if r.host.disk.full() {
 		return r.host.errDiskFull()
 	}
-	return r.host.Peers.Call(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
+	call := r.host.Peers.Call
+	if onlyMoving(r.host.Layout(), r.id, r.host.Self, r.host.Peers.Silent) {
+		call = r.host.Peers.CallGently
+	}
+	return call(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := wire.NewCopiesClient(conn).Fetch(ctx, &wire.FetchRequest{Group: uint32(r.id), Manifest: r.store.Manifest()})
 		if err != nil {
 			return err
 		}
 		return r.store.Import(&chunkReader{stream: stream}, r.store.Applied().Index)
 	})
+}
+
+// onlyMoving says that a node's copy can wait, as it joins a group that has lost no replica.
+func onlyMoving(layout *cluster.Layout, g cluster.GroupID, self cluster.NodeID, silent func(cluster.NodeID) bool) bool {
+	lost := func(id cluster.NodeID) bool { return layout.Node(id).Dead || silent(id) }
+	return slices.Contains(layout.Moves[g].Joining, self) && !slices.ContainsFunc(layout.Established(g), lost)
 }
 
 type chunkReader struct {
@@ -163,8 +174,10 @@ type chunkWriter struct {
 func (c chunkWriter) Write(p []byte) (int, error) {
 	for chunk := range slices.Chunk(p, chunkBytes) {
 		c.job.Pause()
-		if err := c.stream.Send(&wire.Chunk{Data: chunk}); err != nil {
-			return 0, err
+		for message := range slices.Chunk(chunk, peer.GentleMessageBytes) {
+			if err := c.stream.Send(&wire.Chunk{Data: message}); err != nil {
+				return 0, err
+			}
 		}
 		if err := c.job.Step(c.stream.Context()); err != nil {
 			return 0, err

@@ -63,7 +63,8 @@ type Client struct {
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc
 
-	lines lines
+	lines      lines
+	precedence precedence
 
 	mu         sync.Mutex
 	nodes      map[string]*node // by address
@@ -81,6 +82,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		config.RetryFor = DefaultRetryFor
 	}
 	c := &Client{config: config, nodes: map[string]*node{}, lines: lines{waiting: map[string][]*update{}}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
+	c.precedence.lines = map[string][]*place{}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.service = recantpb.NewRecantClient(anyNode{c})
 	c.routes.Store(&routes{all: &ring{nodes: c.nodesAt(config.Addrs)}})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -11,15 +12,17 @@ import (
 //
 // If fn returns because a save found its record changed, Edit runs it again from the start, for up
 // to RetryFor. Saves are not atomic together, so once one has been applied, fn is not run again
-// and the error is returned.
+// and the error is returned. An edit that has lost for a second goes before this client's other edits of that record.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
-	retry := c.newRetrier()
+	retry, standing := c.newRetrier(), &place{client: c, began: time.Now()}
+	defer standing.leave()
 	for {
-		e := &Editor{client: c, ctx: ctx, base: map[string]Version{}, seen: map[Ref]bool{}}
+		e := &Editor{client: c, ctx: ctx, place: standing, base: map[string]Version{}, seen: map[Ref]bool{}}
 		err := fn(e)
-		if !e.outrun || e.saved || !raced(err) || !retry.wait(ctx) {
+		if e.outrunOn == "" || e.saved || !raced(err) || !retry.wait(ctx) {
 			return err
 		}
+		standing.lost(ctx, e.outrunOn)
 	}
 }
 
@@ -30,13 +33,14 @@ type Editor struct {
 	// Run and Reason are recorded with each save.
 	Run, Reason string
 
-	client *Client
-	ctx    context.Context
-	reads  []Ref
-	seen   map[Ref]bool       // the members of reads
-	base   map[string]Version // what a save of each key must find: its first read, or our own last save
-	outrun bool               // someone else changed a key between our read and our save
-	saved  bool               // a save was applied, or may have been
+	client   *Client
+	ctx      context.Context
+	place    *place
+	reads    []Ref
+	seen     map[Ref]bool       // the members of reads
+	base     map[string]Version // what a save of each key must find: its first read, or our own last save
+	outrunOn string             // a key that someone else changed between our read and our save
+	saved    bool               // a save was applied, or may have been
 }
 
 // Get is [Client.Get]. Finding a record deleted counts as reading the deletion.
@@ -83,11 +87,18 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.reads), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
+	if known && !e.saved { // After a save the edit cannot run again, so it waits for nobody.
+		e.place.beforeSave(e.ctx, key)
+	}
 	version, err := e.client.writeOne(e.ctx, op, Write{Key: key, Value: value, IfVersion: base, Reads: reads, Run: e.Run, Reason: e.Reason})
 	if err == nil {
 		e.base[key] = version
 	}
 	e.saved = e.saved || err == nil || CodeOf(err) == CodeOutcomeUnknown
-	e.outrun = e.outrun || known && raced(err)
+	if known && raced(err) {
+		e.outrunOn = key
+	} else {
+		e.place.leave()
+	}
 	return version, err
 }

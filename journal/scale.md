@@ -51,7 +51,7 @@ Spare groups cost less than feared: 17% more CPU with 8 for each node, and 29% w
 ## Three rounds of runs
 
 The first round, at `8cffe39`, missed most goals. A second was cut off and its results were lost; it left only a guess, that [callers wait for clocks](time.md#nodes-that-agree-different-times),
-which proved right. The third gave the guide's figures. The machines differ as well as the builds, so the table does not say what any one change gained.
+which proved right. The third gave the guide's figures, but for doubling. The machines differ as well as the builds, so the table does not say what any one change gained.
 
 | | First round | Third round |
 | --- | --- | --- |
@@ -83,6 +83,9 @@ Reading all history back is slow on many nodes: about 240,000 rows a second on t
 
 ## Why doubling slows saves
 
+In the third round, three clusters of 6 four-core servers with four clients each were doubled at 30,000 changes a second, in 17 to 18 s. The saves' p99 went from 14 to 70 ms, from 17 to 64
+and from 16 to 79. The reads' rose 2.3, 1.9 and 2.1 times.
+
 A trial build of `a41d4f8` logged every slow step of a save, in the client and on the nodes. Followers put their own waits into their acknowledgements, so no two clocks were compared.
 A small program on each machine timed UDP round trips to the others, and stalls of each core. Two clusters, A and B, each went from 6 four-core servers to 12, with two eight-core clients.
 The load was the guide's, for 55 to 75 s, and the nodes joined after 22 to 38 s.
@@ -106,7 +109,7 @@ So the saves' ratio is larger than the reads' because the drill adds ten reads u
   The client takes all its routes from whichever node it asked last, and does not ask the wrongly named node, whose routes have not changed. *Cure:* in `adopt`, keep a group's leader if it is still listed and
   working and the source holds no replica; and when the leader does change, forget the epoch of the new one, so that its next reply has the client ask it.
 - **Copies fill the path.** *Cure:* all of a node's copies share 20 MB a second, sent in chunks of 32 KiB. The round trip's p90 between the two nodes was then 3 to 6 ms. A fixed rate suits neither repairs nor
-  faster networks; a limit on a copy's bytes in flight might, and was not tried.
+  faster networks; [a limit on a copy's bytes in flight](#the-cures-for-doubling) came later.
 
 Each row is one run, named by its cluster and its turn. None had a wrong answer or dropped work.
 
@@ -134,7 +137,7 @@ The paced moves lasted until about the end of their runs, so their times are low
 two were cut off in their final check, and the third's report was not collected.
 
 **Each cure removes its own symptom, but the goal is not shown to be met.** With both, the moves added at most 4 points to the share of slow saves, against 12 to 32 without. But the hosts took up to 1.5 cores
-from a machine, the usual p99 varied 25-fold, and a bad start flatters the ratio. The two quietest runs with both gave 2.0 and 2.5. Neither cure is in the release, which was frozen.
+from a machine, the usual p99 varied 25-fold, and a bad start flatters the ratio. The two quietest runs with both gave 2.0 and 2.5.
 
 | Guess | Finding |
 | --- | --- |
@@ -143,3 +146,49 @@ from a machine, the usual p99 varied 25-fold, and a bad start flatters the ratio
 | First touches of memory | They are slow, about 9 ms for a huge page, but slow reads coincided with them no more often than by chance in the two runs examined |
 | A new leader's backlog or cold cache | Slight. Reading the value was the longest part of under 1% of the slow reads in the runs examined |
 | Hosts withhold cores | Fits the slowness long after the moves. In two runs of the third round, outside the moves, the median second's p99 was 13 and 15 ms while no server lost 0.1 of a core, and 35 and 26 ms while one lost 0.3 or more. None lost that much in the other run. A wrong route can outlast the moves too: in B4, about 1,000 calls a second were forwarded for 13 s, starting 11 s after them |
+
+## The cures for doubling
+
+The routes' cure is `92efce3`. With it came `5e22567`: the client compared replies with the quickest that a connection had ever seen, so a node that slowed for good counted as crowded
+until it reconnected. That was found by reading, and is shown only by a test.
+
+| Option for copies | Verdict |
+| --- | --- |
+| A fixed rate | Tried [above](#why-doubling-slows-saves). It doubles the moves' time, and suits one network |
+| A window of 128 KiB, or 50 MB a second times the round trip | Tried once. A copy made 21 MB a second, and the moves took 37 s |
+| A window of 384 KiB | Tried once. 42 MB a second, and 20 s |
+| 256 KiB, or 125 MB a second times the round trip | Built, in `323be2d`. These machines' round trips of 2 to 3 ms give about the last row's window |
+| A window that follows the delay, as a background TCP's does | Only reasoned about. It needs acknowledgements, and so a new call between nodes |
+| The same window for repairs | Rejected. A group with two replicas matters more than the staff's p99 |
+
+The window is gRPC's own, on a connection that the receiver opens for the one copy. So the stream, its checks and its resumption are unchanged. The round trip is the quickest of four pings.
+On saturated cores those took up to 28 ms, which widens the window to megabytes, so the limit does little for a node that is short of processor time.
+
+These runs were made in this order, on one set of 12 four-core servers and two eight-core clients, with a new cluster each time. "Old" is `017ce58`, and "routes" has the client's two changes.
+Runs 1 to 5 lasted 70 s and the rest 62. The round trips are UDP, between all old and all new machines. None had a wrong answer or dropped work.
+
+| Run | Build | Changes a second | Saves' p99: usual, worst, ms | Ratio | Reads' p99: usual, worst, ms | Round trips' p99: before, in the moves, ms | Moves, s | Most cores withheld from a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Routes, 128 KiB | 30,000 | 120, 156 | 1.3 | 34, 45 | | 37.4 | 0.4 |
+| 2 | Old | 30,000 | 91, 188 | 2.1 | 25, 60 | 8.1, 16.9 | 17.0 | 0.2 |
+| 3 | Routes, 384 KiB | 30,000 | 30, 75 | 2.5 | 19, 34 | 6.7, 9.3 | 20.0 | 0.4 |
+| 5 | Both, as built | 30,000 | 803, 1,347 | 1.7 | 121, 253 | 8.6, 10.5 | 19.0 | 4.8 |
+| 6 | Routes | 30,000 | 180, 220 | 1.2 | 44, 55 | 8.8, 15.0 | 18.9 | 1.3 |
+| 7 | Both | 30,000 | 109, 269 | 2.5 | 29, 49 | 8.8, 10.5 | 20.6 | 1.9 |
+| 8 | Old | 30,000 | 98, 182 | 1.9 | 26, 47 | 7.4, 15.0 | 23.0 | 0.5 |
+| 9 | Both | 30,000 | 277, 227 | 0.8 | 68, 54 | 8.1, 10.3 | 23.6 | 1.3 |
+| 10 | Routes | 30,000 | 212, 210 | 1.0 | 64, 64 | 7.9, 19.5 | 19.0 | 0.7 |
+| 11 | Old | 15,000 | 75, 266 | 3.6 | 30, 51 | 7.3, 21.3 | 17.3 | 0.9 |
+| 12 | Both | 15,000 | 69, 97 | 1.4 | 25, 32 | 8.5, 10.7 | 18.0 | 1.2 |
+| 13 | Old | 15,000 | 64, 223 | 3.5 | 26, 49 | 7.1, 35.9 | 16.5 | 0.8 |
+| 14 | Both | 15,000 | 72, 123 | 1.7 | 26, 31 | 8.6, 11.5 | 20.4 | 0.8 |
+| 15 | Routes | 15,000 | 60, 131 | 2.2 | 28, 39 | 8.7, 21.1 | 16.9 | 0.8 |
+
+Run 4 was lost to the script: a node could not bind a port that the last run's process still held. Run 1's moves outlasted its load by 2 s. One client machine was replaced after run 5.
+The rate was halved after run 10, as the usual p99 had varied too much to compare builds.
+
+- **The window shortens the queue.** In the moves, the round trips' p99 was 10 to 12 ms in all five runs with it, and 15 to 36 ms in all seven without. The moves took 20.3 s on average, against 18.4.
+- **At 15,000 a second the staff gained.** From much the same usual p99, the worst was 97 and 123 ms, against 223 and 266. That is two runs of each, and one with the routes alone gave 131.
+- **At 30,000 no gain shows.** The new build's waits were higher than the old one's, before the join as well, in runs whose clients lost 1.3 to 4.8 cores against at most 0.4. Run 10 had a usual p99 of 212 ms
+  with little withheld, and run 3, with the same client, had 30. Hosts are the likely cause, but these runs do not rule out a cost of the client's changes.
+- **The goal is still not shown to be met.** The quietest run, 3, had nearly the built window and gave 2.5. Forwarded calls were not counted this time, and the receivers' stalls are still not explained.

@@ -80,4 +80,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - Not bugs of the system: two tests failed by their own set-up. The backup amid reverts found no cut among them in one run of three on a quick machine, as a cut lies 100 ms ahead and the reverts took 50. It now aims its three cuts at them, and hit at the first try in eight runs of nine. And the budget's tests sleep in place of computing, which changed threads and so was charged as a wait for the disk. They now keep their thread.
 - When a whole machine stalled for over 600 ms, its nodes took their own stall for each other's silence, and deposed sound leaders. All three short forms of the fault suite failed `calm-without-faults` under such pauses. A peer's silence is now measured in time for which the node could run. `peer.TestANodesOwnStallIsNotItsPeersSilence`.
 - A node that stalled as it started used up its 1.5 s of asking for the sign-in policy, and accepted a token that had been revoked while it was down, until its next poll ended. Found by pausing the test processes. `service.TestAStallAtTheStartLetsInNoRevokedToken`.
-- An `Edit` could lose its races for all of `RetryFor`, since a winner reads again at once while the losers back off. `client.TestLoadRidesThroughFailures` failed that way under the race detector on starved cores: eight times of eight, with four copies on one core. An edit that has lost for a second now goes before its client's other edits of the record. Edits in different clients still have no order. `client.TestAnEditIsNotStarvedByQuickerOnes`.
+- An `Edit` could lose its races for all of `RetryFor`, since a winner reads again at once while the losers back off. `client.TestLoadRidesThroughFailures` failed that way under the race detector on starved cores: eight times of eight, with four copies on one core. An edit that has lost for a second now goes before its client's other edits of the record, and the unchanged test then passed eight times of eight. Edits in different clients still have no order. `client.TestAnEditIsNotStarvedByQuickerOnes`.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,16 @@ type link struct {
 	conn      *tls.Conn // nil while frames are dropped
 	connected time.Time
 	queue     []byte
+	// large are the frames that the pump will encode, in order. They hold about largeBytes.
+	large      []largeFrame
+	largeBytes int
+}
+
+// largeFrame belongs before the byte of the queue that at names.
+type largeFrame struct {
+	at     int
+	kind   Kind
+	encode Encoder
 }
 
 func newLink(t *Transport, node cluster.Node) *link {
@@ -73,6 +84,21 @@ func (t *Transport) Queue(to cluster.NodeID, kind Kind, encode Encoder) {
 	l := t.linkTo(to)
 	if queued, _ := l.enqueue(kind, encode); queued {
 		l.unflushed.Store(true)
+	}
+}
+
+// SendLarge is Send for a payload of about that size, which the link encodes when its turn comes. So what
+// encode reads must not change. The caller copies nothing, and any number of them share one buffer.
+func (t *Transport) SendLarge(to cluster.NodeID, kind Kind, bytes int, encode Encoder) {
+	l := t.linkTo(to)
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hasRoom() {
+		l.large, l.largeBytes = append(l.large, largeFrame{len(l.queue), kind, encode}), l.largeBytes+bytes
+		l.nudge()
 	}
 }
 
@@ -99,13 +125,15 @@ func (l *link) enqueue(kind Kind, encode Encoder) (queued, first bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn == nil || len(l.queue) > maxQueuedBytes {
+	if !l.hasRoom() {
 		return false, false
 	}
 	first = len(l.queue) == 0
 	l.queue = appendFrame(l.queue, kind, l.transport.Clock.Latest(), encode)
 	return true, first
 }
+
+func (l *link) hasRoom() bool { return l.conn != nil && len(l.queue)+l.largeBytes <= maxQueuedBytes }
 
 func (l *link) nudge() { wait.Nudge(l.wake) }
 
@@ -173,6 +201,7 @@ func (l *link) setConn(conn *tls.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn, l.connected, l.queue = conn, time.Now(), nil
+	l.large, l.largeBytes = nil, 0
 }
 
 // pump writes queued frames until the connection fails or ctx ends.
@@ -185,17 +214,38 @@ func (l *link) pump(ctx context.Context, conn *tls.Conn) {
 			return
 		}
 		l.mu.Lock()
-		frames := l.queue
-		l.queue = spare[:0]
+		frames, large := l.queue, l.large
+		l.queue, l.large, l.largeBytes = spare[:0], nil, 0
 		l.linger.Stop()
 		l.mu.Unlock()
-		if _, err := out.Write(frames); err != nil {
+		if l.write(out, frames, large) != nil {
 			return
 		}
 		if spare = frames; cap(spare) > keptBufferBytes {
 			spare = nil
 		}
 	}
+}
+
+// largeBuffers are shared, as few links need one at a time.
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// write sends a queue with its large frames in their places.
+func (l *link) write(out io.Writer, frames []byte, large []largeFrame) error {
+	sent := 0
+	for _, f := range large {
+		buf := largeBuffers.Get().(*[]byte)
+		*buf = appendFrame(append((*buf)[:0], frames[sent:f.at]...), f.kind, l.transport.Clock.Latest(), f.encode)
+		_, err := out.Write(*buf)
+		if sent = f.at; cap(*buf) <= keptBufferBytes {
+			largeBuffers.Put(buf)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := out.Write(frames[sent:])
+	return err
 }
 
 func (l *link) receive(conn *tls.Conn) error {

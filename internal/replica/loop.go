@@ -16,6 +16,10 @@ import (
 
 const tickEvery = 50 * time.Millisecond
 
+// A follower that returns is owed maxInflightBytes by each group at once. To copy that into its link's
+// queue would take the loop as long as 100 ms, so the link encodes the appends of largeBytes or more.
+const largeBytes = maxAppendBytes / 4
+
 // loop owns all Raft state. It never waits for a sync or for the network.
 func (h *Host) loop(ctx context.Context) error {
 	ticker := time.NewTicker(tickEvery)
@@ -143,9 +147,12 @@ func (r *Replica) send(m *raftpb.Message, urgent bool) {
 		}
 		return buf
 	}
-	if urgent {
-		r.host.Peers.Queue(cluster.NodeID(m.GetTo()), peer.Raft, encode)
-	} else {
-		r.host.Peers.SendSoon(cluster.NodeID(m.GetTo()), peer.Raft, encode)
+	switch to, bytes := cluster.NodeID(m.GetTo()), bytesOf(m.Entries); {
+	case bytes >= largeBytes:
+		r.host.Peers.SendLarge(to, peer.Raft, bytes, encode)
+	case urgent:
+		r.host.Peers.Queue(to, peer.Raft, encode)
+	default:
+		r.host.Peers.SendSoon(to, peer.Raft, encode)
 	}
 }

@@ -27,6 +27,8 @@ const (
 	reluctantTicks = 400
 	// drainTicks is how long a handover waits for proposals in flight.
 	drainTicks = 3
+	// longestPrepareTicks is how long a node waits for its caches' memory, before it asks for its groups anyway.
+	longestPrepareTicks = 300
 )
 
 type election struct {
@@ -172,10 +174,12 @@ func (h *Host) askForLeadership() {
 
 // leadershipsDue has none while any replica has yet to apply what it had logged at the last look. A
 // leader sees only that an heir's log is whole, and after a restart that log can be seconds of work.
-// Writes would wait for the group's own replay, and for the loop's long turns in the others'.
+// Writes would wait for the group's own replay, and for the loop's long turns in the others'. A voter
+// that is fetching a copy has such a log to come.
 func (h *Host) leadershipsDue() termsByNode {
 	asks, replaying := termsByNode{}, false
 	for _, r := range h.Replicas() {
+		replaying = replaying || r.fetch.cancel != nil && r.voting()
 		leader := r.Leader()
 		if leader == 0 || leader == h.Self {
 			continue
@@ -186,10 +190,25 @@ func (h *Host) leadershipsDue() termsByNode {
 			asks.add(leader, r.id, r.voter.term)
 		}
 	}
-	if replaying {
+	if replaying || len(asks) > 0 && !h.prepared() {
 		return nil
 	}
 	return asks
+}
+
+// prepared reports whether a node that started with much data has memory for its caches. The first call sets
+// about that. Any sooner, it would slow the replay, and the node would fall behind its leaders' logs. A node
+// that has led already, as after a restart of them all, is filling its caches anyway.
+func (h *Host) prepared() bool {
+	if h.cold && h.Elections() == 0 {
+		h.cold, h.preparingUntil = false, h.ticks+longestPrepareTicks
+		h.tasks.Go(func() error {
+			h.Store.PrepareAllCaches(h.ctx)
+			h.inbox.put(func() { h.preparingUntil = 0 })
+			return nil
+		})
+	}
+	return h.ticks >= h.preparingUntil
 }
 
 func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {

@@ -1,12 +1,18 @@
 package replica
 
 import (
+	"crypto/rand"
+	"errors"
+	"fmt"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/wire"
 )
 
@@ -61,5 +67,89 @@ func TestANodeAsksForNoGroupWhileItReplaysAny(t *testing.T) {
 		if asks := h.leadershipsDue(); len(asks[2]) == 0 {
 			t.Errorf("once %s has caught up, it asks for %v", long, asks)
 		}
+	}
+}
+
+// follow has a host's replicas caught up with node 2, which leads them all.
+func follow(t *testing.T, h *Host) *Host {
+	h.tasks, h.ctx = errgroup.WithContext(t.Context())
+	for _, r := range h.Replicas() {
+		r.voter.doubtful, r.doubt = false, nil
+		r.start()
+		r.setLeader(2)
+	}
+	return h
+}
+
+func requireAsking(t *testing.T, h *Host, want bool, when string) {
+	t.Helper()
+	if asks := h.leadershipsDue(); len(asks) > 0 != want {
+		t.Fatalf("%s, it asks for %v", when, asks)
+	}
+}
+
+func TestANodeAsksForNoGroupWhileAVoterFetchesACopy(t *testing.T) {
+	h := follow(t, rebooted(t, cluster.ControlGroup).host)
+	requireAsking(t, h, true, "at first")
+	r := h.Replica(cluster.ControlGroup)
+	r.startFetch(0)
+	requireAsking(t, h, false, "during the copy")
+	endTasks(t, h)
+	requireAsking(t, h, true, "after the copy has failed")
+}
+
+func TestANodeWithDataAsksForNoGroupUntilItsCacheHasMemory(t *testing.T) {
+	h := follow(t, rebooted(t, cluster.ControlGroup).host)
+	requireAsking(t, h, true, "with no data")
+
+	r := h.Replica(0)
+	w, value := r.store.NewWriter(), make([]byte, leastPrepared/16)
+	for i := 0; h.Store.StoredBytes() < leastPrepared; i++ {
+		_, _ = rand.Read(value)
+		w.Begin(h.Clock.Now())
+		w.SetRow(store.Retries, fmt.Sprint(i), value)
+		fragment, _ := w.Commit()
+		at := r.store.Applied()
+		if err := errors.Join(r.store.Apply(at.Index+1, at.Term, fragment), h.Store.Checkpoint()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restart := func() *Host {
+		c := h.Config
+		peers, err := peer.New(c.Peers.Config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Peers = peers
+		next, err := Open(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return follow(t, next)
+	}
+	h = restart()
+	requireAsking(t, h, false, "while it prepares")
+	endTasks(t, h)
+	requireAsking(t, h, true, "once it has prepared")
+
+	h = restart()
+	requireAsking(t, h, false, "while it prepares")
+	h.ticks += longestPrepareTicks
+	requireAsking(t, h, true, "when preparing takes too long")
+	endTasks(t, h)
+
+	h = restart()
+	h.elections.Add(1)
+	requireAsking(t, h, true, "having led already")
+}
+
+// endTasks waits for the host's tasks, and runs what they left for the loop.
+func endTasks(t *testing.T, h *Host) {
+	if err := h.tasks.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	h.tasks, h.ctx = errgroup.WithContext(t.Context())
+	for _, event := range h.inbox.take(nil) {
+		event()
 	}
 }

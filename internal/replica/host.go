@@ -73,6 +73,9 @@ type Host struct {
 	errands chan *errand
 	// reluctantUntil is the tick before which this node, having been slow or being new, asks for no leadership.
 	reluctantUntil int
+	// cold says that it started with much data and has yet to prepare its caches. While it does, it waits for preparingUntil.
+	cold           bool
+	preparingUntil int
 	// tombstones has what each replica that was dropped last knew.
 	tombstones map[cluster.GroupID]voter
 }
@@ -89,6 +92,7 @@ func Open(c Config) (*Host, error) {
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
+	h.cold = c.Store.StoredBytes() >= leastPrepared
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	return h, nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/wait"
@@ -28,5 +29,27 @@ func (s *Store) PrepareCache(ctx context.Context) {
 				return
 			}
 		}
+	}
+}
+
+// PrepareAllCaches is PrepareCache for a node that waits for it before it asks to lead, and includes the
+// block cache. While the node leads nothing, it rests only enough to let the heap grow, which the system
+// does not allow during a touch.
+func (s *Store) PrepareAllCaches(ctx context.Context) {
+	stored := int(s.StoredBytes())
+	touches := []func() bool{func() bool { return s.blockCache.TouchNext(stored / 4) }}
+	for i := range s.values {
+		touches = append(touches, func() bool { return s.values[i].memory.TouchNext(stored / valueRings) })
+	}
+	for len(touches) > 0 && ctx.Err() == nil {
+		touches = slices.DeleteFunc(touches, func(touch func() bool) bool {
+			began := time.Now()
+			more := touch()
+			rest := time.Since(began) / 8
+			if slices.ContainsFunc(s.Groups(), (*Group).leads) {
+				rest = prepareRest * time.Since(began)
+			}
+			return !wait.Sleep(ctx, rest) || !more
+		})
 	}
 }

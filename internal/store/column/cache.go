@@ -43,6 +43,9 @@ func NewCache(totalBytes int64, slotBytes int) *Cache {
 	return c
 }
 
+// TouchNext has the system supply the next page of the cache's first bytes, and reports whether there was one.
+func (c *Cache) TouchNext(bytes int) bool { return c.memory.TouchNext(bytes) }
+
 func (c *Cache) setOf(id blockID) *cacheSet {
 	const golden = 0x9e3779b97f4a7c15
 	hi, lo := bits.Mul64(uint64(id.first)^id.column*golden, golden)

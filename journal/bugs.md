@@ -81,3 +81,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - When a whole machine stalled for over 600 ms, its nodes took their own stall for each other's silence, and deposed sound leaders. All three short forms of the fault suite failed `calm-without-faults` under such pauses. A peer's silence is now measured in time for which the node could run. `peer.TestANodesOwnStallIsNotItsPeersSilence`.
 - A node that stalled as it started used up its 1.5 s of asking for the sign-in policy, and accepted a token that had been revoked while it was down, until its next poll ended. Found by pausing the test processes. `service.TestAStallAtTheStartLetsInNoRevokedToken`.
 - An `Edit` could lose its races for all of `RetryFor`, since a winner reads again at once while the losers back off. `client.TestLoadRidesThroughFailures` failed that way under the race detector on starved cores: eight times of eight, with four copies on one core. An edit that has lost for a second now goes before its client's other edits of the record, and the unchanged test then passed eight times of eight. Edits in different clients still have no order. `client.TestAnEditIsNotStarvedByQuickerOnes`.
+- After a killed node returned, staff waited for up to half a second, for several seconds: its leaders copied its whole backlog in their Raft loops, and it asked to lead with untouched caches, or while it still fetched a copy. [main-job.md](main-job.md#13-the-stall-after-a-nodes-return) has the measurement. `peer.TestLargeFramesWaitUncopiedInOrderAndBounded`, `replica.TestANodeWithDataAsksForNoGroupUntilItsCacheHasMemory` and `TestANodeAsksForNoGroupWhileAVoterFetchesACopy`.

@@ -224,3 +224,42 @@ looked for them in the code, and now take them for the host's.
 Work on audits, overload and large data moved the staff's p99 at 75,000 from 19-21 ms to 23-26, in alternate screening runs against 1ac3db9. Background slices' short waits for a core had diluted the
 average by which batches rest, and acc5625 separates them. That brought the p99 back, and may be why jobs then fell behind in three full runs of six at 75,000. The fixed build was not run
 alternately with 1ac3db9, so that is unproven. At 70,000 every gate held in three runs of three, and the manual gives that as the rate.
+
+## 13. The stall after a node's return
+
+After a killed node came back, three to five seconds had a staff p99 of 55 to 540 ms. A temporary build logged, four times a second on each node, its leaderships, lag, CPU, memory and longest
+loop turn, sync, lock and commit. It also took a profile of the restarted node each second. Three nodes had nine cores, at 60,000 changes a second. There were three causes.
+
+| When | What the log showed | Cause | Cure |
+| --- | --- | --- | --- |
+| The first second | Loop turns of 50 to 110 ms **on the other nodes**, whose heaps grew by about 100 MB | Each group may send a follower 8 MiB at once. The loop encoded it all into one growing buffer | The link encodes large appends, one at a time. The longest turn went from 53, 72 and 75 ms to 4, 6 and 5 |
+| The 3 s after it took its groups back | More system time than user time, and write locks held for up to 70 ms | First touches of the value cache, a fifth of the profile. Only a node that had fetched a copy prepared it, and that for 3 s at a quarter of the pace | It touches the value and block caches before it asks |
+| The end of a copy | Turns of up to 40 ms on a node that already led | A voter that was fetching a copy did not count as replaying. Two seconds away is often enough to need one, as an undo fills the 128 MiB of retained log | It counts |
+
+[The manual](../docs/performance.md#a-nodes-return) has the final comparison. The cures were not measured one by one, except for the loop's turns.
+
+| Guess or option | Result |
+| --- | --- |
+| Leadership returns before the backlog is applied | Only in the case of the copy. Otherwise the lag was under 50 ms by then |
+| The client follows a stale node's routes | Not this stall: it was still there after 92efce3 |
+| A smaller window for appends | Not built. It would limit a group's rate over a long round trip |
+| Touching from the process's start, without rests | The node led again after 5 to 9 s, not 16. But its replay's turns grew from about 250 ms to as much as 690, and in one run all six groups fell behind the leaders' logs and needed copies. Dropped |
+| That this also slowed the process's start by a second | Wrong: the old build had such starts too |
+| Waiting after a restart of all nodes too | One node led three groups and another one for 9 s, all with cold caches anyway. A node that has won an election no longer waits |
+| Taking groups back one at a time, or reading values in beforehand | Not built. Either might cure what is left: one or two seconds of 25 to 35 ms at the handover |
+
+The second of 53 ms in the final runs came 6 s after the handover, when all three nodes' syncs took 29 to 39 ms on their shared disk.
+
+The earlier runs, by the worst second's p99 after the return, in ms. Those marked \* had no check of answers, and no other had a wrong one.
+
+| Build | Runs |
+| --- | --- |
+| Old | 341 (a busy host); 318 (a host that withheld 3 of 14 cores); 236\*; 113; 64 |
+| Touching from the start, and not counting copies | 16\* (at 45,000); 54\* |
+| Touching from the start | 70 (with 17 seconds over 25 ms, on a host that withheld 96 s); 48 |
+| Touching once caught up | 22\* |
+
+With `--faults kill-all` at 45,000, alternately, the worst second was 5.6, 5.9, 4.8 and 5.5 s before, and 6.8, 6.4, 4.9 and 5.4 s after. The first two of each were checked, and the 6.8 is of the build that still waited.
+The nodes had 5 to 25 s of log to replay, and each replays its groups in its loop, on one core. That is the next thing to try there.
+
+Not repeated: the six nodes at 150,000 a second, and the runs on separate machines. One later change, by which a node that has led does not wait, came after the manual's runs with one kill. It does not apply to a node that returns as a follower.

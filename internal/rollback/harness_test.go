@@ -106,6 +106,13 @@ func patch(actor, key string) *recantpb.Write {
 	return &recantpb.Write{Op: recantpb.Op_OP_PATCH, Actor: actor, Run: actor, Key: key, Value: fmt.Appendf(nil, `{"by":%q}`, actor), Unconditional: true}
 }
 
+// upon makes a patch conditional on the version that it would be built on anyway. A node then needs no
+// look-up in Pebble to tell it from a repeat, and under the race detector each of those takes a stack trace.
+func upon(seen *recantpb.Ref, w *recantpb.Write) *recantpb.Write {
+	w.Unconditional, w.IfVersion = false, seen.GetVersion()
+	return w
+}
+
 // send repeats a batch under one idempotency key, until each write has a result that is final.
 func (h *harness) send(batch []*recantpb.Write) (results []*recantpb.WriteResult) {
 	h.t.Helper()
@@ -236,9 +243,9 @@ func (d *badDay) request() *recantpb.CreateRollbackRequest {
 func (h *harness) badDay(job string, n int) *badDay {
 	h.t.Helper()
 	d := &badDay{job: job, n: n}
-	h.write(n, func(i int) *recantpb.Write { return put("import", d.key(i), d.good(i)) })
-	d.bad = h.write(n, func(i int) *recantpb.Write { return patch(job, d.key(i)) })
-	h.write(n/5, func(i int) *recantpb.Write { return patch("clerk", d.key(5*i)) })
+	good := h.write(n, func(i int) *recantpb.Write { return put("import", d.key(i), d.good(i)) })
+	d.bad = h.write(n, func(i int) *recantpb.Write { return upon(good[i], patch(job, d.key(i))) })
+	h.write(n/5, func(i int) *recantpb.Write { return upon(d.bad[5*i], patch("clerk", d.key(5*i))) })
 	h.write(n/10, func(i int) *recantpb.Write { return put("clerk", d.letter(i), "{}", d.bad[10*i+1]) })
 	return d
 }

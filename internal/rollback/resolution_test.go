@@ -44,9 +44,11 @@ func edit(actor, key, fields string) *recantpb.Write {
 func (h *harness) tangle(job string, n int) *tangle {
 	h.t.Helper()
 	d := &tangle{badDay: badDay{job: job, n: n}}
-	h.write(n, func(i int) *recantpb.Write { return put("import", d.key(i), policy(i)) })
-	h.write(n, func(i int) *recantpb.Write { return patch(job, d.key(i)) })
-	h.write(n, func(i int) *recantpb.Write { return edit(fmt.Sprint("clerk", i%50), d.key(i), `{"tax":1}`) })
+	good := h.write(n, func(i int) *recantpb.Write { return put("import", d.key(i), policy(i)) })
+	bad := h.write(n, func(i int) *recantpb.Write { return upon(good[i], patch(job, d.key(i))) })
+	h.write(n, func(i int) *recantpb.Write {
+		return upon(bad[i], edit(fmt.Sprint("clerk", i%50), d.key(i), `{"tax":1}`))
+	})
 	d.id = h.create(d.request())
 	h.await(d.id, complete)
 	return d

@@ -52,3 +52,22 @@ One run took a group back while it still replayed others, and a node now waits f
 
 Moving seed 220,372 at `bcff4d0` took 21 s on busy cores, and 13 s with a profile. It has no busy loop: seven nodes with five replicas run 88 rollbacks and 37 copies in 24 simulated seconds, and
 the Raft loop takes 9% of the time.
+
+## The tests on a slow machine
+
+The tests ran with `GOMAXPROCS=32` on 12 cores. Busy loops of a higher priority took 40 to 50% of each core, and all of it in bursts of up to 700 ms.
+Other runs paused all the test processes together, for 0.6 to 1.5 s at a time, with about 2.5 s between pauses.
+
+| Found | Cause |
+| --- | --- |
+| All three short forms of the fault suite saw elections with no fault | Nodes took their own pause for their peers' silence |
+| A starting node accepted a revoked token | A pause used up its time for asking |
+| The console's export was empty | The test read the browser's placeholder |
+| The backup amid reverts needed four of its five attempts | Copying a cut that came too early outlasted the rollback |
+| Half of the simulation passed `go test`'s 20 minutes under `-race` | It was one process on one core |
+| The rollback tests had not ended after 16 minutes under `-race` | With the race detector, Pebble takes a stack trace under a lock at each read of a table. Every unconditional write with an idempotency key makes such reads |
+
+With those fixed, the tests of `.ci/run` passed beside the busy loops in their one run, which took 26 minutes.
+The fault suite still holds a cluster to limits in real time, so a stall at the wrong moment can fail it.
+
+At first the busy loops hardly slowed the nodes that run as processes. Each has a session of its own, and Linux's autogroups divide a core between sessions before priorities count.

@@ -231,3 +231,43 @@ With five replicas on five nodes, one node reads every group.
 
 Leaving such slices out of the average was considered. It would have changed the behaviour under load, which had been measured. Instead the spare time now shrinks only on a node that has had
 a read or a write in the last second. On the same folders, one run each, an export went from 52 pages in 25 s to all 169 in 28.5 s; the nodes were restarted in between. Beside even light traffic, such an export can still hold itself at its floor.
+
+All the runs on five machines, before and after that fix, were these. Their slowest failover was 945 ms.
+
+| Commit | Cluster | `watch` with | Power lost on one machine, and on all | Partitions, and of those one-way | Clock steps | Pauses | Changes | Rollbacks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `9308a85` | 3 replicas | `--duration 290s --seed 940001 --jobs 2 --rollback-keys 4000` | 5, 3 | 7, 4 | 5 | 2 | 1,293,642 | 116 | None |
+| `9308a85` | 3 replicas | `--duration 175s --seed 940004 --jobs 0 --rollback-keys 40000` | 2, 3 | 0 | 0 | 0 | 1,417,130 | 21 | None |
+| `9308a85` | 5 replicas, 4 MiB caches, direct reads | `--duration 290s --seed 940002 --jobs 2 --rollback-keys 2000` | 5, 3 | 7, 4 | 5 | 2 | 841,554 | 107 | `recovers` |
+| `083df40` | The same | The same | 5, 3 | 7, 4 | 5 | 2 | 910,773 | 121 | None |
+| `083df40` | 3 replicas | `--duration 85s --seed 940003 --jobs 0 --flood 400` | 1, 1 | 2, 1 | 1 | 0 | 825,364 | 33 | None |
+
+On one machine, at `083df40`, the slowest was 805 ms:
+
+| `recant-faults --privileged` with | Faults | Changes | Rollbacks | Violations |
+| --- | --- | --- | --- | --- |
+| `--parallel 3 --seed 930001` | 508 | 7,824,954 | 1,165 | None |
+| `--restore --rollback-keys 20000 --jobs 1 --per-round 4 --faults 20 --seed 931001` | 23, and 5 restores | 1,838,814 | 49 | None |
+| `--flood 400 --jobs 0 --per-round 6 --faults 18 --seed 932001` | 21, and 1,099 calls refused | 741,930 | 37 | None |
+
+## The check of the last changes
+
+The changes after `083df40` were to the Go client's routes and edits, to copies, to the hand-back of leadership and to how a node measures its peers' silence. The check was
+repeated at `54c22cb`, and `docs/promises.md` has its results. It had one new run on separate machines, with changes of members, which failed both times that it was made.
+
+The first time, `fast-failover`, `calm-without-faults` and `invisible-clean-stop` failed, with no wrong answer in 442,175 changes. The script had started one node while the last run's killed process still held
+its port. That node stayed down for two minutes, so each fault was a second one. The script now waits for the ports, and sends no load to a cluster that is not whole.
+
+The second time, with the same seed and faults, those three passed and `recovers` failed. For a third time it was an audit that outlasted its minute, and the cause was new again: no node's spare time was cut
+(`recant_background_cores` was 0.8 to 1). The serving node's machine lost 49% of its time to its host, and the others 0 to 2%. Both were measured a minute or so after the failure, so that this was its cause is inferred.
+Why half the CPU gave a quarter of the speed was not measured. Nothing in the system or the check was changed, and the run was not made again. That machine was replaced before the next, different run.
+
+Several tests had failed on a slow machine. Someone who wrote none of the changes read each.
+
+| Change | Finding |
+| --- | --- |
+| The drill's quotas | The drill was wrong, not its test. The test's bounds and the drill's checker are the same |
+| The rollback tests repeat a batch, with a key and conditions | The old harness took a documented answer for a failure, and repeated writes with no key. Every write must still succeed |
+| Plain HTTP and gRPC callers repeat an unanswered call, and keyless tests start over | The same, and every assertion on the last reply stands. Like the specification's client, they now hide a needless error |
+| The console's download, the token's expiry, the backups' aim and the late pause | Only the set-up waits or is repeated, and only for a cause that the test verifies. The assertions are the same |
+| CI runs three packages alone, and the simulation in parts | The same tests and limits. Only the time after which `go test` gives up is longer |

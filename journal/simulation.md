@@ -102,7 +102,8 @@ The bugs are in [bugs.md](bugs.md).
 | 2823f66 | 923 | No violation |
 | 9459d1c | 2,500, and 400 with moves | No violation |
 | 9308a85 | 3,000, and 500 with moves | No violation, in 3.9 million changes and 34,889 rollbacks. All six planted bugs were caught |
-| 083df40 | 2,000, and 300 with moves | No violation |
+| 083df40 | 2,000, and 300 with moves | No violation, in 2.5 million changes and 22,559 rollbacks. All six planted bugs were caught |
+| 54c22cb | 3,000, and 500 with moves | No violation |
 
 The planted skip of a shard had stopped applying when the audit was rewritten, and nobody noticed, as CI does not run `scripts/planted.sh`. It was planted again in the new code.
 

@@ -50,3 +50,19 @@ The reads show the gain more clearly than the saves. It is the old trade again: 
 Lower thresholds cost throughput and bought nothing.
 
 In six full runs of a41d4f8 the staff's gate held in five, but jobs fell behind in three of those. That cure was not run alternately with 1ac3db9, so how much of this is its price, and how much the hosts', is not known.
+
+## An export through a node that is short of CPU
+
+On five two-core machines at `54c22cb`, the check `recovers` failed: an idle cluster had returned 121 of 134 pages when its minute ended. The node that was asked lost 49% of its
+CPU to its host. It gave 1.3 pages a second, and the other four 5.2 to 5.9. That node reads the groups that it holds, on at most half its cores, so two cures looked likely.
+
+They were tried on one machine: five nodes of two cores, the fault workload's history, and pages of 5,000 rows. The slow node was stopped and resumed every 2 to 20 ms. The builds alternated.
+
+| Thousands of rows a second | Sound node | Node stopped half the time |
+| --- | --- | --- |
+| As it is | 204; 203; 200 | 120; 112; 114 |
+| A node with no traffic gives background work every core | 212; 196; 185 | 107; 114; 102 |
+| That, and other replicas read the rows | 200; 170; 208 | 111; 98; 118 |
+
+Neither helped, so neither is kept. On the drill's larger records the first gained 2 to 17% on a sound node, and nothing beside busy loops.
+The imitation is imperfect: it cost the node under half its pace, where the real host cost three quarters. Why those machines export a seventh as fast as this one was not found.

@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - gocritic
     - misspell
     - nilerr
@@ -13,7 +14,15 @@ linters:
     - unconvert
     - unparam
     - usestdlibvars
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: \.UnmarshalVT$
+          msg: use strict.Unmarshal, which refuses fields that this build does not know
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path: _test\.go$|base/(strict|vtcodec)/|grpcapi/decode\.go
     presets:
       - std-error-handling
 formatters:

@@ -55,7 +55,7 @@ type Client struct {
 	service recantpb.RecantClient
 	after   atomic.Uint64
 	routes  atomic.Pointer[routes]
-	turn    atomic.Uint32 // spreads the calls that any node can answer
+	calls   atomic.Uint32 // spreads the calls that any node can answer
 	stale   chan *node    // a node to ask for newer routes
 	// firstAsked is random, so that clients ask different nodes.
 	firstAsked int
@@ -63,8 +63,8 @@ type Client struct {
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc
 
-	lines      lines
-	precedence precedence
+	lines lines
+	busy  busyKeys
 
 	mu         sync.Mutex
 	nodes      map[string]*node // by address
@@ -82,7 +82,6 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		config.RetryFor = DefaultRetryFor
 	}
 	c := &Client{config: config, nodes: map[string]*node{}, lines: lines{waiting: map[string][]*update{}}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
-	c.precedence.lines = map[string][]*place{}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.service = recantpb.NewRecantClient(anyNode{c})
 	c.routes.Store(&routes{all: &ring{nodes: c.nodesAt(config.Addrs)}})

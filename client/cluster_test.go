@@ -142,7 +142,7 @@ func TestEditRunsAgainOnlyWhenThatIsSafeAndCanHelp(t *testing.T) {
 			err = errors.Join(err, increment(e, "counter"))
 			mustPut(t, c, "taken", "2")
 			return errors.Join(err, increment(e, "taken"))
-		}, client.CodeVersionMismatch},
+		}, client.CodePartlyApplied},
 		"a create of a key that it never read": {func(e *client.Editor) error {
 			_, err := e.Put("taken", []byte("3"))
 			return err

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/moving"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -20,8 +21,8 @@ const (
 // crowding tells a node that has a queue from one that is only far away, or has slow disks.
 type crowding struct {
 	gets, writes quickest
-	// queueing is a moving average of how much longer than the quickest of its kind a reply takes.
-	queueing time.Duration
+	// queueing is how much longer than the quickest of its kind a reply usually takes.
+	queueing moving.Average
 }
 
 // note leaves out refusals, which need neither a majority nor a disk.
@@ -35,10 +36,10 @@ func (c *crowding) note(reply *recantpb.StreamResponse, took time.Duration) {
 	default:
 		return
 	}
-	c.queueing += (min(kind.excess(took), longestHold) - c.queueing) / 8
+	c.queueing.Add(min(kind.excess(took), longestHold), 8)
 }
 
-func (c *crowding) crowded() bool { return c.queueing > crowdedBy }
+func (c *crowding) crowded() bool { return c.queueing.Get() > crowdedBy }
 
 // quickest holds the shortest time that a reply took in this period, and in the last one that had any.
 type quickest struct {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,18 +12,27 @@ import (
 // Edit runs fn with an Editor, which notes what fn reads and declares it on what fn saves.
 //
 // If fn returns because a save found its record changed, Edit runs it again from the start, for up
-// to RetryFor. Saves are not atomic together, so once one has been applied, fn is not run again
-// and the error is returned. An edit that has lost for a second goes before this client's other edits of that record.
+// to RetryFor. Saves are not atomic together, so once one has been applied, fn is not run again,
+// and any error comes back inside a [PartlyApplied].
+//
+// Edits of a busy record take turns, as [Client.Update]'s do. So a run may be given a value that is then not
+// saved, as when a node dies. That run saves nothing, its result is dropped, and fn runs again.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
-	retry, standing := c.newRetrier(), &place{client: c, began: time.Now()}
-	defer standing.leave()
+	retry, turn := c.newRetrier(), time.Duration(0)
 	for {
-		e := &Editor{client: c, ctx: ctx, place: standing, base: map[string]Version{}, seen: map[Ref]bool{}}
+		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newDeclared()}
 		err := fn(e)
-		if e.outrunOn == "" || e.saved || !raced(err) || !retry.wait(ctx) {
+		if e.outrunOn == "" || !raced(err) {
+			err = cmp.Or(e.proveOffer(), err)
+		}
+		if err != nil && e.saves.any() {
+			return e.saves.explain(err)
+		}
+		turn = max(turn, 2*time.Since(e.began))
+		if e.outrunOn == "" || !raced(err) || !retry.wait(ctx) {
 			return err
 		}
-		standing.lost(ctx, e.outrunOn)
+		c.busy.add(e.outrunOn)
 	}
 }
 
@@ -35,35 +45,14 @@ type Editor struct {
 
 	client   *Client
 	ctx      context.Context
-	place    *place
-	reads    []Ref
-	seen     map[Ref]bool       // the members of reads
-	base     map[string]Version // what a save of each key must find: its first read, or our own last save
-	outrunOn string             // a key that someone else changed between our read and our save
-	saved    bool               // a save was applied, or may have been
-}
-
-// Get is [Client.Get]. Finding a record deleted counts as reading the deletion.
-func (e *Editor) Get(key string) (Record, error) {
-	records, err := e.GetMany([]string{key})
-	if err != nil {
-		return Record{}, err
-	}
-	return present(records[0])
-}
-
-// GetMany is [Client.GetMany].
-func (e *Editor) GetMany(keys []string) ([]Record, error) {
-	records, err := e.client.GetMany(e.ctx, keys)
-	for _, record := range records {
-		if _, known := e.base[record.Key]; !known {
-			e.base[record.Key] = record.Version
-		}
-		if ref := record.Ref(); ref.Version != 0 && !e.seen[ref] {
-			e.reads, e.seen[ref] = append(e.reads, ref), true
-		}
-	}
-	return records, err
+	read     declared
+	outrunOn string // a key that someone else changed between our read and our save
+	saves    saves
+	// turn is how long a turn it asks for. began is when it started, or got one.
+	turn     time.Duration
+	began    time.Time
+	tookTurn bool
+	offer    *recantpb.Record // came with the turn, and is not yet known to have been real
 }
 
 // Put replaces a record that the edit has read, or creates one.
@@ -76,29 +65,26 @@ func (e *Editor) Patch(key string, patch []byte) (Version, error) { return e.sav
 func (e *Editor) Delete(key string) (Version, error) { return e.save(OpDelete, key, nil) }
 
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
-	base, known := e.base[key]
+	base, known := e.read.baseOf(key)
 	switch {
 	case op == OpPut:
 	case !known:
-		return 0, recantpb.Invalidf("the edit must read %q before it patches or deletes it", key)
+		return 0, recantpb.Invalidf("the edit must read the present version of %q before it patches or deletes it", key)
 	case base == 0:
 		_, err := present(Record{Key: key})
 		return 0, err
 	}
 	// The version replaced is a read already.
-	reads := slices.DeleteFunc(slices.Clone(e.reads), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
-	if known && !e.saved { // After a save the edit cannot run again, so it waits for nobody.
-		e.place.beforeSave(e.ctx, key)
-	}
-	version, err := e.client.writeOne(e.ctx, op, Write{Key: key, Value: value, IfVersion: base, Reads: reads, Run: e.Run, Reason: e.Reason})
+	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
+	version, err := e.send(Write{
+		Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, ReadSets: e.read.sets, Run: e.Run, Reason: e.Reason,
+	})
 	if err == nil {
-		e.base[key] = version
+		e.read.base[key] = version
 	}
-	e.saved = e.saved || err == nil || CodeOf(err) == CodeOutcomeUnknown
+	e.saves.note(key, version, err)
 	if known && raced(err) {
-		e.outrunOn = key
-	} else {
-		e.place.leave()
+		e.outrunOn = cmp.Or(e.outrunOn, key)
 	}
 	return version, err
 }

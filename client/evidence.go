@@ -12,7 +12,7 @@ import (
 // Evidence returns the calls for signed checkpoints and exports, with the retries of [Client.Service].
 func (c *Client) Evidence() recantpb.EvidenceClient { return recantpb.NewEvidenceClient(anyNode{c}) }
 
-// Export writes every change that matches q to w, one on each line, and returns the cluster's signed
+// Export writes every change that matches q to w, as JSON Lines or CSV, and returns the cluster's signed
 // manifest of exactly those bytes.
 func (c *Client) Export(ctx context.Context, q *recantpb.ExportRequest, w io.Writer) (manifest []byte, err error) {
 	q = proto.CloneOf(q)

@@ -9,6 +9,10 @@ import (
 // maxInteractiveItems is the largest call that still counts as one person's read or save.
 const maxInteractiveItems = 8
 
+// maxStalled calls of each lane may wait at a node for groups with no leader, and the rest back off. A stream takes 1,024
+// requests at a time, and they would leave no room for the node's other groups.
+const maxStalled = 512
+
 func laneFor(items int) lane {
 	if items <= maxInteractiveItems {
 		return interactive
@@ -64,9 +68,16 @@ func exchange(ctx context.Context, which lane, parts []*part, handle func(answer
 	done := make(chan answer, len(parts))
 	for _, p := range parts {
 		p.done = done
+		var stalled int32
+		if p.detour != nil && p.detour.leaderless {
+			stalled = p.node.stalled[which].Add(1)
+			defer p.node.stalled[which].Add(-1)
+		}
 		if ctx.Err() != nil {
 			done <- answer{part: p, err: recantpb.Errorf(CodeUnavailable, "the call ended before it was sent")}
-		} else if l, err := p.node.link(which); err != nil {
+		} else if stalled > maxStalled {
+			done <- answer{part: p, err: recantpb.Errorf(CodeOverloaded, "too many calls wait at %s for shards that have no leader", p.node.addr)}
+		} else if l, err := p.node.channel(which); err != nil {
 			done <- answer{part: p, err: err}
 		} else {
 			l.submit(p)
@@ -82,7 +93,7 @@ func exchange(ctx context.Context, which lane, parts []*part, handle func(answer
 	}
 	for _, p := range parts {
 		if !p.answered {
-			code := lostCode(p.link.stream.withdraw(p))
+			code := lostCode(p.channel.stream.withdraw(p))
 			handle(answer{part: p, err: recantpb.Errorf(code, "%s has not answered", p.node.addr)})
 		}
 	}

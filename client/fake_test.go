@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/vtcodec"
+	"github.com/harbor-mutual/recant/internal/base/vtcodec"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -277,6 +277,9 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 	switch {
 	case len(keys)+len(writes) > recantpb.MaxBatchItems || req.SizeVT() > recantpb.MaxBatchBytes:
 		reply.Reply = &recantpb.StreamResponse_Error{Error: recantpb.Errorf(client.CodeTooLarge, "the batch is too large")}
+	case req.GetGet().GetGrouping() != 0 || req.GetGet().GetConfirmation() != 0 || req.GetGet().GetTurnMs() != 0 || req.GetGet().GetReceipt() != "":
+		// Its streams name no protocol, so it stands for a node of release 0.1.0.
+		reply.Reply = &recantpb.StreamResponse_Error{Error: recantpb.Errorf(client.CodeInvalid, "GetRequest has no such field")}
 	case req.GetGet().GetForUpdate() && f.lostOffer != nil:
 		reply.Reply = &recantpb.StreamResponse_Get{Get: &recantpb.GetResponse{Records: []*recantpb.Record{f.lostOffer}}}
 		f.lostOffer = nil
@@ -311,7 +314,7 @@ func (n *fakeNode) answer(req *recantpb.StreamRequest) (reply *recantpb.StreamRe
 }
 
 func (f *fakeCluster) get(keys []string) *recantpb.GetResponse {
-	reply, bytes := &recantpb.GetResponse{}, 0
+	reply, bytes := &recantpb.GetResponse{CompleteTo: f.version}, 0
 	for _, key := range keys {
 		record := f.records[key]
 		if bytes > recantpb.MaxBatchBytes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -11,16 +12,26 @@ import (
 // Get reads a key's newest version. If the key is absent it fails with CodeNotFound, and the
 // record has the deletion's version, if there was one.
 func (c *Client) Get(ctx context.Context, key string) (Record, error) {
-	record, err := c.getOne(ctx, purpose{}, key)
+	record, err := c.getNewest(ctx, key)
 	if err != nil {
 		return Record{}, err
 	}
 	return present(recordOf(record))
 }
 
+func (c *Client) getNewest(ctx context.Context, key string) (*recantpb.Record, error) {
+	leader := c.routes.Load().groupOf(key).nodes[0]
+	leader.reading.Add(1)
+	defer leader.reading.Add(-1)
+	if record := c.getWitnessed(ctx, key); record != nil {
+		return record, nil
+	}
+	return c.getOne(ctx, purpose{}, key)
+}
+
 func (c *Client) getOne(ctx context.Context, why purpose, key string) (*recantpb.Record, error) {
 	var records [1]*recantpb.Record
-	err := c.get(ctx, interactive, why, []string{key}, records[:])
+	err := c.get(ctx, interactive, why, &reading{keys: []string{key}, Reading: recantpb.Reading{Records: records[:]}}, []int{0})
 	return records[0], err
 }
 
@@ -45,26 +56,77 @@ func present(record Record) (Record, error) {
 	return record, nil
 }
 
-// GetMany reads any number of keys, each as Get would, and returns their records in order. An
-// absent key has a nil Value. The records are not one snapshot; [Client.Read] gives that.
+// GetMany reads any number of keys, and returns their records in order. An absent key has a nil Value.
+// Each record is as fresh as Get's, and all stood together at one moment, so none shows an effect whose
+// cause another lacks.
 func (c *Client) GetMany(ctx context.Context, keys []string) ([]Record, error) {
-	records := make([]*recantpb.Record, len(keys))
-	for start := 0; start < len(keys); start += recantpb.MaxBatchItems {
-		end := min(start+recantpb.MaxBatchItems, len(keys))
-		if err := c.get(ctx, laneFor(len(keys)), purpose{}, keys[start:end], records[start:end]); err != nil {
+	if len(keys) == 1 {
+		record, err := c.getNewest(ctx, keys[0])
+		if err != nil {
+			return nil, err
+		}
+		return []Record{recordOf(record)}, nil
+	}
+	r := &reading{keys: keys, Reading: recantpb.Reading{Records: make([]*recantpb.Record, len(keys)), CompleteTo: make([]uint64, len(keys))}}
+	all := make([]int, len(keys))
+	for i := range all {
+		all[i] = i
+	}
+	if err := c.getAll(ctx, purpose{together: true}, r, all); err != nil {
+		return nil, err
+	}
+	// Nodes of release 0.1.0 give no receipt, and have no second round.
+	if moment, agree := r.Moment(); !agree && r.receipt != "" {
+		moment = max(moment, r.receiptBy)
+		if err := c.getAll(ctx, purpose{asOf: moment, receipt: r.receipt, alone: true}, r, r.Behind(moment)); err != nil {
 			return nil, err
 		}
 	}
-	return recordsOf(records), nil
+	return recordsOf(r.Records), nil
 }
 
-func (c *Client) get(ctx context.Context, which lane, why purpose, keys []string, records []*recantpb.Record) error {
-	todo := make([]int, len(keys))
-	for i, key := range keys {
-		if err := checkKeySize(key); err != nil {
+// reading is some keys and what has been learned of them.
+type reading struct {
+	keys []string
+	recantpb.Reading
+	// receipt is the earliest among the replies. It is good for the moments from receiptBy on.
+	receipt   string
+	receiptBy uint64
+}
+
+// take notes the record at a position, from an answer.
+func (r *reading) take(i int, record *recantpb.Record, a *answer) {
+	switch get := a.reply.GetGet(); {
+	case a.part.receipt != "":
+		r.Update(i, record)
+	case a.part.together:
+		if r.receipt == "" || a.reply.After < r.receiptBy {
+			r.receipt, r.receiptBy = get.Receipt, a.reply.After
+		}
+		r.CompleteTo[i] = get.CompleteTo
+		fallthrough
+	default:
+		r.Records[i] = record
+	}
+}
+
+// getAll is get for more keys than a request holds.
+func (c *Client) getAll(ctx context.Context, why purpose, r *reading, positions []int) error {
+	for some := range slices.Chunk(positions, recantpb.MaxBatchItems) {
+		if err := c.get(ctx, laneFor(len(r.keys)), why, r, some); err != nil {
 			return err
 		}
-		todo[i] = i
+	}
+	return nil
+}
+
+// get fills in r's records at some positions or, with a receipt, brings them up to date. It reuses todo's memory.
+func (c *Client) get(ctx context.Context, which lane, why purpose, r *reading, todo []int) error {
+	keys := r.keys
+	for _, i := range todo {
+		if err := checkKeySize(keys[i]); err != nil {
+			return err
+		}
 	}
 	retry := c.newRetrier()
 	for {
@@ -73,6 +135,9 @@ func (c *Client) get(ctx context.Context, which lane, why purpose, keys []string
 			p := split.add(i, keys[i])
 			p.purpose = why
 			p.keys = append(slices.Grow(p.keys, cap(p.index)-len(p.keys)), keys[i])
+			if why.receipt != "" {
+				p.known = append(p.known, r.Records[i].Version)
+			}
 		}
 		todo = todo[:0]
 		var failure *Error
@@ -83,7 +148,7 @@ func (c *Client) get(ctx context.Context, which lane, why purpose, keys []string
 					e = a.records[j].Error
 				}
 				if e == nil {
-					records[i] = a.records[j]
+					r.take(i, a.records[j], &a)
 					continue
 				}
 				todo = append(todo, i)
@@ -109,6 +174,35 @@ func (c *Client) get(ctx context.Context, which lane, why purpose, keys []string
 	}
 }
 
+// purpose is what sets a get apart from a plain read of one key.
+type purpose struct {
+	forUpdate    bool
+	declinedTurn uint64
+	turn         time.Duration // how long it may last
+	together     bool          // its keys are one read
+	// asOf and receipt bring the records of such a read to one moment.
+	asOf         uint64
+	receipt      string
+	alone        bool // in a request of its own
+	confirmation recantpb.Confirmation
+}
+
+// getRequest asks for the keys of parts that share a request. A node that is not current gets only the fields that it knows.
+func getRequest(keys []string, parts []*part, current bool) *recantpb.GetRequest {
+	p := parts[0]
+	req := &recantpb.GetRequest{
+		Keys: keys, ForUpdate: p.forUpdate, DeclinedTurn: p.declinedTurn, AsOf: p.asOf, Receipt: p.receipt, KnownVersions: p.known,
+	}
+	if !current {
+		return req
+	}
+	req.Grouping, req.Confirmation, req.TurnMs = recantpb.Grouping_GROUPING_SEPARATE, p.confirmation, uint32(min(p.turn, time.Hour).Milliseconds())
+	if slices.ContainsFunc(parts, func(p *part) bool { return p.together }) {
+		req.Grouping = recantpb.Grouping_GROUPING_PART
+	}
+	return req
+}
+
 // checkKeySize keeps a huge key from failing a request that other callers share.
 func checkKeySize(key string) *Error {
 	if len(key) > recantpb.MaxKeyBytes {
@@ -123,6 +217,8 @@ type Snapshot struct {
 	Records []Record
 	// Cursor continues a scan. It is empty on the last page.
 	Cursor string
+	// Range is the keys that a page of a scan speaks for. It is nil after Read.
+	Range *ScanRange
 }
 
 // Read reads the keys from one snapshot: at asOf, or now if that is zero.
@@ -150,7 +246,7 @@ func (c *Client) ScanPage(ctx context.Context, q ScanQuery) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
-	return Snapshot{AsOf: Version(reply.AsOf), Records: recordsOf(reply.Records), Cursor: reply.Cursor}, nil
+	return Snapshot{AsOf: Version(reply.AsOf), Records: recordsOf(reply.Records), Cursor: reply.Cursor, Range: rangeOf(reply)}, nil
 }
 
 // Scan yields every matching record from one snapshot, in key order. An error is its last item.

@@ -12,9 +12,10 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/harbor-mutual/recant/internal/cork"
-	"github.com/harbor-mutual/recant/internal/vtcodec"
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/base/cork"
+	"github.com/harbor-mutual/recant/internal/base/moving"
+	"github.com/harbor-mutual/recant/internal/base/vtcodec"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -41,13 +42,22 @@ const (
 type node struct {
 	client *Client
 	addr   string
-	down   atomic.Bool   // from a link's failure until the node answers again
+	down   atomic.Bool   // from a channel's failure until the node answers again
 	epoch  atomic.Uint64 // of the last routes fetched from it
-	// strikes counts, for each lane, the links given up for silence since its last reply.
+	// calledSilent counts the routes in which another node has said that this one is silent.
+	calledSilent atomic.Uint64
+	// reading counts the calls of Get in progress for the keys that it leads.
+	reading atomic.Int32
+	// takesWitnesses is as its last reply to a person's read said, and witnessTime is how long it usually takes to be one.
+	takesWitnesses atomic.Bool
+	witnessTime    moving.Average
+	// stalled counts, for each lane, the calls in flight here for groups with no leader.
+	stalled [laneCount]atomic.Int32
+	// strikes counts, for each lane, the channels given up for silence since its last reply.
 	strikes [laneCount]atomic.Uint32
 
-	mu    sync.Mutex
-	links [laneCount]*link // opened on first use, and replaced after a failure
+	mu       sync.Mutex
+	channels [laneCount]*channel // opened on first use, and replaced after a failure
 }
 
 func (c *Client) nodesAt(addrs []string) []*node {
@@ -87,18 +97,18 @@ func (n *node) connect() (*grpc.ClientConn, error) {
 	}, n.client.config.DialOptions...)...)
 }
 
-// link returns the node's link for a lane.
-func (n *node) link(which lane) (*link, *Error) {
+// channel returns the node's channel for a lane.
+func (n *node) channel(which lane) (*channel, *Error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if l := n.links[which]; l != nil && l.open.Err() == nil {
+	if l := n.channels[which]; l != nil && l.open.Err() == nil {
 		return l, nil
 	}
-	l, err := openLink(n, which)
+	l, err := openChannel(n, which)
 	if err != nil {
 		return nil, recantpb.Errorf(CodeUnavailable, "%s: %v", n.addr, err)
 	}
-	n.links[which] = l
+	n.channels[which] = l
 	return l, nil
 }
 
@@ -122,8 +132,8 @@ func (n *node) awaitReturn() {
 		if err != nil {
 			continue
 		}
-		err = c.probe(conn, 2*probeTimeout) // the handshakes come first
-		_ = conn.Close()                    // fails only if closed twice
+		err = c.probe(c.ctx, conn, 2*probeTimeout) // the handshakes come first
+		_ = conn.Close()                           // fails only if closed twice
 		if isReply(err) {
 			n.epoch.Store(0)
 			n.down.Store(false)
@@ -133,13 +143,13 @@ func (n *node) awaitReturn() {
 }
 
 // probe is a call that a node answers from memory, whatever else it waits for.
-func (c *Client) probe(conn *grpc.ClientConn, timeout time.Duration) error {
-	_, err := c.fetchRoutes(conn, &recantpb.RoutesRequest{Probe: true}, timeout)
+func (c *Client) probe(ctx context.Context, conn *grpc.ClientConn, timeout time.Duration) error {
+	_, err := c.fetchRoutes(ctx, conn, &recantpb.RoutesRequest{Probe: true}, timeout)
 	return err
 }
 
-func (c *Client) fetchRoutes(conn *grpc.ClientConn, req *recantpb.RoutesRequest, timeout time.Duration) (*recantpb.RoutesResponse, error) {
-	ctx, cancel := wait.WithPatience(c.ctx, timeout)
+func (c *Client) fetchRoutes(ctx context.Context, conn *grpc.ClientConn, req *recantpb.RoutesRequest, timeout time.Duration) (*recantpb.RoutesResponse, error) {
+	ctx, cancel := wait.WithPatience(ctx, timeout)
 	defer cancel()
 	reply, err := recantpb.NewRecantClient(conn).Routes(c.authorized(ctx), req)
 	if !isReply(err) && ctx.Err() != nil {

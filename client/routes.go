@@ -30,6 +30,8 @@ type routes struct {
 type ring struct {
 	nodes   []*node
 	shunned atomic.Pointer[shun]
+	// leaderless says that no replica of the group has named a working leader since the last was lost.
+	leaderless bool
 }
 
 type shun struct {
@@ -67,7 +69,7 @@ func (r *ring) live(start int) *node {
 // anyNode returns a live node, or if there is none, one to try regardless.
 func (c *Client) anyNode() *node {
 	all := c.routes.Load().all
-	start := int(c.turn.Add(1) % uint32(min(len(all.nodes), maxAsked)))
+	start := int(c.calls.Add(1) % uint32(min(len(all.nodes), maxAsked)))
 	if len(all.nodes) > maxAsked {
 		start = (start + c.firstAsked) % len(all.nodes)
 	}
@@ -91,7 +93,7 @@ type destination struct {
 
 func (c *Client) destinationOf(group *ring) destination {
 	n := group.live(0)
-	if n == group.nodes[0] && group.shunning() == nil {
+	if n == group.nodes[0] && !group.leaderless && group.shunning() == nil {
 		return destination{node: n}
 	}
 	if n == nil {
@@ -125,8 +127,8 @@ func (c *Client) refreshRoutes() {
 			return
 		case n := <-c.stale:
 			// On any failure the old routes stay, and the next reply asks again.
-			if l, err := n.link(interactive); err == nil {
-				if reply, err := c.fetchRoutes(l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply, n) == nil {
+			if l, err := n.channel(interactive); err == nil {
+				if reply, err := c.fetchRoutes(c.ctx, l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply, n) == nil {
 					n.epoch.Store(reply.RoutesEpoch)
 				}
 			}
@@ -135,17 +137,37 @@ func (c *Client) refreshRoutes() {
 	}
 }
 
-// weigh settles a difference with the old ring over who leads. While replicas move, a node that holds
-// none guesses wrong for seconds, so against a guess a working leader stays first: it will say so itself
-// when it stops leading. A newly named leader is asked after its next reply, as it knows best.
+// weigh settles a difference with the old ring over who leads. A node that holds no replica guesses wrong
+// for seconds while replicas move, and so does one that has just returned. So against a guess a working
+// leader stays first: it will say so itself when it stops leading. A newly named leader is asked after its
+// next reply, as it knows best.
 func (r *ring) weigh(old *ring, guessed bool) {
 	leader := old.nodes[0]
 	switch at := slices.Index(r.nodes, leader); {
-	case at > 0 && guessed && old.live(0) == leader:
-		r.nodes = slices.Insert(slices.Delete(r.nodes, at, at+1), 0, leader)
+	case at >= 0 && guessed && old.live(0) == leader:
+		r.nodes, r.leaderless = slices.Insert(slices.Delete(r.nodes, at, at+1), 0, leader), old.leaderless
 	case at != 0:
 		r.nodes[0].epoch.Store(0)
+		r.leaderless = r.leaderless || guessed
+	case guessed:
+		r.leaderless = r.leaderless || old.leaderless
 	}
+}
+
+// witnessOf returns a live node that shares a group with n, and so has a link to it, or nil.
+func (r *routes) witnessOf(n *node, attempt int) *node {
+	var witnesses []*node
+	for _, group := range r.groups {
+		for _, other := range group.nodes {
+			if other != n && !other.down.Load() && slices.Contains(group.nodes, n) && !slices.Contains(witnesses, other) {
+				witnesses = append(witnesses, other)
+			}
+		}
+	}
+	if len(witnesses) == 0 {
+		return nil
+	}
+	return witnesses[attempt%len(witnesses)]
 }
 
 // adopt replaces the routes with those from source, which may be nil. One goroutine at a time calls it.
@@ -175,12 +197,12 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 		if end > reply.Shards || len(route.Replicas) == 0 || int(slices.Max(route.Replicas)) >= len(reply.Nodes) {
 			return malformed
 		}
-		group := &ring{}
+		group := &ring{leaderless: route.Leaderless}
 		for _, replica := range route.Replicas {
 			group.nodes = append(group.nodes, next.all.nodes[replica])
 		}
 		if i < len(old.groups) {
-			group.weigh(old.groups[i], identified && !slices.Contains(group.nodes, source))
+			group.weigh(old.groups[i], identified && (!slices.Contains(group.nodes, source) || route.Leaderless && source != old.groups[i].nodes[0]))
 		}
 		if i < len(old.groups) && old.groups[i].nodes[0] == group.nodes[0] { // a new leader starts afresh
 			group.shunned.Store(old.groups[i].shunned.Load())
@@ -191,5 +213,10 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 		}
 	}
 	c.routes.Store(next)
+	for i, n := range reply.Nodes {
+		if n.Silent {
+			next.all.nodes[i].calledSilent.Add(1)
+		}
+	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

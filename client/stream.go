@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"github.com/harbor-mutual/recant/internal/vtcodec"
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/base/vtcodec"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -38,13 +38,14 @@ type part struct {
 	destination
 	purpose
 	keys   []string
+	known  []uint64 // with a receipt, each key's version so far
 	writes []*recantpb.Write
 	index  []int // each item's place in the call
 	bytes  int
 	bulk   bool          // the whole call is a job's
 	done   chan<- answer // has room for the answer
 
-	link            *link
+	channel         *channel
 	answered        bool // the caller's own note
 	sent, withdrawn bool // guarded by the stream's encoding lock
 }
@@ -52,6 +53,7 @@ type part struct {
 // answer has a record or a result for each item of its part, or else err.
 type answer struct {
 	part    *part
+	reply   *recantpb.StreamResponse
 	records []*recantpb.Record
 	results []*recantpb.WriteResult
 	err     *Error
@@ -71,37 +73,49 @@ type request struct {
 	sent  time.Time
 }
 
-// stream carries a link's gets and writes. Every part that it accepts gets exactly one answer.
+// stream carries a channel's gets and writes. Every part that it accepts gets exactly one answer.
 type stream struct {
-	link *link
-	wake chan struct{}
+	channel *channel
+	wake    chan struct{}
+	// current says that the node speaks this client's protocol. Only the sender uses it.
+	current bool
 
 	// encoding is held while callers' buffers are read, so that a caller who gives up can know that
 	// they are its own again. It is taken before mu.
 	encoding sync.Mutex
 
-	mu                        sync.Mutex
-	gets, turns, writes, solo queue
-	pending                   map[uint64]request
-	lastID                    uint64
-	crowding                  crowding
+	mu                                                sync.Mutex
+	gets, witnessed, testimonies, turns, writes, solo queue
+	pending                                           map[uint64]request
+	lastID                                            uint64
+	crowding                                          crowding
 }
 
-func (s *stream) init(l *link) {
-	s.link, s.wake, s.pending = l, make(chan struct{}, 1), map[uint64]request{}
+func (s *stream) init(l *channel) {
+	s.channel, s.wake, s.pending = l, make(chan struct{}, 1), map[uint64]request{}
 	s.gets.window, s.turns.window, s.writes.window = getWindow, getWindow, writeWindow
+	s.witnessed.window, s.testimonies.window = getWindow, getWindow
 }
 
-func (l *link) submit(p *part) {
+// queues returns them in the order in which they are served.
+func (s *stream) queues() [6]*queue {
+	return [...]*queue{&s.witnessed, &s.testimonies, &s.gets, &s.turns, &s.writes, &s.solo}
+}
+
+func (l *channel) submit(p *part) {
 	l.startStream.Do(func() { l.node.client.spawn(l.stream.run) })
 	s := &l.stream
-	p.link = l
+	p.channel = l
 	q := &s.writes
 	switch {
 	case p.detour != nil || p.alone || l.lane == bulk && (!p.bulk || len(p.index) > recantpb.MaxForegroundItems):
 		q = &s.solo
 	case p.forUpdate:
 		q = &s.turns
+	case p.confirmation == recantpb.Confirmation_CONFIRMATION_BY_CALLER:
+		q = &s.witnessed
+	case p.confirmation == recantpb.Confirmation_CONFIRMATION_TESTIFY:
+		q = &s.testimonies
 	case p.keys != nil:
 		q = &s.gets
 	}
@@ -125,9 +139,9 @@ func (s *stream) withdraw(p *part) (sent bool) {
 	return p.sent
 }
 
-// run opens the stream and sends on it until the link ends.
+// run opens the stream and sends on it until the channel ends.
 func (s *stream) run() {
-	l, c := s.link, s.link.node.client
+	l, c := s.channel, s.channel.node.client
 	wire, err := recantpb.NewRecantClient(l.conn).Stream(c.authorized(l.ctx))
 	if err != nil {
 		s.end(err, nil)
@@ -135,10 +149,12 @@ func (s *stream) run() {
 	}
 	// A node sends its header before it reads. Until then the stream may be one that a stopping node
 	// will never see, and what was sent on it could not be told from what was lost.
-	if header, _ := wire.Header(); header == nil { // receive learns the error
+	header, _ := wire.Header()
+	if header == nil { // receive learns the error
 		s.receive(wire)
 		return
 	}
+	s.current = header[recantpb.ProtocolHeader] != nil
 	c.spawn(func() { s.receive(wire) })
 
 	hold := time.NewTimer(s.maxHold())
@@ -185,9 +201,9 @@ func (s *stream) maxHold() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.crowding.crowded() {
-		return max(sharing[s.link.lane].hold, s.crowding.queueing)
+		return max(sharing[s.channel.lane].hold, s.crowding.queueing.Get())
 	}
-	return sharing[s.link.lane].hold
+	return sharing[s.channel.lane].hold
 }
 
 // encodeNext returns the next request that may leave, or else whether any part is being held.
@@ -202,9 +218,9 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 	for _, p := range parts[1:] {
 		keys, writes = append(keys, p.keys...), append(writes, p.writes...)
 	}
-	req := &recantpb.StreamRequest{Id: id, After: s.link.node.client.after.Load(), Bulk: parts[0].bulk}
+	req := &recantpb.StreamRequest{Id: id, After: s.channel.node.client.after.Load(), Bulk: parts[0].bulk}
 	if keys != nil {
-		req.Call = &recantpb.StreamRequest_Get{Get: &recantpb.GetRequest{Keys: keys, ForUpdate: parts[0].forUpdate, DeclinedTurn: parts[0].declinedTurn}}
+		req.Call = &recantpb.StreamRequest_Get{Get: getRequest(keys, parts, s.current)}
 	} else {
 		req.Call = &recantpb.StreamRequest_Write{Write: &recantpb.WriteRequest{Writes: writes}}
 	}
@@ -216,7 +232,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, q := range [...]*queue{&s.gets, &s.turns, &s.writes, &s.solo} {
+	for _, q := range s.queues() {
 		if s.full(q) && !overdue {
 			held = held || len(q.parts) > 0
 			continue
@@ -224,12 +240,12 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 		taken, items, bytes := 0, 0, 0
 		for _, p := range q.parts {
 			if p.withdrawn {
-				s.link.owed.Add(-1)
+				s.channel.owed.Add(-1)
 				taken++
 				continue
 			}
 			items, bytes = items+len(p.index), bytes+p.bytes
-			if parts != nil && (q.window == 0 || items > sharing[s.link.lane].items || bytes > maxSharedBytes) {
+			if parts != nil && (q.window == 0 || items > sharing[s.channel.lane].items || bytes > maxSharedBytes) {
 				break
 			}
 			p.sent = true
@@ -248,7 +264,7 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 }
 
 func (s *stream) receive(wire recantpb.Recant_StreamClient) {
-	l, c := s.link, s.link.node.client
+	l, c := s.channel, s.channel.node.client
 	for first := true; ; first = false {
 		reply, err := wire.Recv()
 		if err != nil {
@@ -265,6 +281,9 @@ func (s *stream) receive(wire recantpb.Recant_StreamClient) {
 		c.Observe(Version(reply.After))
 		if reply.RoutesEpoch != l.node.epoch.Load() {
 			c.askForRoutes(l.node)
+		}
+		if get := reply.GetGet(); get != nil && l.lane == interactive && get.TakesWitnesses != l.node.takesWitnesses.Load() {
+			l.node.takesWitnesses.Store(get.TakesWitnesses)
 		}
 		parts := s.finish(reply)
 		l.owed.Add(-int64(len(parts)))
@@ -294,7 +313,7 @@ func (s *stream) finish(reply *recantpb.StreamResponse) []*part {
 func deliver(parts []*part, reply *recantpb.StreamResponse) {
 	records, results := reply.GetGet().GetRecords(), reply.GetWrite().GetResults()
 	for _, p := range parts {
-		a := answer{part: p, err: reply.GetError()}
+		a := answer{part: p, reply: reply, err: reply.GetError()}
 		switch {
 		case a.err != nil:
 		case len(records) < len(p.keys) || len(results) < len(p.writes):
@@ -307,13 +326,13 @@ func deliver(parts []*part, reply *recantpb.StreamResponse) {
 	}
 }
 
-// end retires the link, and leaves its other calls to finish.
+// end retires the channel, and leaves its other calls to finish.
 func (s *stream) end(cause error, refusal *Error) {
-	s.link.retire(cause)
+	s.channel.retire(cause)
 	s.failAll(refusal)
 }
 
-// failAll answers every part that is left, once the link is retired. If the node has said that it
+// failAll answers every part that is left, once the channel is retired. If the node has said that it
 // applied none of them, refusal is its error.
 func (s *stream) failAll(refusal *Error) {
 	s.encoding.Lock()
@@ -321,16 +340,16 @@ func (s *stream) failAll(refusal *Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fail := func(parts []*part) {
-		s.link.owed.Add(-int64(len(parts)))
+		s.channel.owed.Add(-int64(len(parts)))
 		for _, p := range parts {
-			p.done <- answer{part: p, err: cmp.Or(refusal, s.link.failure(p.sent))}
+			p.done <- answer{part: p, err: cmp.Or(refusal, s.channel.failure(p.sent))}
 		}
 	}
 	for _, req := range s.pending {
 		fail(req.parts)
 	}
 	clear(s.pending)
-	for _, q := range [...]*queue{&s.gets, &s.turns, &s.writes, &s.solo} {
+	for _, q := range s.queues() {
 		fail(q.parts)
 		q.parts = nil
 	}

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -103,13 +103,18 @@ type Write struct {
 	IfVersion Version
 	// Overwrite makes a put or a delete replace whatever is there, without being built on it.
 	Overwrite bool
-	// Unconditional makes a patch apply on top of whatever is there.
+	// Unconditional makes a patch apply on top of whatever is there. Use it only for one that depends on
+	// nothing in the record: no rollback can tell what it was computed from. Save an edit with IfVersion.
 	Unconditional bool
 	// IfChanged makes the write fail with CodeUnchanged, and add no version, if the value would stay the same.
 	IfChanged bool
 	// Reads are the versions of other records that the change was built on. A rollback of one of
 	// them flags this change.
 	Reads []Ref
+	// Scans and ReadSets declare more reads in the same way. All together they may come to
+	// [recantpb.MaxReads], where a scan of any length counts as one.
+	Scans    []ScanRange
+	ReadSets []ReadSet
 	// Run names one run of a job, so that it can be audited and undone alone.
 	Run    string
 	Reason string
@@ -147,6 +152,9 @@ const (
 	CodeUnavailable     = recantpb.Code_CODE_UNAVAILABLE
 	CodeOutcomeUnknown  = recantpb.Code_CODE_OUTCOME_UNKNOWN
 )
+
+// CodePartlyApplied is the code of a [PartlyApplied].
+const CodePartlyApplied = recantpb.Code_CODE_PARTLY_APPLIED
 
 // CodeOf returns err's code, or zero if it has none.
 func CodeOf(err error) Code { return recantpb.CodeOf(err) }

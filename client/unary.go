@@ -35,6 +35,7 @@ var mutating = map[string]bool{
 	recantpb.Recant_CreateJoinToken_FullMethodName: true,
 	recantpb.Recant_ChangeNode_FullMethodName:      true,
 	recantpb.Recant_Configure_FullMethodName:       true,
+	recantpb.Recant_Finalize_FullMethodName:        true,
 
 	recantpb.Recant_Resolve_FullMethodName:           true,
 	recantpb.Recant_CreateResolution_FullMethodName:  true,
@@ -44,8 +45,9 @@ var mutating = map[string]bool{
 
 type idempotencyKey struct{}
 
-// WithIdempotencyKey returns a context that makes it safe to repeat [Client.CreateRollback],
-// [Client.Resolve] or [Client.CreateResolution] in a later call, for ten minutes. Writes have their own field for this.
+// WithIdempotencyKey returns a context that makes it safe to repeat a call that changes something, such
+// as [Client.CreateRollback] or [Client.ControlRollback], for ten minutes: the same request with the same
+// key takes effect once. So use a new key to pause a second time. Writes have their own field for this.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, idempotencyKey{}, key)
 }
@@ -91,7 +93,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 }
 
 func (a anyNode) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	l, err := a.client.anyNode().link(bulk)
+	l, err := a.client.anyNode().channel(bulk)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +125,7 @@ func withText(ctx context.Context, header, text string) context.Context {
 
 // invoke makes one attempt. Pages can be megabytes, so these calls use the bulk lane.
 func (n *node) invoke(ctx context.Context, method string, req, reply any, opts []grpc.CallOption) *Error {
-	l, e := n.link(bulk)
+	l, e := n.channel(bulk)
 	if e != nil {
 		return e
 	}

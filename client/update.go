@@ -7,15 +7,15 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this one was built on was not applied")
 
 // Update replaces the value of w.Key by what change makes of it, atomically, and returns the new
-// version. w gives the key, and any Reads, Run, Reason and Actor. change gets nil if the key is
-// absent. If it returns an error, nothing is saved and Update returns that error.
+// version. w gives the key, and any Reads, Scans, ReadSets, Run, Reason and Actor. change gets nil if the
+// key is absent. If it returns an error, nothing is saved and Update returns that error.
 //
 // Updates of one key do not race. Clients take turns at the key's leader, and one client's updates
 // share a turn. Each change gets the result of the one before it, without waiting for that to commit,
@@ -24,10 +24,11 @@ var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this o
 // quick, have no other effects, leave its argument as it is, and not call Update.
 func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) ([]byte, error)) (Version, error) {
 	if w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IdempotencyKey != "" {
-		return 0, recantpb.Invalidf("an update takes only Key, Reads, Run, Reason and Actor")
+		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason and Actor")
 	}
 	// The write can outlive this call, so it shares no memory with the caller.
 	w.Op, w.Actor, w.Reads = OpPut, cmp.Or(w.Actor, actorOf(ctx)), slices.Clone(w.Reads)
+	w.Scans, w.ReadSets = slices.Clone(w.Scans), slices.Clone(w.ReadSets)
 	for retry := c.newRetrier(); ; {
 		version, outrun, err := c.tryUpdate(ctx, w, change)
 		if !outrun || !retry.wait(ctx) {
@@ -118,13 +119,6 @@ func (c *Client) serveLine(key string) {
 	}
 }
 
-// purpose is what a get has to do with a turn to update its key. It is zero for a plain read.
-type purpose struct {
-	forUpdate    bool
-	declinedTurn uint64
-	alone        bool // in a request of its own
-}
-
 // serveRound has updates change a record in turn, until their writes fill a request, and saves
 // them. It returns the updates that did not fit.
 func (c *Client) serveRound(record *recantpb.Record, contended bool, line []*update) (rest []*update) {
@@ -137,7 +131,7 @@ func (c *Client) serveRound(record *recantpb.Record, contended bool, line []*upd
 		}
 		builtOn = append(builtOn, len(chain))
 	}
-	served, results := line[:len(builtOn)-1], c.writeChain(record, contended, chain)
+	served, results := line[:len(builtOn)-1], c.writeChain(c.ctx, record, contended, chain)
 	var unproven []*update
 	for i, u := range served {
 		switch n := builtOn[i]; {
@@ -184,7 +178,7 @@ func (u *update) ask(ctx context.Context, value []byte) *Write {
 
 // writeChain applies writes to one key, the first only to the record given and each other only to
 // the one before it.
-func (c *Client) writeChain(base *recantpb.Record, contended bool, chain []Write) []Result {
+func (c *Client) writeChain(ctx context.Context, base *recantpb.Record, contended bool, chain []Write) []Result {
 	b, wave := c.newBatch(interactive, chain, ""), make([]int, len(chain))
 	for i := range wave {
 		wave[i] = i
@@ -192,6 +186,6 @@ func (c *Client) writeChain(base *recantpb.Record, contended bool, chain []Write
 	if b.chained, b.alone = true, contended; len(chain) > 0 {
 		b.items[0].message.IfVersion, b.items[0].message.Turn = base.Version, base.Turn
 	}
-	b.applyWave(c.ctx, wave)
+	b.applyWave(ctx, wave)
 	return b.results
 }

@@ -100,6 +100,12 @@ func itemsOf(writes []Write, actor string) []item {
 			pointers[j] = &refs[j]
 		}
 		m.Reads, refs, pointers = pointers[:len(w.Reads)], refs[len(w.Reads):], pointers[len(w.Reads):]
+		for _, scan := range w.Scans {
+			m.Scans = append(m.Scans, scan.proto())
+		}
+		for _, set := range w.ReadSets {
+			m.ReadSets = append(m.ReadSets, string(set))
+		}
 		items[i].bytes = m.SizeVT()
 	}
 	return items
@@ -218,6 +224,9 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 			}
 			if it.last == nil {
 				b.results[i].Version = Version(a.results[j].Version)
+				if a.results[j].OutOfTurn {
+					b.client.busy.add(it.message.Key)
+				}
 				continue
 			}
 			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown

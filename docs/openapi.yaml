@@ -20,6 +20,7 @@ paths:
       summary: Read a record
       parameters:
         - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/turn_ms"
       responses:
         "200":
           description: Done
@@ -153,6 +154,19 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/key-lists:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: readKeyList
+      tags: [history]
+      summary: Turn a typed list or a file into keys
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/KeyList"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ListedKeys"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/rollbacks:
     parameters: [{$ref: "#/components/parameters/after"}]
     post:
@@ -201,6 +215,7 @@ paths:
       tags: [rollbacks]
       summary: Run a plan
       parameters:
+        - $ref: "#/components/parameters/idempotency"
         - $ref: "#/components/parameters/actor_header"
       responses:
         "200":
@@ -215,6 +230,7 @@ paths:
       tags: [rollbacks]
       summary: Stop a rollback's reverts
       parameters:
+        - $ref: "#/components/parameters/idempotency"
         - $ref: "#/components/parameters/actor_header"
       responses:
         "200":
@@ -229,6 +245,7 @@ paths:
       tags: [rollbacks]
       summary: Continue a paused rollback
       parameters:
+        - $ref: "#/components/parameters/idempotency"
         - $ref: "#/components/parameters/actor_header"
       responses:
         "200":
@@ -243,6 +260,7 @@ paths:
       tags: [rollbacks]
       summary: End a rollback, and keep its reverts so far
       parameters:
+        - $ref: "#/components/parameters/idempotency"
         - $ref: "#/components/parameters/actor_header"
       responses:
         "200":
@@ -417,6 +435,8 @@ paths:
       operationId: cancelResolution
       tags: [conflicts]
       summary: End a bulk resolution
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       responses:
         "200":
           description: Done
@@ -527,6 +547,19 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/BackupHistory"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/backups/finish:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: finishBackup
+      tags: [backups]
+      summary: Say that a backup is stored whole
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FinishBackup"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/FinishedBackup"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/suspensions:
     parameters: [{$ref: "#/components/parameters/after"}]
     get:
@@ -545,6 +578,8 @@ paths:
       operationId: suspend
       tags: [operations]
       summary: Make every shard refuse an actor's writes
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -556,6 +591,8 @@ paths:
       operationId: liftSuspension
       tags: [operations]
       summary: Lift a suspension
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -569,6 +606,8 @@ paths:
       operationId: issueToken
       tags: [operations]
       summary: Issue a token
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}}
       responses:
         "200":
@@ -582,6 +621,8 @@ paths:
       operationId: revoke
       tags: [operations]
       summary: Revoke a token, or all of a subject's
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
       responses:
         "200":
@@ -595,6 +636,8 @@ paths:
       operationId: rotateKeys
       tags: [operations]
       summary: Begin a generation of signing keys
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -608,6 +651,8 @@ paths:
       operationId: retireKeys
       tags: [operations]
       summary: Void the tokens of older generations
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -621,6 +666,8 @@ paths:
       operationId: setProvider
       tags: [operations]
       summary: Accept tokens from an OpenID Connect provider
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Provider"}}}}
       responses:
         "200":
@@ -632,6 +679,8 @@ paths:
       operationId: removeProvider
       tags: [operations]
       summary: Stop accepting the provider's tokens
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -669,6 +718,23 @@ paths:
       operationId: vouch
       tags: [operations]
       summary: Let a node's doubtful replicas stop waiting
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Vouched"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/vouch:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: vouchForAll
+      tags: [operations]
+      summary: Vouch for every node that is up and waiting
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -692,6 +758,8 @@ paths:
       operationId: setSecondOperator
       tags: [operations]
       summary: Set whether a rollback needs a second operator
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SetSecondOperator"}}}}
       responses:
         "200":
@@ -705,6 +773,8 @@ paths:
       operationId: createJoinToken
       tags: [membership]
       summary: Issue a token with which a node can join
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NewJoinToken"}}}}
       responses:
         "200":
@@ -730,6 +800,8 @@ paths:
       operationId: drainNode
       tags: [membership]
       summary: Move a node's shards to others
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -743,6 +815,8 @@ paths:
       operationId: undrainNode
       tags: [membership]
       summary: Let a drained node hold shards again
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -756,6 +830,8 @@ paths:
       operationId: removeNode
       tags: [membership]
       summary: Take a node out of the cluster
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
       responses:
         "200":
@@ -769,12 +845,27 @@ paths:
       operationId: configure
       tags: [membership]
       summary: Set how long a dead node is waited for
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Configure"}}}}
       responses:
         "200":
           description: Done
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/finalize:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: finalize
+      tags: [membership]
+      summary: End an upgrade, so that nodes may write the new formats
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Finalized"}}}
         default: {$ref: "#/components/responses/failure"}
   /healthz:
     get:
@@ -837,6 +928,11 @@ components:
     actor: {name: actor, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name."}
     as_of: {name: as_of, in: query, schema: {$ref: "#/components/schemas/Bound"}}
+    turn_ms:
+      name: turn_ms
+      in: query
+      description: Wait for a turn to edit the record, and hold it until the next write, or for this long (20 to 10,000)
+      schema: {type: integer, minimum: 1}
     prefix: {name: prefix, in: query, schema: {type: string}}
     limit: {name: limit, in: query, schema: {$ref: "#/components/schemas/Limit"}}
     cursor: {name: cursor, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
@@ -880,6 +976,19 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         version: {$ref: "#/components/schemas/Version"}
         open_conflicts: {type: array, items: {type: string}}
+        read_set: {$ref: "#/components/schemas/ReadSet"}
+    ReadSet:
+      type: string
+      description: Opaque text that stands for all that a reply showed. Send it in a write's read_sets.
+    ScanRange:
+      type: object
+      description: The keys with the prefix that are above after and at or below through, as they were at as_of, deletions included. An absent bound leaves that end open.
+      required: [as_of]
+      properties:
+        prefix: {type: string}
+        after: {$ref: "#/components/schemas/Key"}
+        through: {$ref: "#/components/schemas/Key"}
+        as_of: {$ref: "#/components/schemas/Version"}
     Ref:
       type: object
       required: [key, version]
@@ -898,6 +1007,7 @@ components:
         value: {$ref: "#/components/schemas/Value"}
         error: {$ref: "#/components/schemas/Error"}
         open_conflicts: {type: array, items: {type: string}}
+        read_set: {$ref: "#/components/schemas/ReadSet"}
     Records:
       type: object
       required: [as_of, records]
@@ -905,6 +1015,7 @@ components:
         as_of: {$ref: "#/components/schemas/Version"}
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        read_set: {$ref: "#/components/schemas/ReadSet"}
     Put:
       type: object
       description: With neither if_version nor overwrite, it only creates.
@@ -915,6 +1026,8 @@ components:
         overwrite: {type: boolean}
         if_changed: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
+        read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
     Patch:
@@ -927,6 +1040,8 @@ components:
         unconditional: {type: boolean}
         if_changed: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
+        read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
     Delete:
@@ -937,6 +1052,8 @@ components:
         overwrite: {type: boolean}
         if_changed: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
+        read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
     Write:
@@ -952,6 +1069,8 @@ components:
         unconditional: {type: boolean}
         if_changed: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
+        read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
         actor: {type: string}
@@ -1031,6 +1150,7 @@ components:
         op: {$ref: "#/components/schemas/Op"}
         prev: {$ref: "#/components/schemas/Version"}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}}
         run: {type: string}
         reason: {type: string}
         rollback: {type: string}
@@ -1046,6 +1166,17 @@ components:
         as_of: {$ref: "#/components/schemas/Version"}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
+    KeyList:
+      type: object
+      required: [data]
+      properties:
+        data: {type: string, contentEncoding: base64}
+        template: {type: string}
+    ListedKeys:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {type: string}}
     Summarize:
       type: object
       properties:
@@ -1116,6 +1247,18 @@ components:
         derived: {type: integer, format: int64}
         open: {type: integer, format: int64}
         resolved: {type: integer, format: int64}
+    DecidingProgress:
+      type: object
+      required: [targets_left]
+      properties:
+        targets_left: {type: integer, format: int64}
+        seconds_left: {type: integer, format: int64}
+    TraceProgress:
+      type: object
+      properties:
+        changes_found: {type: integer, format: int64}
+        changes_left: {type: integer, format: int64}
+        seconds_left: {type: integer, format: int64}
     GroupProgress:
       type: object
       required: [first_shard, last_shard, done, targets, keys]
@@ -1140,7 +1283,17 @@ components:
         shards: {type: integer, format: int64}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupProgress"}}
         traced_to: {$ref: "#/components/schemas/Version"}
+        deciding: {$ref: "#/components/schemas/DecidingProgress"}
+        tracing: {$ref: "#/components/schemas/TraceProgress"}
         planned_by: {type: string}
+        suspend_actor: {type: boolean}
+        warnings: {type: array, items: {type: string}}
+        matched_nothing: {type: boolean}
+        before_from: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        unconditional_actors: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        resolves_left: {type: integer, format: int64}
+        brings_back: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        undone_by: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
     Rollbacks:
       type: object
       required: [rollbacks]
@@ -1256,6 +1409,10 @@ components:
         to: {$ref: "#/components/schemas/Bound"}
         limit: {$ref: "#/components/schemas/Limit"}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        format: {type: string, enum: [jsonl, csv], description: "CSV has a heading, and always the values before and the fields."}
+        before: {type: boolean}
+        fields: {type: boolean}
+        zone: {type: string, description: "For the times in CSV, such as Europe/London. The default is UTC."}
     ExportPage:
       type: object
       description: The last page has the manifest.
@@ -1270,6 +1427,16 @@ components:
       properties:
         checkpoint: {$ref: "#/components/schemas/Signed"}
         row_cursors: {type: array, items: {type: string}}
+    FinishBackup:
+      type: object
+      required: [cut]
+      properties:
+        cut: {$ref: "#/components/schemas/Version"}
+    FinishedBackup:
+      type: object
+      required: [newest]
+      properties:
+        newest: {$ref: "#/components/schemas/Version"}
     ReadBackupRows:
       type: object
       required: [cursor]
@@ -1351,6 +1518,8 @@ components:
         audience: {type: string}
         subject_claim: {type: string}
         subject_prefix: {type: string}
+        clients: {type: array, items: {type: string}}
+        email_domains: {type: array, items: {type: string}}
         rules: {type: array, items: {$ref: "#/components/schemas/RoleRule"}}
         reason: {type: string}
     SignInChange:
@@ -1368,6 +1537,10 @@ components:
         zone: {type: string}
         up: {type: boolean}
         clock_offset_ms: {type: number}
+        clock_doubt_ms: {type: number, description: "How far its time may be from the agreed time. Over 10, writes with no causal token may sort out of order."}
+        waiting_for_time: {type: string, description: "Why it serves nothing yet, while it does not know the time."}
+        archived_bytes: {type: integer, format: int64, description: "The archived history of the shards that it leads."}
+        archive_problem: {type: string, description: "What is wrong with the archive, or with this node's work on it."}
         shards_led: {type: integer, format: int64}
         disk_free_bytes: {type: integer, format: int64}
         disk_full: {type: boolean}
@@ -1379,6 +1552,9 @@ components:
         dead: {type: boolean}
         shards_held: {type: integer, format: int64}
         peers: {type: integer, format: int64}
+        release: {type: string, description: The build that it runs.}
+        oldest_format: {type: integer, format: int64}
+        newest_format: {type: integer, format: int64}
     ReplicaStatus:
       type: object
       required: [node, state, term, applied_index]
@@ -1388,6 +1564,8 @@ components:
         term: {type: integer, format: int64}
         applied_index: {type: integer, format: int64}
         waiting_for: {type: array, items: {type: string}}
+        needs_vouch: {type: boolean}
+        format: {type: integer, format: int64}
     GroupStatus:
       type: object
       required: [first_shard, last_shard, replicas]
@@ -1409,7 +1587,9 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         control: {$ref: "#/components/schemas/ControlStatus"}
         layout_version: {type: integer, format: int64}
+        format: {type: integer, format: int64, description: The format that nodes write.}
         settings: {$ref: "#/components/schemas/Settings"}
+        advice: {type: array, items: {type: string}, description: What an operator must do.}
     NodeAddress:
       type: object
       required: [name, grpc, http]
@@ -1437,6 +1617,8 @@ components:
       properties:
         shards: {type: integer, format: int64}
         risk: {type: string}
+        nodes: {type: array, items: {type: string}}
+        still_waiting: {type: array, items: {type: string}, description: Nodes that still need a vouch.}
     Probe:
       type: object
       required: [status]
@@ -1457,15 +1639,27 @@ components:
         addresses: {type: array, items: {type: string}}
     Configure:
       type: object
-      required: [replace_after_s]
+      description: Changes the settings that it gives, and must give one.
       properties:
         replace_after_s: {type: integer, format: int64}
+        archive: {type: string, description: "An absolute path that every node shares, s3://BUCKET/PREFIX, or off."}
+        keep_local_s: {type: integer, format: int64}
+        least_groups: {type: integer}
         reason: {type: string}
     Settings:
       type: object
       required: [replace_after_s]
       properties:
         replace_after_s: {type: integer, format: int64}
+        archive: {type: string, description: "Where old history goes. Absent while it all stays on the replicas."}
+        keep_local_s: {type: integer, format: int64, description: "How long history, and a value that has been replaced, stay on the replicas."}
+        least_groups: {type: integer, description: "Groups are split until there are this many or more. None are ever joined."}
+        former_archives: {type: array, items: {type: string}, description: "Earlier archives, in which history is still looked for."}
+    Finalized:
+      type: object
+      required: [format]
+      properties:
+        format: {type: integer, format: int64}
     NodeProgress:
       type: object
       required: [node, state, dead, shards_held]
@@ -1611,6 +1805,9 @@ components:
         started_by: {type: string}
         reason: {type: string}
         counts: {$ref: "#/components/schemas/ResolutionCounts"}
+        deleted: {type: integer, format: int64}
+        lost_actors: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        lost_fields: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
         shards_done: {type: integer, format: int64}
         shards: {type: integer, format: int64}
     Resolutions:

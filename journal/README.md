@@ -7,35 +7,63 @@ workload [the drill](../docs/drill.md#the-work) models.
 | Page | Decides |
 | --- | --- |
 | **Speed** | |
+| [starting-point](starting-point.md) | The figures of release 0.1.0 and PostgreSQL that the redesign is judged against |
 | [main-job](main-job.md) | The speed of the main job: an undo amid live writes and audits |
+| [request-path](request-path.md) | The request path, step by step |
+| [transports](transports.md) | Our own servers for gRPC and plain HTTP calls |
+| [witnesses](witnesses.md) | A read in one round trip, with no lease |
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |
+| [scheduler](scheduler.md) | One queue for all work that can wait, and one thread a core |
+| [first-full-runs](first-full-runs.md) | `long` and `large` at full size, after the first steps of the redesign |
 | [overload](overload.md) | When a node refuses a batch, and what counts as load |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
+| [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
+| [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |
+| [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |
+| [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |
+| [catching-up](catching-up.md) | Serving a follower from the log on disk |
+| [healing](healing.md) | Voting before history has arrived |
+| [splitting](splitting.md) | Splitting groups while they serve |
 | [membership](membership.md) | Who decides a group's members, and how replicas move safely |
 | [scale](scale.md) | Relays, small parts of batches, and what runs on many machines showed |
 | [time](time.md) | What a version is, and why one wrong clock cannot move it |
 | **Storage** | |
+| [work-for-a-change](work-for-a-change.md) | Edits in place, quicker JSON, the heap's size, and what a change still costs |
 | [byte-deltas](byte-deltas.md) | Storing edits as byte deltas, not merge patches |
 | [storage-values](storage-values.md) | When to store a whole value, and how deltas fold |
 | [storage-checkpoints](storage-checkpoints.md) | Checkpoints, copies between replicas, and damage |
 | [storage-large](storage-large.md) | Data larger than memory, and restarts |
+| [live-state](live-state.md) | One read for a cold value, at any age |
+| [archive](archive.md) | Moving old history off the replicas, and costs that followed all of it |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
-| [more-groups](more-groups.md) | Dividing groups in a restore, and not while they serve |
+| [more-groups](more-groups.md) | Dividing groups in a restore |
 | **Audit and undo** | |
 | [audit-pages](audit-pages.md) | The cost of an exported row, the rounds for a page, and fetching pages ahead |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
+| [rollback-layout](rollback-layout.md) | Dividing the rollback code into packages |
 | [tracing](tracing.md) | Finding what was built on a bad value |
+| [read-index](read-index.md) | The index of declared reads, stored counts, prefix audits and shared reads |
+| [search-for-taint](search-for-taint.md) | An undo that reads no unrelated history |
+| [groups-trace](groups-trace.md) | Each group traces its own keys |
+| [declared-scans](declared-scans.md) | How scans and read sets are stored, and traced |
+| [rollback-warnings](rollback-warnings.md) | What a rollback's counts hide |
+| [late-repeats](late-repeats.md) | How an operator's call happens once |
 | [resolving](resolving.md) | Counting, filtering and settling conflicts in bulk |
 | **Interfaces** | |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |
+| [memory-limits](memory-limits.md) | Reserving memory before a read uses it |
+| [provider-tokens](provider-tokens.md) | Which of a provider's tokens and keys count |
 | [client](client.md) | Sharing requests, keeping order and noticing silence |
 | [imports](imports.md) | Running an import again, and choosing column types |
+| [faithful-files](faithful-files.md) | CSV that reads back, an export's versions, fields by value, and commands to paste |
+| [console-answers](console-answers.md) | Lists of keys, retries and time limits in the console |
 | [console](console.md) | A web console with no framework, in which text stays text |
+| [operating](operating.md) | Metrics, alerts and tools for operators |
 | [local-processes](local-processes.md) | Knowing that a PID is still a local cluster's node |
 | **Testing** | |
 | [drill](drill.md) | Keeping the damage realistic, and landing the kill |

@@ -6,7 +6,7 @@ Figures are from a shared 32-core AMD EPYC machine with other work running, with
 
 A stream has to carry about 500 MB of values a second. Reading grpc-go's default pool showed that it has no tier between
 32 KiB and 1 MiB, and that it clears a buffer's whole capacity on each use. So `vtcodec` has its own pool, with a tier for each
-power of two and no clearing. `go test ./internal/vtcodec -bench .` encodes and decodes replies of 2 KB records:
+power of two and no clearing. `go test ./internal/base/vtcodec -bench .` encodes and decodes replies of 2 KB records:
 
 | Records | Standard codec and pool | vtproto and our pool |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ pooled buffer. I did not try it.
 ## Streams
 
 One goroutine reads, and a worker both serves a request and sends its reply, so a request changes goroutines once. A separate sender
-would add a second hand-off; that was reasoned about, not measured. `go test ./internal/grpcapi -bench .`, with client and server
+would add a second hand-off; that was reasoned about, not measured. `go test ./internal/api/grpcapi -bench .`, with client and server
 sharing the two cores and a backend that does nothing: 9.9 µs for a single get (100,000 a second), and 1.1 GB/s in gets of 500.
 
 A reply's size is unknown until it is read. Charging each get its worst case, 32 MiB, would leave four batches in flight. So the
@@ -41,7 +41,7 @@ that recovers a refused request's ID: it assumed that tags are encoded minimally
 ## Tokens
 
 Checking a signature took 90 µs, more than the budget for a whole change. A known token takes 0.13 µs
-(`go test ./internal/auth -bench .`). Validating a 170-byte patch takes about 0.5 µs (`go test ./internal/service -bench .`).
+(`go test ./internal/access/auth -bench .`). Validating a 170-byte patch takes about 0.5 µs (`go test ./internal/api/service -bench .`).
 
 Page cursors began as checksummed text. But a scan's cursor holds its snapshot, so a reader could have made one up to read the past,
 which takes the role auditor. And a conflict list's cursor holds a key that may be outside the token's prefixes. The service now

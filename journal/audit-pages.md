@@ -66,7 +66,7 @@ or three rounds. For an export we wanted one:
 | A scan's, of 250 records | 13.0 | 2.1 |
 
 ```sh
-go test ./internal/sim -run FewRounds -v
+go test ./internal/verify/sim -run FewRounds -v
 ```
 
 The ends are only hints: a page that comes up short, as when the limit has changed, falls back on the merge. The look that finds them reads

@@ -82,3 +82,102 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A node that stalled as it started used up its 1.5 s of asking for the sign-in policy, and accepted a token that had been revoked while it was down, until its next poll ended. Found by pausing the test processes. `service.TestAStallAtTheStartLetsInNoRevokedToken`.
 - An `Edit` could lose its races for all of `RetryFor`, since a winner reads again at once while the losers back off. `client.TestLoadRidesThroughFailures` failed that way under the race detector on starved cores: eight times of eight, with four copies on one core. An edit that has lost for a second now goes before its client's other edits of the record, and the unchanged test then passed eight times of eight. Edits in different clients still have no order. `client.TestAnEditIsNotStarvedByQuickerOnes`.
 - After a killed node returned, staff waited for up to half a second, for several seconds: its leaders copied its whole backlog in their Raft loops, and it asked to lead with untouched caches, or while it still fetched a copy. [main-job.md](main-job.md#13-the-stall-after-a-nodes-return) has the measurement. `peer.TestLargeFramesWaitUncopiedInOrderAndBounded`, `replica.TestANodeWithDataAsksForNoGroupUntilItsCacheHasMemory` and `TestANodeAsksForNoGroupWhileAVoterFetchesACopy`.
+
+## Found in release 0.1.0: the core
+
+- **A node went back to its old machine, and 40 acknowledged writes were gone.** Its mark had gone stale together with its disk, so it voted. Each doubtful start now takes an incarnation number, which peers sync and pass on with every message, and older incarnations are not heard. `TestANodeGoesBackToItsOldMachine`, `TestTheModelNeedsEachRule`, the seeds' and the fault suite's "old machine".
+- **A replica let a leader overwrite its committed entries,** after a wrong vouch. It kept no note of what was committed. It now logs that, and on a contradiction keeps everything, stops and raises an alert. `TestAContradictedReplicaKeepsItsHistory`.
+- **After a failed sync, the restart counted the page cache as durable.** The next power loss cut the log there, with every later write. Replay writes the last frame again. `TestAFailedSyncIsNotDurableAfterARestart`.
+- **Five replicas with one dead did not serve after two others rebooted in turn.** Doubt needed every voter. A majority of sound voters now ends it. `TestFiveReplicasServeWithOneDeadAndOthersRebootedInTurn`, the suite's "reboots beside a dead node".
+- **After a power cut, the first vouch took 22 s and failed.** Its record's shard needed the second vouch. `vouch --all` does all at once, and a single vouch names the nodes that still wait. `TestOneVouchEndsAPowerCut`, `TestAVouchThatIsNotEnoughSaysSoAtOnce`, the suite's "power cut and a vouch".
+- **A node did not start without `/dev/shm`, and a container's restart counted as a reboot.** `--mark-dir`, and running with no mark. `TestWithNoPlaceForTheMarkEachStartIsAReboot`, `TestAMarkThatOutlastsARebootIsVoid`.
+- **Clocks at a start.** A node took the median of its own few peers, and with two clocks the earlier, so a minority that started first set the time. Fix: every clock votes. With no kept time, a start needs half the clocks, within 2 s of each other, and says why it waits. Tests: sim `TestAStartWaitsWhileTwoClocksDisagree`, `TestAMinorityThatStartsFirstDoesNotSetTheTime`; hlc `TestAMinorityNeverSetsTheTime`, `TestAThousandNodesAgree`; cli `clocks.txtar`.
+- **B before A.** Nodes with different peers agreed different times, which differed by more than a commit takes. Fix: one keeper defines the time, each node bounds its doubt, and replies wait it out. Tests: sim `TestWritesWithNoTokenSortInTheOrderOfTheirAcknowledgements`, `TestOrderHoldsAcrossAPartitionWhileTheDoubtIsSmall`; hlc `TestOrderHoldsWhileKeepersFailAndLinksAreCut`.
+- **Ambiguous times.** Unix microseconds have 16 digits, as a version has; in gRPC, any coarser unit was a time in 1970. Fix: versions always hold a letter, and bare numbers are refused. Tests: spec `limits/times`; cli `times.txtar`; hlc `TestInAnyYearVersionsAreAcceptedAndMicrosecondsAreNot`.
+- **A printed time named the change before.** Tables cut times to the second. Fix: all nine digits are printed. Tests: cli `times.txtar`.
+- **`2020-01-01t00:00:00z`, `23:59:60Z`.** Go's parser takes less than RFC 3339 allows. Fix: both are read, and a space for the T. Tests: hlc `TestBoundsAreReadAsMeantOrRefused`; spec `limits/times`.
+- **An edit could not scan.** Cause: the editors had only reads of single keys, so a job scanned outside its editor and declared nothing. Fix: `Editor.Scan`, `ScanPage`, `Read`, `GetAsOf` and `Declare`; `edit.scan`, `as_of=` and `edit.declare`. A read of the past is declared, but is no base for a save. Tests: `client.TestEveryKindOfReadIsFollowed`, `TestASaveIsConditionalOnAScanAndNotOnThePast`, Python's `test_a_rollback_follows_an_edits_scans_and_reads_of_the_past`.
+- **A total over a wrongly deleted record was not flagged.** Cause: a scan hides deletions, so its versions are not all that it read. Fix: a change stores each scan as a range and a time, and the trace looks for a tainted version that was current in it. Tests: `TestSpec/read_sets/{a_hidden_deletion,a_long_scan,random}`, `trace.TestSweepMatchesModelWithScans`, and the clerks of the fault workload.
+- **A web tier could not carry its reads.** Cause: a write took only explicit versions. Fix: `read_set` and `read_sets`, checked as `reads` are and never trimmed. Tests: `TestSpec/read_sets/{every_reply,limits,prefixes,repeats}`, `TestScripts/readsets`, `readset.FuzzDecode`.
+- **A resume or a lift that a stalled node held undid a later pause or suspension.** Operators' calls ignored their idempotency key, and each attempt decided afresh on the newest record. Fix: a granted request leaves a row in its record's log, even if it changed nothing. A token's ID is a digest of its request. A vouched node keeps its last requests in a file (journal/late-repeats.md). Tests: sim `TestALateAttemptDoesNotUndoALaterRequest`, `TestALateVouchDoesNotEndALaterDoubt`; spec `TestOperatorsRequestsHappenOnce`; `warnings.txtar`.
+- **A key reused with other `reads` or another `run` got the first result, and the reads were not recorded.** The digest covered neither. Fix: both are compared with the first change. Tests: `TestOperatorsRequestsHappenOnce/other_reads,_another_run`.
+- **A rollback from a job's true start missed changes stamped earlier, and said nothing.** Nothing looked before `from`. Fix: `before_from`, over the hour before. Tests: spec `TestRollbacksDoNotMislead/writes_before_from`.
+- **A tax saved with no condition just after the undo stayed, with "0 open". The README taught that.** History did not record that a patch had no condition. Fix: a bit in the change; the trace counts such writers in `unconditional_actors`; the docs and help teach `if_version`. Tests: `…/no_condition`, `TestWarningsOutliveTheirDrivers`, `TestREADME`.
+- **A cancelled plan opened conflicts, marked records and showed "Started by".** It turned to its real pass, whose trace found targets with no outcomes. Fix: it is marked as abandoned, and never traced. Tests: `…/a_cancelled_plan`.
+- **`--actor op` for one who only ran a rollback was "complete"; `--to` or `--via` alone took all history.** No filter selects a revert, and only `actor` and `prefix` counted as wide. Fix: refused, naming `--rollback`; `matched_nothing`; `via` and `to` need a bound. Tests: `…/nothing_selected`, `…/wide_selectors`.
+- **A bulk restore erased a payment and deleted a record, after a dry run of counts.** It did not look at what it replaced. Fix: `lost_actors`, `lost_fields`, `deleted`, unflagged changes included. Tests: `…/what_a_restore_erases`.
+- **An undone rollback read as if it held; a plan hid the resolves that stay, and the bad values that come back.** Rollbacks knew nothing of each other. Fix: `undone_by`, `resolves_left`, `brings_back` (journal/rollback-warnings.md). Tests: `…/undoing_a_rollback`, `…/another's_target`.
+- **Concurrent scans or audits of large records killed a node.** A page was admitted at 4 KiB a row and charged once built. Replicas and relays counted nothing, and no limit followed the machine's memory. Fix: a read stops before the value that does not fit its room, and queues once for its worst case. Replicas and relays have pools of their own. Limits follow the heap's. Tests: `TestAFloodOfLargeReadsTakesBoundedMemory`, `TestReservationsStayWithinThePoolAndNeverDeadlock`, `TestAPageKeepsWithinItsRoom`, `TestLargeRecordsOnASmallHeap`.
+- **Patching large records stalled the staff.** A transaction ended by the bytes that it wrote, and a batch read the disk under the lock. Fix: it ends by the bytes that it reads and writes, in reverts too. Bulk resolves count the old value. Prefetching comes before the lock. Tests: `TestATransactionIsBoundedByItsRecordsSize`.
+- **`GetMany` showed B without the A that B had declared.** Each group was read at its own instant. Replies now say how far they are complete, and a newer record causes a second round ([reads-that-agree.md](reads-that-agree.md)). A gRPC `Get` of many keys had the same flaw. `client.TestOneCallNeverShowsAnEffectWithoutItsCause`.
+- **The receipt of that fix never expired,** so a reader could read its ten minutes for ever. Found by the independent check. `service.TestAReceiptExpires`.
+- **An edit that lost a race after its first save said "read it again", which repeated that save.** It returned the last save's error as its own. `client.TestAnEditThatFailsAfterASaveListsIt`, Python's `test_an_edit_is_not_run_again_after_a_save`.
+- **Restarting one node with a raised format stopped the other two.** Nothing compared formats before an entry was applied ([upgrades.md](upgrades.md)). `upgrade.TestFromTheFirstRelease`, `upgrade.TestALoadedClusterRollsForwardAndBack`.
+
+## Found in release 0.1.0: tools, imports and the console
+
+- Importing an old export with `--overwrite` brought back bad values and erased later edits, with no conflict: its `version` was dropped. It is now the condition and a declared read, in CSV and JSON Lines. `cli.TestScripts/reimport`, `importer.TestImportingAnExportLosesNoEditWhileANodeFails`.
+- Our own CSV read back with other keys: the reader trimmed cells and did not undo the writer's escapes, which were ambiguous. One reversible rule now serves both. `cli.TestOurCSVReadsBackExactlyAndIsSafeToOpen`, `intake.TestCells`.
+- Bytes that were not valid in `--encoding` were stored as U+FFFD, which the decoders write without an error. They now fail their row. `intake.TestBytesThatAreNotValidInTheEncodingFailTheirRow`.
+- Quoted cells lost carriage returns and spaces, and `""` was dropped: `encoding/csv` does not say which cells had quotes. `intake.TestQuotesKeepACellAsWritten`.
+- `12E3` became a number, a German `250.000` became 250, and `1.23457E+11` and `1001.0` became keys. Past the first 5,000 rows nothing was doubted. `intake.TestDoubtfulNumbersAreNotGuessed`.
+- Repeated headers, subtotals and page numbers became records: only a last row labelled `Total` was checked. `intake.TestAReportsHeadingsAndFootersAreNotRecords`.
+- A client that respelled a job's field was blamed for it, and no merge was offered: fields were compared as text. `jsondoc.TestAFieldThatIsOnlyRespelledHasNotChanged`, `cli.TestScripts/reimport`.
+- A header with a line break, a title in brackets and a JSON object over two lines were refused, since the form was judged by one line or one byte. The advice for `$1,200.50` failed too; advice is now tried before it is given. `intake.TestOrdinaryFilesAreRead`, `cli.TestScripts/reimport`.
+- Printed commands failed for the key `-7`, named another key for one with a line break, and left out `--dir`. `cli.TestScripts/paste`, `cli.TestAPrintedCommandGivesBackItsArguments`.
+- One number that Python could not convert made every scan, audit and feed over it raise: `int` limits its digits, and `Decimal` its exponent. `Record` also dropped `open_conflicts`. `test_numbers_that_python_cannot_hold_are_read_and_saved_again`, `test_a_rollback_follows_an_edits_reads`.
+- The console's Audit took one key, and a browser joins a pasted list into one line, which matched nothing. It now takes a list with a template, which the node reads as `--keys-file` does. `console.TestAuditOfAListOfKeys`, `console.TestTheLongestListOfKeys`, `httpapi.TestKeyLists`.
+- A token with no `reader` role saw no warning of an open conflict: it reads with `as_of`, which has no mark. The page now asks the conflict lists. `console.TestEveryTokenIsWarnedOfAnOpenConflict`.
+- Export, Plan and the Summary tab took the filter from the address, not the form, and Export fixed a new cut. `console.TestExportAndPlanTakeWhatIsTyped`, `console.TestExportIsOfTheScreensMoment`, `console.TestUnderLoadWhileANodeFails`.
+- A retried resolve met its own first attempt and said "Nothing was written": only creations had idempotency keys. Every change now has one, for as long as an attempt is in doubt. `console.TestAResolveWhoseReplyWasLost`, `console.TestEveryChangeIsSafeToRepeat`, `console.TestAPauseWhoseReplyWasLost`.
+- The Cluster page stayed green on a hung node: no request had a limit, and the next poll waited for the last. `console.TestAHungNodeIsNoticed`.
+- A removed field and an added one differed only in colour. `console.TestRemovingAFieldReadsAsSuch`.
+- "Resolve all" was counted once, and in every state. `console.TestResolveAllCountsOnlyWhatIsOpen`.
+- A plan's conflicts offered resolves, and its author was offered Start where two operators are required: the pages never looked at either. `console.TestAPlanOffersNothingThatWouldBeRefused`.
+- Suspensions showed only on the list of rollbacks. `console.TestAPlanShowsThatItSuspendedAnActor`.
+- A disabled button's reason was only its tooltip. Every page that a test inspects is now checked for this. `console.TestSignIn`.
+- The style sheet capitalised a message's first letter, even a key's, and messages came in the API's terms. `console.TestErrorsSpeakTheConsolesLanguage`.
+- Timelines ran only from the oldest change. `console.TestATimelineJumpsToItsNewestChange`.
+- The console cut times to the millisecond, so one given to `as_of` named the moment before its change. `console.TestAShownTimeNamesItsChange`.
+- The console compared fields by their text. `console.TestFieldsAreComparedByValue`.
+- The console's CSV had escapes of its own, which no reader undid. `console.TestOurOwnCSVIsAListOfTheSameKeys`, `console.TestCellsFollowTheImportersRule`.
+- The console showed neither a restore's losses, a rollback's warnings, nor declared scans. `console.TestARestoreSaysWhatItErases`, `console.TestAnUndoneRollbackSaysSo`, `console.TestAChangeShowsTheScansThatItDeclared`.
+- **Pages passed a stock gRPC client's 4 MiB.** They ended after passing 8 MiB, and some lists had no bound in bytes. Fix: every list ends before the row that would pass 3.75 MiB. Exports count their lines. Tests: `TestEveryPageFitsAStockClient`.
+- **A revoked subject's token that was dated ahead worked.** The revocation ignored the minute that a provider's clock may lead. Fix: it reaches that minute forward. Tests: `TestARevocationCoversTokensDatedAhead`.
+- **Another client's token was accepted.** go-oidc does not check `azp`. Fix: checked; setting `clients`. Tests: `TestAnotherClientsTokenIsRefused`.
+- **A cached token outlived its key.** The cache did not know which key had signed. Fix: each request checks that the key is still published. Tests: `TestACachedTokenEndsWithItsKey`.
+- **An outage of the key endpoint discarded good keys.** Each rediscovery made an empty key set. Fix: only a list that was read whole replaces the last. Tests: `TestKeysOutlastAnOutageOfTheirEndpoint`.
+- **`subject_claim: email` refused providers with no `email_verified`.** There was no safe alternative. Fix: setting `email_domains`. Tests: `TestAnAddressIsVerifiedOrInTheProvidersOwnDomain`.
+
+## Found in the redesign
+
+- Each pass of an undo read every change since its first target, and a started plan read them again. A search now finds the damage through the index of reads, and a real pass begins from its plan's trace. `trace.TestSearchSendsNoUnrelatedChange`, `trace.TestSearchAndAdoptedPlanGiveTheOraclesSpans`.
+- Each declared read of a replaced tainted version cost a serial call. They are asked many at a time. `trace.TestReadsOfReplacedVersionsAreCheckedManyAtATime`.
+- With many complete rollbacks, late writes were marked minutes late, as each read new changes by itself. A node now reads them once for all. `rollback.TestCompleteRollbacksFollowNewWritesTogether`.
+- A cancel did not stop a trace, and a status began one that ran to its end. Both now stop. `sim.TestALongSearchReportsItsProgressAndStopsAtACancel` (the stop after a status has no test of its own).
+- A prefix of 2,111 keys took 25 s against 0.08 s for 1,111. Past 256 keys in a group an audit read all history. It now turns to following the keys once reading has cost as much. `TestAQuietPrefixDoesNotReadAllHistory`, `TestPagesOfAQuietPrefixAgreeAsItsKeysChange`.
+- A summary read every change. It now adds up the index's counts. `TestIndexSparesTheHistory`, `TestStoredCountsAgreeWithTheChanges`.
+- Each write of a batch stored its shared reads again, 15 KB for a thousand. `TestABatchStoresItsSharedReadsOnce`.
+- Separate folders at one path could each be filled by their node's turn as leader, and then all replicas evicted. Found by the independent check. A marker now identifies the place. `TestNothingLeavesForAFolderThatIsNotShared` (fails before the fix).
+- With the archive down, a recent rollback never completed after a restart: the index of reads asked for an old chain. With it silent, prefetches waited 5 s. `TestTheBadDayDoesNotWaitForTheArchive` (failed for each).
+- A change above the floor could borrow reads from an evicted one (by reading). `TestAChangeAboveTheFloorKeepsTheChangeWhoseReadsItBorrows`.
+- The look through a folder after a start could mark a group damaged just after a copy had mended it (seen once; the cause is inferred, and has no test of its own).
+- A silent machine stalled its groups for 900 ms: fixed timers in nodes, forwarded calls and the client. Links now learn their patience, and the client asks the node's peers. `sim.TestASilentMachineStallsItsGroupsBrieflyAndItsReturnNotAtAll`, `TestAForwardedCallLeavesASilentLeaderOnceItIsReplaced`, `TestAJitteryNetworkBringsNoStormOfElections`.
+- A rebooted node stalled them again: leaving doubt took a higher term, and it named itself first in the routes. `sim.TestARebootedFollowerCausesNoElection`, `TestAReturningNodeDrawsNoCallsBeforeItKnowsTheLeaders`.
+- A slow node kept leading, as it had only its own figures. `sim.TestASlowNodeHandsOverUntilItIsQuickAgain`.
+- Saves for healthy groups shared requests with a stalled group's, and waited with them. `sim.TestSavesForHealthyGroupsDoNotWaitBehindAStalledOne`.
+- A follower that lagged fetched a whole copy, and a long copy was outrun by the log. `sim.TestAFollowerThatLagsIsServedFromTheLogOnDisk`, `TestASlowCopyIsNotOutrunByTheLog`.
+- **Exports ran at their reserve beside idle cores.** A controller cut the spare time in any 10 ms with a long wait for a core, and raised it twenty times more slowly. Slices now rest only in proportion to the present wait. `TestNoCoreIsIdleWhileWorkWaits`, `TestSlicesRestWhileTheCoresHaveQueuesAndNoLonger`.
+- **A short page with a large limit queued with exports.** Its class followed its limit. It now follows the CPU time that its listing has cost. `TestAPageIsClassedByWhatItsListingHasCost`, `TestFirstPagesKeepUpBesideBatchesAndExports`.
+- **One person's export delayed everyone behind the same delegate.** They shared one account. Each now has a part of it. `TestThePeopleBehindADelegateDivideItsShare`.
+- **Exports could use up a container's CPU quota,** as a yield does not show it. Spare time now follows the quota. `TestExportsStayWithinAQuotaAndUseMostOfIt`.
+- A node exited as it dropped a replica ("directory not empty"). A scrub noted its place in the folder while that was deleted. Such writes now take turns with the drop, and stop after it. `TestAScrubLeavesNothingInADroppedGroupsFolder`.
+- HTTP's large replies were copied outside their memory reservation. They are now sent as they are encoded. `TestAFloodOfLargeReadsTakesBoundedMemory`.
+- The Go client sent a field that nodes of 0.1.0 refuse, on every read. Its tests' fake node accepted anything, and now refuses what they do.
+- A started plan could count its targets twice in an heir, or after a restore into more groups, when that crossed its cut again. Found by the simulation, and fixed in `353b5c6`.
+- A disk from before a split held up the next one. Found by the simulation; see [splitting](splitting.md).
+- A table that was cut short under a running node gave a bare `EOF`, which was not taken for damage, so the node failed calls until it restarted. Found by the independent check. `TestATableThatIsCutShortWhileOpenIsDamage`.
+- While a group had no leader, the Go client's waiting batches could take the places of single calls. Each lane now has its own. Found by the independent check. `TestBatchesThatWaitForALeaderLeaveRoomForSingleCalls`.
+- **On two cores, 400 large snapshot reads at once could all be refused,** in 6 runs of 12. A full queue refused the newest part, and every call lost one. Ending a call at its first failure left 4 of 12, and refusing by the call's age
+  on its own node 3 of 12; we take it that late parts had moved to other nodes. With the age sent along, all 12 served at least eight. `TestAnOlderCallsBatchTakesThePlaceOfANewerOnes`, `TestAFloodOfLargeReadsTakesBoundedMemory`.
+- A local node could not start again, as an outgoing connection had taken its port. Free ports were drawn up to 20,000, on a system that hands out its own from 16,384. They now end at 16,000. `TestShortFormAmidSplits` failed once for it.

@@ -25,7 +25,7 @@ but needs an offset for each copy and a search to fold. It was only reasoned abo
 
 ## Finding the place to edit
 
-`go test -bench 'Patch|Splice' ./internal/jsondoc`, over 200 different records of about 2 KB, on a shared
+`go test -bench 'Patch|Splice' ./internal/base/jsondoc`, over 200 different records of about 2 KB, on a shared
 32-core AMD EPYC machine. Other work ran beside it, so the table gives the median and range of three runs, in µs.
 
 | Scanner | First member | A third of the way in | Last member |
@@ -41,6 +41,8 @@ The guess was that any scanner that skips validation would beat the decoder seve
 the first one only drew level. Counting quotes a word at a time gained about a third on a whole record,
 which is little more than the noise, and it is what we kept. Stopping at the last patched member matters
 more than the scanner does.
+
+The scanner has since come to take 64 bytes a step ([work-for-a-change.md](work-for-a-change.md)).
 
 The patch is parsed once into a flat tree and each object's members are sorted, so the worst cases stay
 near linear: 80,000 members all patched take about 80 ms, and 1 MB under 99 levels about 2 ms.

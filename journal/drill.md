@@ -42,6 +42,17 @@ The quick undo takes 0.3 s with a kill in it, so a timer would miss. Pausing the
 nothing is in flight. The drill instead reads 32 bad records every millisecond, kills at the first revert, and afterwards proves from the audit that
 reverts followed. It landed at the first try in each run whose story I read, on 2 cores and on 12.
 
+That stopped being so when reverts got quicker. With 4,000 targets each group has one or two chunks, and all end together. CI once missed in all seven tries, four of them
+on a node that had just come back. More targets in the test would have left the default drill to fail for users, so the drill was changed and the test was not:
+
+| The drill | Kills that landed, of those tried |
+| --- | --- |
+| One `GetMany` of the watched records, which answers only when every group has, and a victim drawn anew | 6 of 13 on a busy machine; 6 of 7 on quieter cores |
+| A read for each record, and the nodes in turn | 16 of 16; 6 of 6 |
+| That, with the victim stopped for 20 ms at a time until the kill | 16 of 16; 6 of 6 |
+
+The last is used only after a miss. These runs never needed it, so its gain is reasoned: the victim's groups must then finish long after the others.
+
 ## The checker's log
 
 Whole values would be 50 GB for 15 million changes. A change is logged as a seed for its patch, and the checker builds each value
@@ -112,3 +123,44 @@ job takes one turn there and goes back. Moving its cursor for good would have ga
 
 To see that a wrong answer reaches the report from any part, I ran three parts on two servers broken on purpose. One skipped the reverts of part 3's keys
 that end in 77: part 3 found 24 missed reverts. The other left such keys of part 2 out of unfiltered audits, which only part 1's export asks for: part 2 found 12 lost writes.
+
+## A history of any length
+
+The checker's log takes about 400 bytes a change at its peak, so `long`'s 100 million changes would take some 40 GB, and Harbor's billion could not be judged at all.
+The alternatives were reasoned about, not built.
+
+| Option | Verdict |
+| --- | --- |
+| Write the log to disk and sort it there | Checks everything, but competes with the nodes for a disk that the history nearly fills. Reading 100 million rows back would also take longer than the rest of the run |
+| Derive the history from the seed, and log only versions | Still 8 bytes a change, and the quotas would have to be free of races to be replayed |
+| Keep the keys that the mix has marked as tainted | The checker would then trust the generator's idea of taint |
+| Fold each key into its newest change, and have the log follow taint itself | Chosen |
+
+A record's value depends only on the last edit of each of its six sections, so 28 bytes stand for any number of edits. The log sees each write with its reads, and no
+revert is made during the history, so one version for each key says exactly where its taint begins. From there it keeps everything. The rules of a rollback
+are then checked by the same code as before. `BenchmarkFold` logs and judges 110 million changes of 10 million records in 23 s and 3.6 GB, on five busy cores.
+
+On a server whose trace ignored a change's third and later reads, `long` with a history of a million found 140 missed conflicts, 6 wrong ones and a wrong count.
+
+What is given up is the middle of most keys' histories. An audit's rows from there are held only to their order and filter.
+
+The history's writers claim the records that they edit and remember each version. They read nothing and lose no race, so a version mismatch is a wrong answer.
+It also means that a write is logged before anything is built on it, which folding needs.
+
+Left alone, the quotas would be used up by the first bad records, and the rest of the history would hold no damage. So they grow with the bad job.
+
+## A wide spread
+
+Only 15% of changes read another record, so 50 million changes can make at most 7.5 million derived records, and `--spread 10` on 2 million bad ones needs 20 million.
+Steering those reads, as the mix does where few records are bad, cannot be enough. Above the usual spread, each edit of a clean record is built on a tainted one until the share is reached.
+With 40,000 bad changes among 600,000 records, that gave 10.2 times as many derived records, of which 52% came through chains.
+
+## Only people
+
+The hottest key gets 3% of the saves, and a person holds its version for 100 ms, so nearly every first attempt on it fails. That is the point of the profile.
+But when I offered the release 1,000 saves a second on five cores that other work also used, the crowd that was retrying grew without end: a save's own wait reached 28 s in a run
+that was meant to last 8. At two minutes the drill would have stopped with no report, and so would a search. A person now gives up after 2 s, which fails the gate on dropped work.
+
+A thousand Go clients would open 3,000 connections to three nodes, so there are only as many as make up the connections asked for.
+
+A kill in the middle of `desk`'s undo is hard to land at a test's size: 300 targets are undone in about 0.1 s, and it took all seven tries. The test kills a node during the bad job instead.

@@ -271,3 +271,178 @@ Several tests had failed on a slow machine. Someone who wrote none of the change
 | Plain HTTP and gRPC callers repeat an unanswered call, and keyless tests start over | The same, and every assertion on the last reply stands. Like the specification's client, they now hide a needless error |
 | The console's download, the token's expiry, the backups' aim and the late pause | Only the set-up waits or is repeated, and only for a cause that the test verifies. The assertions are the same |
 | CI runs three packages alone, and the simulation in parts | The same tests and limits. Only the time after which `go test` gives up is longer |
+
+## The check of the fixes since 0.1.0
+
+Someone who wrote none of the fixes listed the promises again. Old machines and declared scans had their checks already. Three things had none under faults.
+
+| Promise | What the workload now does | Its planted bug was caught by seed |
+| --- | --- | --- |
+| `reads-agree` | Reads several busy records in one call. The answer must be the ledger at its newest version, which is more than causal order asks | 3 |
+| `operators-calls-once` | Suspends and lifts in turn, leaves attempts at other nodes, repeats reversed requests, and writes as the actor. It also repeats a pause after its resume | 2 |
+| `tokenless-order`, after a read | Nothing new: a reply that showed a write now counts as its acknowledgement | None was planted; a wrong history tests it |
+
+All nine planted bugs are caught. These runs were on four cores of a busy machine, and none had a violation.
+
+| Commit | Run | Faults or seeds | Changes | Rollbacks |
+| --- | --- | --- | --- | --- |
+| `6be12af`, before the new checks | `run.sh` from 2700001, for four minutes | 666 seeds | 523,418 | 4,522 |
+| `d016ea8`, with them | `run.sh 2710001 2710080` | 80 seeds | 57,778 | 473 |
+| The same | `--privileged --parallel 2 --seed 2720001 --faults 120 --per-round 20` | 121, of 41 kinds | 1,436,026 | 139 |
+| `f8477dd` | `run.sh 2730001 2730500` | 500 seeds | 416,944 | 3,631 |
+| `f8477dd` | `MOVING=1 run.sh 2740001 2740080` | 80 seeds | 219,204 | 1,820 |
+| `f8477dd` | `--restore --per-round 4 --faults 8 --jobs 1 --seed 2750001` | 11, and 2 restores | 168,383 | 30 |
+| `f8477dd` | `--per-round 12 --faults 24 --jobs 1 --seed 2760001`, with only old machines, pauses, starts with a wrong clock and power losses of all | 24 | 122,041 | 21 |
+
+The slowest failover among the 121 faults was 954 ms, beside a slow node. No flood was run, so `overload-spares-edits` had no case.
+
+| Found by reading | Outcome |
+| --- | --- |
+| A receipt never expired, though the contract said ten minutes. A reader who kept or borrowed one could read those minutes for ever | Fixed: `TestAReceiptExpires` |
+| The Go client's door dropped a rollback control's key. A late pause could then have left a rollback paused, and failed the run with no fault of the system | Fixed |
+| An export page is copied several times, and only its rows are reserved. That is the likely cause of one failure of `TestAFloodOfLargeReadsTakesBoundedMemory`, at 1,300 MiB | Sizing the lines first cut their garbage from 2.1 to 0.7 times the rows' own. The peak was 569 and 523 MiB before, and 436 after. The failure was not reproduced, and the HTTP reply's copies remain |
+
+### Changed tests
+
+| Test | Finding |
+| --- | --- |
+| `TestOneWrongZoneMovesNobody` | **Weaker.** Its zone, with three of five nodes, was wrong from the start, and now only goes wrong later. A start counts clocks so that no minority sets the time, and both cannot hold. It is now a limit of `true-time` |
+| `TestAFloodOfLargeReadsTakesBoundedMemory` | New, but its bound rose from 900 to 1,200 MiB before it landed. No peak in three runs passed 569 |
+| `TestAnAcknowledgementFromJustBeforeTheRestore` | Its expectation is reversed, as five replicas now leave doubt on three answers. It fails if a leader keeps an older incarnation's acknowledgement |
+| `TestAVoteFromJustBeforeTheRestore` | As strict. It takes the first node that logs for the candidate, and an idle replica now logs its commit; the wait lets that pass. It fails if two answers of five end doubt |
+| `TestTwoOldDisks` | Stricter. Both cases fail with that bug, and if doubtful answers count as sound |
+| The excuses of time | The simulation's are narrower. So are the suite's: a lead, or a lag of over 2 s, is excused only beside slow links |
+| The other tests of `hlc` | Those of pulls went with that mechanism. The rest keep their 1 ms, and add the order |
+| The drill's `fold.go` | Weaker by design, in `long` only: an audit's row of a folded change is held to order and filter, and may be missing unnoticed. The sampled keys, and all the damage, are judged whole, and the report says so |
+| The drill's desk test and its Zipf test | Only their landed forms were read. One requires the kill, and the other holds four ranks to 4% |
+| The importer's and the command line's; fields by value; `partly_applied` | Each new expectation is the new behaviour, and as exact. The fuzzer of JSON lines lets a row span lines only if they are one value |
+| The pages of audits | Stricter: no page may pass its bytes, or leave room for the next row |
+| The provider's cached tokens | As strict. Signing in again now waits out the revocation's minute |
+| `compat`'s unstored fields | A scan's read set holds its `as_of`, which was already left out |
+| Unknown formats, the starved dial, the vouch's record, the console, the clerks and the models of scans, `late_test.go` | As strict, or new |
+
+### As a user
+
+On local clusters, with other inputs than the tests use, these gave no wrong result: keys with odd spaces, escapes and footers' names through CSV; six kinds of broken encoding; codes, amounts and footers;
+ambiguous times; respelled fields; pages of a scan beside deletions; reused keys; the warnings; floods of five kinds of large read (685 MiB at most, under a heap limit of 1 GiB); one node upgraded alone, and then all;
+a vouch for all (2.2 s); and an old machine. The console, the provider's tokens, gRPC's page size, Python's large numbers and the staff's wait beside large patches were not tried that way; only their tests were read or found.
+
+## The check of the redesign
+
+Someone who wrote none of it checked the live state, the archive, the indexes, the search, catching up, the elections, the request path and the scheduler. No round on real processes had
+ever sealed a segment, so the suite gained `--archive`: segments of 64 KiB leave after 2 s. That also builds live states, which "damaged history" can then strike. Odd seeds have small caches.
+The machine's 32 cores had a load of 30 to 190 for most of it. No run gave a wrong answer.
+
+| Commit | `recant-faults --privileged` with | Faults | Changes | Rollbacks | Result |
+| --- | --- | --- | --- | --- | --- |
+| `86d3e46` | `--seed 3100001 --faults 100 --per-round 20 --jobs 2` | 102 | 837,928 | 64 | No violation |
+| The same, and the new flag | `--archive --seed 3140001 --faults 60 --per-round 15 --jobs 1` | 56 | 152,609 | 16 | **A node exited** in seed 3140004, whose record could then not be checked |
+| `eedf228` | `--archive --restore --seed 3160003 --faults 16 --per-round 8 --jobs 1` | 17, and 2 restores | 203,398 | 24 | **`valid-requests-accepted`**, by the workload's own fault |
+| `a6f87a8` | Seed 3140004 again, after its fix. The timing differs, so this does not show the fix | 15 | 390,556 | 92 | No violation |
+| `af3d8ff` | `--parallel 2 --seed 3200001 --faults 120 --per-round 20 --jobs 2` | 121 | 1,512,149 | 236 | No violation |
+| `af3d8ff` | `--archive --parallel 2 --seed 3210003 --faults 80 --per-round 20 --jobs 1` | 82 | 770,435 | 154 | No violation, with 4,300 segments of change records evicted |
+| `af3d8ff` | The restores of seed 3160003 again, after the workload's fix | 17, and 2 restores | 343,522 | 69 | No violation |
+| `af3d8ff` | `--flood 400 --jobs 0 --per-round 6 --faults 6 --seed 3230001` | 7 | 184,493 | 11 | No violation |
+| `f4a5b31` | `--archive --seed 3290003 --faults 15 --per-round 15 --jobs 1` | 15 | 90,489 | 16 | No violation |
+| `445938d` | `--seed 3320003 --faults 15 --per-round 15 --jobs 2` | 15 | 224,871 | 36 | No violation |
+| `445938d` | `--archive --seed 3330001 --faults 15 --per-round 15 --jobs 1` | 15 | 88,125 | 19 | No violation |
+
+Three quick drills with `--resolve` had every answer right: `--faults kill-all` near `86d3e46`, where the starved cores missed five gates, and `kill` and `kill-all` at `af3d8ff`, whose gates were not read.
+
+| Commit | `run.sh` | Passed | The others |
+| --- | --- | --- | --- |
+| `86d3e46` | `3120001 3120200` | 189 | 11 ran out of real time |
+| `86d3e46` | `MOVING=1`, `3130001 3130040` | 40 | |
+| `86d3e46` | `ARCHIVE=1`, `3110001 3110100` | 77 | 23 ran out of real time. One of those, **3110069**, then failed `recovers` |
+| `af3d8ff` | `3240001 3240400` | 399 | 1 ran out of real time |
+| `af3d8ff` | `MOVING=1`, `3260001 3260060` | 55 | 4 ran out of real time. 3260021 failed after its checks had passed |
+| `af3d8ff` | `ARCHIVE=1`, `3250001 3250120` | 119 | **3250034** failed after its checks had passed |
+| `f4a5b31` | `ARCHIVE=1`, `3280001 3280060` | 60 | |
+| `445938d` | `3300001 3300100`, and `ARCHIVE=1` with `3310001 3310030` | 130 | |
+
+The script gives a seed 20 s of real time. To tell a hang from a starved core, each seed in the last column was replayed once with 150 s. All but 3110069 passed, in 1 to 15 s of CPU. Replay is not exact, so that is
+evidence and not proof. For 3260021 and 3250034 the script kept only the first line of the test's output. The former probably ran out of real time as it ended, but that was not shown.
+
+| Found | Cause | Outcome |
+| --- | --- | --- |
+| A node exited as it dropped a replica | Its first scrub, a minute after a start, can note its place in the folder while that is being deleted. The timing fits; the stray file was not seen | Fixed: `TestAScrubLeavesNothingInADroppedGroupsFolder` fails without it |
+| By reading: a folder that is not shared could still let history go | Each new leader put the "missing" bundles in its own folder, until all had read them back. A folder that was moved away was made anew, and history left for it | Fixed by the marker, and tried as a user |
+| 3110069: an audit's page took over 30 s | The simulation's cache of chunks was 64 KiB. With 32 MiB and no other change, 7,986 reads became 2,588 and the seed passed | Fixed: the cache has that floor |
+| 3250034 | In its replay the last evictions took 29.6 of their 30 s, with three round trips for each upload. It may instead have run out of real time | The marker is now looked for before and after a batch. They take 17.5 s |
+| `for_update` was refused as invalid | The workload's caller moved to an HTTP door when its node left | The workload is fixed. No check changed |
+| `doubtful-replica-votes` was **missed** | Its scenario caught it in 5 runs of 10: a winner that cannot commit shows as no leader | The scenario also requires that no term begins, and catches it in 10 of 10. At `af3d8ff` all ten bugs are caught |
+
+Reading found nothing in the search's end condition, the live state's floor, the rule that keeps a term, catching up, shared reads, the brief stream, the replies in pieces or `Edit`'s turns.
+The index's files and the summaries were not read. The suite does not call `Edit`, and only the simulation forces a search or has an archive that fails.
+
+### Changed tests
+
+| Test | Finding |
+| --- | --- |
+| `TestWaitsForACoreCutTheSpareTimeOnlyBesideTraffic` | **Weaker.** It went with its rule, which had cured a failure of `recovers` above. Both were restored in `445938d` |
+| The budget's other tests | Rewritten for one queue. Shares and reserves keep their tolerance. Those of the controller and of charging for the disk went with what they tested |
+| The model of doubt | Stricter: it has heartbeats, and must fail if a term is kept with any log |
+| `TestAStatusRequestEndsWithItsCaller` | Only its set-up changed, as an unrelated write no longer makes a trace save |
+| `keptLogBytes: 1` in scenarios | It keeps them on the copies that they test. Three seeds in five follow the log |
+| The store's model, and `FuzzRecords` | As strict: a `Writer`'s reads come from another call, and are still compared |
+| The live state's upkeep; the archive's model and its lost bundle; the trace's model; the column's tests | As strict. They wait for a longer default, take more steps, give up retrying sooner, or add cases |
+
+### The archive as a user
+
+Three nodes with 16 KiB segments each had their own mount at the archive's path. Nothing left while those differed, through four restarts, and the status said why. Once it was shared, 41 segments left each node.
+With the mount gone everywhere, nothing was written under it, and writes and reads went on, also after a disk was emptied and another node stopped. With a byte altered in every bundle, old history failed with `unavailable`
+and the status named them. After each repair the audit had its 6,000 changes unaltered, or a rollback of them completed. S3 was not tried.
+
+## The check of splits, healing and witnesses
+
+Someone who wrote none of it checked splits, healing, the groups' traces, witnesses, the scheduler, the callers' servers and edits in place. Clusters ran on virtual machines with 8 cores, up to three to a machine.
+No run of these builds gave a wrong answer. [promises.md](../docs/promises.md#measured) and [testing.md](../docs/testing.md#results) have the repeat after the last fix. These came before it:
+
+| Commit | `recant-faults` with | Faults | Changes | Failed |
+| --- | --- | --- | --- | --- |
+| `11fec44` | `--privileged`, from seed 1100001 | 223 | 2,614,025 | **1100001, 1100002, 1100004** |
+| `11fec44` | `--split-into 16` from 1100101, `--archive` from 1100201, and `--restore --split-into 8` from 1100401 | 125 | 2,324,748 | None that started |
+| `11fec44` | `--flood 400`, from 1100501 | 16 | 554,522 | **1100503**, and 1100501 for a port |
+| `600d714` | `--split-into 16` from 1110101, and `--archive` from 1110201 | 223 | 3,850,348 | None |
+| `600d714` | `--flood 400`, from 1110503 | 18 | 1,722,317 | **1110503** |
+| `3b39c44` | `--privileged`, from 1120001 | 230 | 2,627,813 | None |
+| `e9fe345` | Seeds 1100001 and 1110503 again. The timing differs, so this shows neither fix | 31 | 609,569 | **1110503**, in another way |
+
+The first runs used ports that those machines also give to outgoing connections. So 12 rounds did not start, and one round and one drill could not restart a node.
+Of 1,725 seeds of the simulation, 36 ran out of their 20 s, all with moves or splits. Each passed when it was replayed once with 120 s. Replay is not exact.
+
+| Seed | Found | Cause | Outcome |
+| --- | --- | --- | --- |
+| 1100001 | `bad-clock-serves`: callers got `unavailable: EOF` | An earlier fault had cut a table short under a running node. Pebble passed on a bare `EOF`, which did not count as damage | Fixed: `TestATableThatIsCutShortWhileOpenIsDamage` |
+| 1110503 | `overload-spares-edits`, during a power cut | Batches took all the Go client's places for calls with no leader | Fixed: `TestBatchesThatWaitForALeaderLeaveRoomForSingleCalls` |
+| 1100002 | `invisible-clean-stop` | One node met a sector that had been spoiled a minute before, and restarted to rebuild, during another's stop | Two faults at once. The suite is unchanged |
+| 1100004, 1140004 | `recovers` | A zone with three of five nodes was lost, and the other two restarted | A stated limit, which the suite's draws pass. It is unchanged |
+| 1100503, and 1110503 again | `calm-without-faults`, on five nodes under a flood. The first had elections and unknown outcomes; in the second two groups changed term, with no error | Not shown. Another cluster shared the machine during the first, and as the second began | **Open.** Eleven other such rounds passed it, and so did eight on the nodes of `54f3ef5` |
+
+Those eight failed `reads-agree`, with today's client, which reads each record at its own moment from nodes that do not know its second round. That build was never released.
+
+### Changed tests
+
+| Test | Finding |
+| --- | --- |
+| `TestSearchSendsNoUnrelatedChange` | **Weaker**, for cost only. One neighbour of each hop shares its version where fifty did, and the bound is twice the hops |
+| `TestPeoplesPagesKeepUpWhenTheyNeedTheDisk`, `TestMoreSlicesRunWhileTheyWaitForTheDisk`, and those of resting | Gone with their mechanisms. Others show that a waiting turn frees its core, but none holds cold pages to a rate |
+| `TestAPageIsClassedByWhatItsListingHasCost` | It allows one batch's length more, as batches now take time in it |
+| Those of the store, rollbacks and traces under `-short` | Smaller, so **the race detector sees less**: two of four kinds of crash, and a tenth to a quarter of most sizes and seeds. The plain run has them whole |
+| The drill's aim | As strict. A kill still counts only if reverts follow it, and seven tries still fail the drill. From the second try, the victim is slowed before it |
+| `.ci/run` | The same packages and flags, side by side, and a build for each platform |
+| The suite's `lacking` | As strict with no split. An heir that appears during the wait need only lead or follow |
+| The store's model | A read by version may give an heir its sibling's change, which is the stated rule. Other groups are held to the old one |
+| `TestAStreamsDroppedRepliesKeepNoMemory` | As strict: both bounds stay, and hanging up must free the memory |
+| The edits' precedence; the agenda; the alerts; the trace's models; both moved planted bugs | As strict. The first is on real nodes, for 5 s in place of 60, with a limit of 3 s in place of 4 |
+
+### As a user
+
+On three and five nodes, a minority was frozen 66 times, for up to 1.8 s, while 12 writers patched 4 KB records and 250 Go and HTTP clients read them. Of 658,278 reads, none was stale or torn.
+
+Each of 61 odd or malformed HTTP requests got the same reply on a connection that the quick path had taken as on one that it had not, and 1,500 pipelined ones came back in order. Endless and dripped headers were cut off.
+A small body has 10 s on the quick path, and the manual said a minute; it now says both.
+The gRPC server answered or refused oversized headers, bad messages, tiny windows, 1,025 calls and 20,000 cancellations, and served others beside a client that left 900 MB unread.
+Headers of 40 KB end the connection, not only the call. A silent connection was still open after 70 s; by the code it is closed at 75.
+
+Reading found nothing in the witnesses, the seal, edits in place or the store's side of healing. The trace's rounds, the archive's changes and the scheduler's queue were not read, and the JSON scanner was only fuzzed.

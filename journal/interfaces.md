@@ -114,3 +114,42 @@ Most of the heap that remains is garbage, as the collector lets it grow to four 
 
 Audits named a field `/a/b`, their CSV `a/b`, and conflicts `a.b`, so a name from a summary did not work as a filter. JSON Pointers everywhere would have suited programs, but people type
 and read these names far more often, and the console already turned pointers into dots. Dots won, with the console's rule of quoting a name that holds one.
+
+## Busy records through plain `Edit`
+
+At 200 edits a second on one key, beside 40,000 batched changes, `Edit` managed 130, with a p99 of 7 s. `Update` had 21 ms, but people had to know to call it.
+
+| Option | Result |
+| --- | --- |
+| Turns as a lock, with committed reads | Not built. Each edit would hold the key for a read and a commit, about 5 ms on a busy node, which is the rate that must be beaten |
+| Every edit reads in turn | Not built. Edits that only read a rate table would queue for it, and every function would see uncommitted values |
+| **Read in turn once a race for that key has been lost** | Chosen. The key stays busy while its turns end in saves, and stops being so when one does not |
+
+An editor can do more than `Update`'s function: save another record, scan, or return. Each of those first has the leader confirm the offered record. A version that was never committed can be given out
+again, so it must never reach another change's reads.
+
+`BenchmarkBusyRecord`, 2,000 edits from four clients, with three nodes in the same process, alternately, on a machine at a load of 70:
+
+| | Edits a second | p99, ms |
+| --- | --- | --- |
+| Racing | 149; 96; 135 | 8,912; 17,231; 11,798 |
+| In turn | 200; 200; 200 | 16; 89; 28 |
+| In turn, 1,000 offered (one run) | 998 | 114 |
+
+### One mechanism for slow edits
+
+Beside turns, the Go client had a queue in which an edit that had lost for a second went first. It ordered only one client's edits, and a turn of 20 ms did nothing for a slower function.
+The queue is gone (its last commit is dfa0ee3's parent). An edit now asks for a turn twice as long as the run that lost.
+
+That alone leaves a quick editor that never loses, and so never queues. These were reasoned, and only the last was built:
+
+| Option | Why not |
+| --- | --- |
+| Refuse a save that has no turn while another holds it | `version_mismatch` promises that no attempt will be applied, and a delayed one could be |
+| Mark a plain read of such a key, so that the edit queues | Edits that only read a rate table would wait behind its slow editor |
+| **Tell the writer that it was out of turn** | Chosen. The slow edit loses once more for each such client |
+
+In the simulation, edits that think for 100 to 500 ms beside quicker ones all end within 3 s, in one client or apart. A crowd of clients that each edit once can still starve one.
+
+Python takes **plain turns**, which wait for the last save's commit. That is the lock that was rejected above, and allows one edit a commit. But the function sees
+only saved values, so the Python client needs none of the proofs, and its contract is unchanged. Its rate was not measured.

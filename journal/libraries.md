@@ -10,7 +10,7 @@ Each row was read in the library's source, at the version in `go.mod`. [bugs.md]
 | That retry waits | False. On a closing connection it loops until another goroutine updates the picker, so it needs preemption |
 | The codec's buffers are gRPC's once returned | True. A send and its replay each hold a reference, and decoding copies |
 | The library could replace our pool | No. It has pools by powers of two, but the one that does not clear its buffers is internal |
-| `Stop` ends a `GracefulStop` at once | Only after connections that have yet to greet time out, by default in 120 s. Now 2 s for peers; 10 s for callers |
+| `Stop` ends a `GracefulStop` at once | Only after connections that have yet to greet time out, by default in 120 s. Now 2 s for peers. Callers have [a server of ours](transports.md) |
 | A server notices a silent caller | By default after two hours. Peers now ping after 30 s |
 | Our ping shows whether a peer is alive | Not while a large reply is queued ahead of it |
 

@@ -236,7 +236,7 @@ loop turn, sync, lock and commit. It also took a profile of the restarted node e
 | The 3 s after it took its groups back | More system time than user time, and write locks held for up to 70 ms | First touches of the value cache, a fifth of the profile. Only a node that had fetched a copy prepared it, and that for 3 s at a quarter of the pace | It touches the value and block caches before it asks |
 | The end of a copy | Turns of up to 40 ms on a node that already led | A voter that was fetching a copy did not count as replaying. Two seconds away is often enough to need one, as an undo fills the 128 MiB of retained log | It counts |
 
-[The manual](../docs/performance.md#a-nodes-return) has the final comparison. The cures were not measured one by one, except for the loop's turns.
+[failover.md](failover.md#the-second-round) has the final comparison. The cures were not measured one by one, except for the loop's turns.
 
 | Guess or option | Result |
 | --- | --- |

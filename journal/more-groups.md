@@ -1,5 +1,7 @@
 # More groups, with all history
 
+Groups now also [split while they serve](splitting.md). This page is about the restore, which came first.
+
 ## Problem
 
 A cluster has two groups for each founding node, and neither a running cluster nor a restore could change that. Three nodes could grow to 6 leaders and 18 disks.

@@ -27,6 +27,8 @@ the log falls short of the mark, and the same rule repairs it.
 
 ## The commit index is not stored
 
+It now is, with a lag: see [incarnations.md](incarnations.md). The first reasoning was this.
+
 It would need a write of its own or lag anyway. A restarted replica begins at its store's checkpoint and
 learns the rest from the leader. The cost is that a node restarted while cut off answers for a somewhat
 older past than before. Changes of members needed one exception, which [membership.md](membership.md) gives.

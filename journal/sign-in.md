@@ -24,7 +24,7 @@ A node that was cut off at first went on answering audits for a revoked token, f
 I first let `--rescue` lift the rule, for reading a cluster's last node. On real processes that was useless: a node restarted alone never learns the time.
 
 Between healthy nodes, the tests saw a change arrive in 0.54 to 0.99 s. A known token still costs one map look-up, 0.11 µs
-(`go test ./internal/auth -bench .`): its claims remember the last policy version that accepted them.
+(`go test ./internal/access/auth -bench .`): its claims remember the last policy version that accepted them.
 
 ## Signing keys
 
@@ -44,7 +44,7 @@ test, 2,882 writes crossed the nine restarts and none failed.
 My first rule gave each caller an equal share once the node was half full. Its test failed: thirty runaways that arrive in turn get a harmonic
 series of shares, which filled the node and left staff nothing. The rule now has a flat small share, and refuses large holders first.
 
-A ticket costs 83 ns and no allocation (`go test ./internal/admit -bench .`). A stream's single get took 23 to 27 µs before and 23 to 25 µs after.
+A ticket costs 83 ns and no allocation (`go test ./internal/sched/admit -bench .`). A stream's single get took 23 to 27 µs before and 23 to 25 µs after.
 
 With one node on three cores, a runaway kept 200 batches of 500 writes in flight, beside a job with one. Two runs of 6 s each:
 

@@ -1,5 +1,7 @@
 # Tracing what was built on a bad value
 
+This page is about the sweep. [A search](search-for-taint.md) took its place where damage is sparse, and then [the groups took over](groups-trace.md). It is now the tests' oracle.
+
 ## The problem
 
 The conflict list must be exact, transitive across shards, pageable at a fixed moment, and must take

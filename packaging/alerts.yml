@@ -12,6 +12,14 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} knows no leader for {{ $value }} shards. Run recant cluster status."}
+      - alert: RecantVouchNeeded
+        expr: recant_replicas_awaiting_vouch > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
+      - alert: RecantHistoryContradicted
+        expr: recant_replicas_contradicted > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds committed writes that the other replicas lack. Keep its folder, and run recant cluster status."}
       - alert: RecantHistoryDiffers
         expr: increase(recant_chain_comparisons_total{result=~"diverged|disputed"}[1h]) > 0
         labels: {severity: page}
@@ -31,6 +39,15 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has under 5 GiB free, and refuses writes at 1 GiB."}
+      - alert: RecantArchiveLostHistory
+        expr: recant_archive_bundles_bad > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found {{ $value }} bundles of the archive missing or altered. Run recant cluster status."}
+      - alert: RecantArchiveFailing
+        expr: recant_archive_failing > 0 or rate(recant_archive_read_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use the archive. Run recant cluster status."}
       - alert: RecantWritesFailing
         expr: |
           sum by (instance) (rate(recant_items_total{call="write", code=~"unavailable|outcome_unknown"}[5m]))
@@ -52,6 +69,16 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.instance }} is over 250 ms from the others'."}
+      - alert: RecantTimeInDoubt
+        expr: recant_clock_doubt_seconds > 0.01
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The time on {{ $labels.instance }} is in doubt by over 10 ms, so a write with no causal token may sort before an earlier one."}
+      - alert: RecantWaitingForTime
+        expr: recant_clock_known == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} serves nothing until enough clocks agree. Its /readyz says why."}
       - alert: RecantRevocationsStale
         expr: recant_signin_age_seconds > 60
         labels: {severity: ticket}
@@ -61,3 +88,52 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is holding back a caller who is past its share."}
+      - alert: RecantReplicasMissing
+        expr: recant_shards_under_replicated > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards that {{ $labels.instance }} leads lack a replica. One more loss may stop them."}
+      - alert: RecantHealingStuck
+        expr: recant_shards_healing > 0 and delta(recant_history_missing_bytes[15m]) >= 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lacks history of {{ $value }} shards, and is fetching none."}
+      - alert: RecantReplicasDoubtful
+        expr: recant_replicas_doubtful > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} are in doubt, and do not vote. Run recant cluster status."}
+      - alert: RecantFollowerLagging
+        expr: max by (job, follower) (recant_follower_lag_seconds) > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.follower }} is over 30 s behind its leaders."}
+      - alert: RecantApplyLagging
+        expr: recant_apply_lag_seconds > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} applies writes over 30 s after they commit, so it would be slow to take over."}
+      - alert: RecantLogSyncsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(recant_log_sync_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The slowest 1% of log syncs on {{ $labels.instance }} take over 50 ms. Check its disk."}
+      - alert: RecantRollbackStuck
+        expr: max by (job, rollback) (recant_rollback_stalled_seconds) > 600
+        labels: {severity: page}
+        annotations: {summary: "Rollback {{ $labels.rollback }} has made no progress for 10 minutes."}
+      - alert: RecantConflictsOpen
+        expr: max by (job, rollback) (max_over_time(recant_conflicts_open[10m])) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "Rollback {{ $labels.rollback }} has had open conflicts for a day, and has {{ $value }} now."}
+      - alert: RecantBackupOld
+        expr: time() - max by (job) (recant_last_backup_timestamp_seconds) > 26 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No backup has finished for 26 hours."}
+      - alert: RecantArchiveBehind
+        expr: recant_archive_overdue_seconds > 3600 and delta(recant_archive_overdue_seconds[30m]) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "History on {{ $labels.instance }} is over an hour late for the archive, and falling further behind."}

@@ -106,6 +106,23 @@ tests:
             exp_annotations: {summary: "The clock of n1 is over 250 ms from the others'."}
   - interval: 1m
     input_series:
+      - {series: 'recant_clock_doubt_seconds{instance="n1"}', values: '0.011x5'}
+      - {series: 'recant_clock_doubt_seconds{instance="n2"}', values: '0.009x5'}
+      - {series: 'recant_clock_known{instance="n1"}', values: '1x5'}
+      - {series: 'recant_clock_known{instance="n3"}', values: '0x5'}
+    alert_rule_test:
+      - alertname: RecantTimeInDoubt
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "The time on n1 is in doubt by over 10 ms, so a write with no causal token may sort before an earlier one."}
+      - alertname: RecantWaitingForTime
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: n3, severity: page}
+            exp_annotations: {summary: "n3 serves nothing until enough clocks agree. Its /readyz says why."}
+  - interval: 1m
+    input_series:
       - {series: 'recant_signin_age_seconds{instance="n1"}', values: '0+60x5'}
       - {series: 'recant_signin_age_seconds{instance="n2"}', values: '1x5'}
     alert_rule_test:
@@ -124,3 +141,149 @@ tests:
         exp_alerts:
           - exp_labels: {instance: n1, severity: ticket}
             exp_annotations: {summary: "n1 is holding back a caller who is past its share."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_replicas_awaiting_vouch{instance="n1"}', values: '0 7'}
+      - {series: 'recant_replicas_awaiting_vouch{instance="n2"}', values: '7 0'}
+    alert_rule_test:
+      - alertname: RecantVouchNeeded
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "n1 has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_replicas_contradicted{instance="n1"}', values: '0 1'}
+      - {series: 'recant_replicas_contradicted{instance="n2"}', values: '0 0'}
+    alert_rule_test:
+      - alertname: RecantHistoryContradicted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "n1 holds committed writes that the other replicas lack. Keep its folder, and run recant cluster status."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_archive_bundles_bad{instance="n1"}', values: '0x9 2x20'}
+      - {series: 'recant_archive_bundles_bad{instance="n2"}', values: '0x30'}
+      - {series: 'recant_archive_failing{instance="n1"}', values: '1x30'}
+      - {series: 'recant_archive_failing{instance="n2"}', values: '0x14 1x15'}
+    alert_rule_test:
+      - alertname: RecantArchiveLostHistory
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "n1 has found 2 bundles of the archive missing or altered. Run recant cluster status."}
+      - alertname: RecantArchiveFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 cannot use the archive. Run recant cluster status."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_shards_under_replicated{instance="n1"}', values: '86x20'}
+      - {series: 'recant_shards_under_replicated{instance="n2"}', values: '86x6 0x14'}
+    alert_rule_test:
+      - alertname: RecantReplicasMissing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "86 shards that n1 leads lack a replica. One more loss may stop them."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_shards_healing{instance="n1"}', values: '86x40'}
+      - {series: 'recant_history_missing_bytes{instance="n1"}', values: '1e9x40'}
+      - {series: 'recant_shards_healing{instance="n2"}', values: '86x40'}
+      - {series: 'recant_history_missing_bytes{instance="n2"}', values: '1e9-1e6x40'}
+    alert_rule_test:
+      - alertname: RecantHealingStuck
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 lacks history of 86 shards, and is fetching none."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_replicas_doubtful{instance="n1"}', values: '6x10'}
+      - {series: 'recant_replicas_doubtful{instance="n2"}', values: '0x9 6'}
+    alert_rule_test:
+      - alertname: RecantReplicasDoubtful
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "6 replicas on n1 are in doubt, and do not vote. Run recant cluster status."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_follower_lag_seconds{instance="n2", follower="n1"}', values: '0+60x10'}
+      - {series: 'recant_follower_lag_seconds{instance="n3", follower="n1"}', values: '0+60x10'}
+      - {series: 'recant_follower_lag_seconds{instance="n3", follower="n2"}', values: '0.5x9 40'}
+    alert_rule_test:
+      - alertname: RecantFollowerLagging
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {follower: n1, severity: ticket}
+            exp_annotations: {summary: "n1 is over 30 s behind its leaders."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_apply_lag_seconds{instance="n1"}', values: '45x10'}
+      - {series: 'recant_apply_lag_seconds{instance="n2"}', values: '0.5x10'}
+    alert_rule_test:
+      - alertname: RecantApplyLagging
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 applies writes over 30 s after they commit, so it would be slow to take over."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_log_sync_seconds_bucket{instance="n1", le="0.05"}', values: '0+900x20'}
+      - {series: 'recant_log_sync_seconds_bucket{instance="n1", le="0.25"}', values: '0+1000x20'}
+      - {series: 'recant_log_sync_seconds_bucket{instance="n1", le="+Inf"}', values: '0+1000x20'}
+      - {series: 'recant_log_sync_seconds_bucket{instance="n2", le="0.05"}', values: '0+999x20'}
+      - {series: 'recant_log_sync_seconds_bucket{instance="n2", le="0.25"}', values: '0+1000x20'}
+      - {series: 'recant_log_sync_seconds_bucket{instance="n2", le="+Inf"}', values: '0+1000x20'}
+    alert_rule_test:
+      - alertname: RecantLogSyncsSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "The slowest 1% of log syncs on n1 take over 50 ms. Check its disk."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_rollback_stalled_seconds{instance="n1", rollback="r1"}', values: '0+60x20'}
+      - {series: 'recant_rollback_stalled_seconds{instance="n1", rollback="r2"}', values: '15x20'}
+    alert_rule_test:
+      - alertname: RecantRollbackStuck
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {rollback: r1, severity: page}
+            exp_annotations: {summary: "Rollback r1 has made no progress for 10 minutes."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_conflicts_open{instance="n1", rollback="r1"}', values: '40x600 stale'}
+      - {series: 'recant_conflicts_open{instance="n2", rollback="r1"}', values: '_x604 40x900'}
+      - {series: 'recant_conflicts_open{instance="n1", rollback="r2"}', values: '40x600 stale'}
+    alert_rule_test:
+      - alertname: RecantConflictsOpen
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {rollback: r1, severity: ticket}
+            exp_annotations: {summary: "Rollback r1 has had open conflicts for a day, and has 40 now."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_last_backup_timestamp_seconds{job="old", instance="n1"}', values: '60x1700'}
+      - {series: 'recant_last_backup_timestamp_seconds{job="new", instance="n2"}', values: '0+60x1700'}
+      - {series: 'recant_last_backup_timestamp_seconds{job="new", instance="n3"}', values: '0x1700'}
+    alert_rule_test:
+      - alertname: RecantBackupOld
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {job: old, severity: ticket}
+            exp_annotations: {summary: "No backup has finished for 26 hours."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_archive_overdue_seconds{instance="n1"}', values: '0+60x120'}
+      - {series: 'recant_archive_overdue_seconds{instance="n2"}', values: '1e6-600x120'}
+    alert_rule_test:
+      - alertname: RecantArchiveBehind
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "History on n1 is over an hour late for the archive, and falling further behind."}

@@ -10,6 +10,7 @@ import http.client
 import ipaddress
 import json
 import random
+import re
 import selectors
 import ssl
 import threading
@@ -17,11 +18,11 @@ import time
 import urllib.parse
 import uuid
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
-from decimal import Decimal
+from dataclasses import dataclass, field
+from decimal import Context, Decimal, InvalidOperation
 from typing import Any, TypeVar
 
-__all__ = ["Client", "Editor", "Error", "Record"]
+__all__ = ["Client", "Editor", "Error", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot"]
 
 T = TypeVar("T")
 
@@ -32,6 +33,11 @@ _LONGEST_RETRY_S = 300
 _CONNECT_TIMEOUT_S = 2
 _PAGE_ROWS = 1000
 _FEED_WAIT_MS = 2000
+_NAMED_SAVES = 10
+# How long after a lost race, or a save in turn, edits take turns at a key; and the shortest turn that they ask for.
+_BUSY_S, _LEAST_TURN_S = 2, 0.05
+# The caller's own context may turn a number that does not fit into NaN.
+_EXACT = Context(traps=[InvalidOperation])
 
 
 class Error(Exception):
@@ -42,11 +48,17 @@ class Error(Exception):
         self.code, self.message, self.retry_after_s = code, message, retry_after_s
         #: The deletion's version, when a record is not found because it was deleted.
         self.version = version
+        #: As in Record, for a deleted one.
+        self.open_conflicts: tuple[str, ...] = ()
+        #: As in Record, when a record is not found.
+        self.read_set: str | None = None
 
     @classmethod
     def _of(cls, reply: dict) -> Error:
         error = reply["error"]
-        return cls(error["code"], error["message"], reply.get("version"), error.get("retry_after_ms", 0) / 1000)
+        made = cls(error["code"], error["message"], reply.get("version"), error.get("retry_after_ms", 0) / 1000)
+        made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
+        return made
 
     def _after_doubt(self) -> Error:
         """Return what this refusal means when an earlier attempt may have been applied."""
@@ -54,6 +66,47 @@ class Error(Exception):
         if self.code in ("version_mismatch", "outcome_unknown"):
             return self
         return Error("outcome_unknown", f"an attempt may have been applied, and a later one failed with {self}")
+
+
+class PartlyApplied(Error):
+    """An edit failed after one of its saves was applied. Running the whole edit again would repeat those.
+
+    saves has their (key, version), in order, and unknown the keys of saves that may have been applied too.
+    The function's own exception is the __cause__.
+    """
+
+    def __init__(self, saves: list[tuple[str, str]], unknown: list[str], cause: str):
+        names = [f"{key!r} at {version}" for key, version in saves[:_NAMED_SAVES]]
+        if len(saves) > _NAMED_SAVES:
+            names.append(f"and {len(saves) - _NAMED_SAVES} more")
+        super().__init__("partly_applied", f"the edit saved {', '.join(names)}, and then failed: {cause}; "
+                                           "do only the rest, as the whole edit would repeat those saves")
+        self.saves, self.unknown = saves, unknown
+
+
+@dataclass(frozen=True)
+class RawNumber:
+    """A stored number whose exponent is too large for a Decimal. Saving it writes the same text."""
+
+    text: str
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?", self.text):
+            raise ValueError(f"{self.text!r} is not a JSON number")
+
+
+def _decimal(text: str) -> Decimal | RawNumber:
+    try:
+        return Decimal(text, _EXACT)
+    except InvalidOperation:
+        return RawNumber(text)
+
+
+def _integer(text: str) -> int | Decimal | RawNumber:
+    try:
+        return int(text)
+    except ValueError:  # Python limits the digits, as converting them takes quadratic time
+        return _decimal(text)
 
 
 @dataclass(frozen=True)
@@ -66,16 +119,58 @@ class Record:
     value: Any
     #: False for an absent key. A value of None alone is JSON's null.
     exists: bool
+    #: The rollbacks in which the key has an open conflict, so that its value may be built on a bad one.
+    #: Only a get of the present fills it in.
+    open_conflicts: tuple[str, ...] = ()
+    #: Stands for this read in the read_sets of a later write. Only a get fills it in.
+    read_set: str | None = field(default=None, compare=False, repr=False)
 
     @classmethod
     def _of(cls, row: dict) -> Record:
-        return cls(row["key"], row.get("version"), row.get("actor"), row.get("value"), "value" in row)
+        return cls(row["key"], row.get("version"), row.get("actor"), row.get("value"), "value" in row,
+                   tuple(row.get("open_conflicts", ())), row.get("read_set"))
+
+
+class Snapshot(list):
+    """A list of Records as they stood at one moment: those that were asked for, or a page of a scan."""
+
+    def __init__(self, reply: dict):
+        super().__init__(map(Record._of, reply["records"]))
+        self.as_of: str = reply["as_of"]
+        #: Continues a scan. It is None on the last page.
+        self.cursor: str | None = reply.get("cursor")
+        #: Stands for all of it in the read_sets of a later write: for a page, its range of keys, deletions included.
+        self.read_set: str | None = reply.get("read_set")
+
+
+class Scan(Iterator):
+    """The Records of a scan. Its read_sets stand for the pages that it has fetched so far."""
+
+    def __init__(self, pages: Iterator[Snapshot]):
+        self.read_sets: list[str] = []
+        self._records = self._flatten(pages)
+
+    def _flatten(self, pages: Iterator[Snapshot]) -> Iterator[Record]:
+        for page in pages:
+            self.read_sets.append(page.read_set)
+            yield from page
+
+    def __next__(self) -> Record:
+        return next(self._records)
+
+    def close(self) -> None:
+        """End the scan, as for a generator."""
+        self._records.close()
 
 
 def _encode(value: Any) -> str:
     """Do as json.dumps does, which has no way to write a Decimal as a number."""
     if isinstance(value, Decimal) and value.is_finite():
         return str(value)
+    if isinstance(value, RawNumber):
+        return value.text
+    if isinstance(value, int) and not isinstance(value, bool):
+        return str(Decimal(value))  # str alone limits the digits
     if isinstance(value, dict):
         return "{" + ",".join(f"{_encode(_name(name))}:{_encode(item)}" for name, item in value.items()) + "}"
     if isinstance(value, (list, tuple)):
@@ -148,6 +243,7 @@ class Client:
         self._retry_for, self._timeout = retry_for, timeout
         self._lock = threading.Lock()
         self._after = ""
+        self._busy: dict[str, float] = {}  # until when
         self._node = random.randrange(len(self._urls))
         self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
 
@@ -178,10 +274,9 @@ class Client:
         """Return a record, or raise an Error with the code "not_found"."""
         return Record._of(self.call("GET", _record_path(key), query={"as_of": as_of}))
 
-    def read(self, keys: Iterable[str], *, as_of: str | None = None) -> list[Record]:
+    def read(self, keys: Iterable[str], *, as_of: str | None = None) -> Snapshot:
         """Return records from one snapshot, in order, absent ones included."""
-        reply = self.call("POST", "/v1/read", {"keys": list(keys), "as_of": as_of}, changes=False)
-        return [Record._of(row) for row in reply["records"]]
+        return Snapshot(self.call("POST", "/v1/read", {"keys": list(keys), "as_of": as_of}, changes=False))
 
     def put(self, key: str, value: Any, **options: Any) -> str:
         """Create a record or, with if_version or overwrite, replace it. Return its version."""
@@ -219,15 +314,22 @@ class Client:
             if not pauses or not retry.wait(max(pauses)):
                 return [r._after_doubt() if i in doubted and isinstance(r, Error) else r for i, r in enumerate(results)]
 
-    def scan(self, prefix: str = "", *, as_of: str | None = None) -> Iterator[Record]:
-        """Yield the records under a prefix, in key order, from one snapshot."""
-        query = {"prefix": prefix, "as_of": as_of, "limit": _PAGE_ROWS}
+    def scan(self, prefix: str = "", *, as_of: str | None = None) -> Scan:
+        """Iterate over the records under a prefix, in key order, from one snapshot."""
+        return Scan(self._pages(prefix, as_of))
+
+    def scan_page(self, prefix: str = "", *, as_of: str | None = None, limit: int | None = None,
+                  cursor: str | None = None) -> Snapshot:
+        """Return one page of a scan."""
+        return Snapshot(self.call("GET", "/v1/records", query={"prefix": prefix, "as_of": as_of, "limit": limit, "cursor": cursor}))
+
+    def _pages(self, prefix: str, as_of: str | None) -> Iterator[Snapshot]:
+        cursor = None
         while True:
-            page = self.call("GET", "/v1/records", query=query)
-            yield from map(Record._of, page["records"])
-            if "cursor" not in page:
+            page = self.scan_page(prefix, as_of=as_of, limit=_PAGE_ROWS, cursor=cursor)
+            yield page
+            if (cursor := page.cursor) is None:
                 return
-            query["cursor"] = page["cursor"]
 
     def audit(self, **filters: Any) -> Iterator[dict]:
         """Yield the changes that match the fields of POST /v1/audit, causes before effects. Write from as from_."""
@@ -251,17 +353,42 @@ class Client:
     def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None) -> T:
         """Call function with an Editor, and return what it does.
 
-        If a save finds that its record has changed, function is called again from the start. Saves
-        are not atomic together, so once one has been applied, the error is raised instead.
+        If a save finds that its record has changed, function is called again from the start, and edits take
+        turns at that record for a while. Saves are not atomic together, so once one has been applied, any
+        exception becomes a PartlyApplied.
         """
-        retry = _Retry(self._retry_for)
+        retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         while True:
-            editor = Editor(self, run, reason)
+            editor = Editor(self, run, reason, turn_s)
             try:
                 return function(editor)
-            except Error as error:
-                if error.code not in _RACED or not editor._outrun or editor._saved or not retry.wait():
+            except Exception as error:
+                turn_s = max(turn_s, 2 * (time.monotonic() - editor._began))
+                code = error.code if isinstance(error, Error) else None
+                outrun = code in _RACED and editor._outrun is not None
+                if editor._applied:
+                    # A lost race's own message advises reading again, which must not be taken for the whole edit.
+                    cause = f"{editor._outrun!r} changed before it could be saved" if outrun else repr(error)
+                    raise PartlyApplied(editor._applied, editor._unknown, cause) from error
+                if editor._unknown and code != "outcome_unknown":
+                    raise Error("outcome_unknown", f"the save of {editor._unknown[0]!r} may have been applied, "
+                                                   f"and the edit then failed: {error!r}") from error
+                if not outrun or not retry.wait():
                     raise
+                self._note_busy(editor._outrun)
+
+    def _note_busy(self, key: str) -> None:
+        now = time.monotonic()
+        with self._lock:
+            self._busy = {other: until for other, until in self._busy.items() if until > now} | {key: now + _BUSY_S}
+
+    def _get_in_turn(self, key: str, turn_s: float) -> Record:
+        try:
+            return Record._of(self.call("GET", _record_path(key), query={"turn_ms": int(1000 * turn_s)}))
+        except Error as error:
+            if error.code != "invalid":  # as from a node of release 0.1.0
+                raise
+        return self.get(key)
 
     def call(self, method: str, path: str, body: dict | None = None, *, query: dict | None = None,
              idempotency_key: str | None = None, changes: bool | None = None) -> dict:
@@ -305,7 +432,7 @@ class Client:
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
-            reply = json.loads(response.read(), parse_float=Decimal)
+            reply = json.loads(response.read(), parse_float=_decimal, parse_int=_integer)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             connection.close()
             self.close()  # the idle ones have most likely gone the same way
@@ -349,31 +476,71 @@ def _readable(connection: http.client.HTTPConnection) -> bool:
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None):
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float):
         self._client, self._labels = client, {"run": run, "reason": reason}
+        # A run takes one turn at most, so that no two wait for each other. _began is when it started, or got that.
+        self._turn_s, self._turn_at, self._began = turn_s, None, time.monotonic()
         self._reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
-        # What a save of each key must find: its first read, or this edit's last save.
+        self._scans: list[dict] = []
+        self._read_sets: list[str] = []
+        self._moments: set[str] = set()  # of the snapshots that this run took of the present
+        # What a save of each key must find: its first read of the present, or this edit's last save.
+        # A read of the past is no base, as a save on it could fail however often the edit ran.
         self._base: dict[str, str | None] = {}
-        self._outrun = False  # someone else changed a key between its read and its save
-        self._saved = False  # a save was applied, or may have been
+        self._outrun: str | None = None  # a key that someone else changed between its read and its save
+        self._applied: list[tuple[str, str]] = []
+        self._unknown: list[str] = []  # the keys of saves that may have been applied
 
-    def get(self, key: str) -> Record:
-        """Do as Client.get does. Finding a record deleted counts as reading the deletion."""
+    def get(self, key: str, *, as_of: str | None = None) -> Record:
+        """Do as Client.get does. Finding a record deleted counts as reading the deletion.
+
+        Any read with as_of is declared too, but to replace a record the edit must also read its present version.
+        """
+        present = not as_of or as_of in self._moments
         try:
-            record = self._client.get(key)
+            record = self._client.get(key, as_of=as_of) if as_of or not self._needs_turn(key) else self._take_turn(key)
         except Error as error:
             if error.code == "not_found":
-                self._note(key, error.version)
+                self._note(key, error.version, present)
             raise
-        self._note(key, record.version)
+        self._note(key, record.version, present)
         return record
 
-    def read(self, keys: Iterable[str]) -> list[Record]:
+    def read(self, keys: Iterable[str], *, as_of: str | None = None) -> Snapshot:
         """Do as Client.read does."""
-        records = self._client.read(keys)
-        for record in records:
-            self._note(record.key, record.version)
-        return records
+        snapshot = self._client.read(keys, as_of=as_of)
+        if not as_of:
+            self._moments.add(snapshot.as_of)
+        for record in snapshot:
+            self._note(record.key, record.version, snapshot.as_of in self._moments)
+        return snapshot
+
+    def scan(self, prefix: str = "", *, as_of: str | None = None) -> Iterator[Record]:
+        """Do as Client.scan does. However long the scan is, it counts as one read.
+
+        That read is of every key up to the last one yielded, deletions included, and of the whole prefix once it has ended.
+        """
+        scan: dict = {}
+
+        def reach(page: Snapshot, through: str | None) -> None:
+            if not scan:
+                self._scans.append(scan)
+            scan.update(prefix=prefix, through=through, as_of=page.as_of)
+
+        for page in self._client._pages(prefix, as_of):
+            if not as_of:
+                self._moments.add(page.as_of)
+            for record in page:
+                reach(page, record.key)
+                if page.as_of in self._moments:
+                    self._base.setdefault(record.key, record.version)
+                yield record
+            if page.cursor is None:
+                reach(page, None)
+
+    def declare(self, *read_sets: str) -> None:
+        """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
+        self._read_sets.extend(read_sets)
 
     def put(self, key: str, value: Any) -> str:
         """Replace a record that the edit has read, or create one."""
@@ -387,23 +554,47 @@ class Editor:
         """Delete a record that the edit has read."""
         return self._save("DELETE", key)
 
-    def _note(self, key: str, version: str | None) -> None:
-        self._base.setdefault(key, version)
+    def _needs_turn(self, key: str) -> bool:
+        first = self._turn_at is None and not self._applied and key not in self._base
+        return first and self._client._busy.get(key, 0) > time.monotonic()
+
+    def _take_turn(self, key: str) -> Record:
+        self._turn_at = key
+        try:
+            return self._client._get_in_turn(key, self._turn_s)
+        finally:
+            self._began = time.monotonic()
+
+    def _note(self, key: str, version: str | None, present: bool) -> None:
+        if present:
+            self._base.setdefault(key, version)
         if version:
             self._reads[key, version] = None
 
+    def _scanned(self, key: str) -> bool:
+        """Tell whether a scan of the present has passed over a key. Code points sort as UTF-8 does."""
+        return any(scan["as_of"] in self._moments and key.startswith(scan["prefix"]) and key <= (scan["through"] or key)
+                   for scan in self._scans)
+
     def _save(self, method: str, key: str, **content: Any) -> str:
-        known, base = key in self._base, self._base.get(key)
+        known, base = key in self._base or self._scanned(key), self._base.get(key)
         if method != "PUT" and not known:
-            raise Error("invalid", f"the edit must read {key!r} before it patches or deletes it")
+            raise Error("invalid", f"the edit must read the present version of {key!r} before it patches or deletes it")
         if method != "PUT" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
         reads = [{"key": k, "version": v} for k, v in self._reads if (k, v) != (key, base)]
+        # These are left out when empty, so that an edit without them works while nodes are being upgraded.
+        more = {name: items for name, items in (("scans", self._scans), ("read_sets", self._read_sets)) if items}
         try:
-            version = self._client._write_one(method, key, if_version=base, reads=reads, **self._labels, **content)
+            version = self._client._write_one(method, key, if_version=base, reads=reads, **more, **self._labels, **content)
         except Error as error:
-            self._saved = self._saved or error.code == "outcome_unknown"
-            self._outrun = self._outrun or (known and error.code in _RACED)
+            if error.code == "outcome_unknown":
+                self._unknown.append(key)
+            elif known and error.code in _RACED:
+                self._outrun = key
             raise
-        self._base[key], self._saved = version, True
+        self._base[key] = version
+        self._applied.append((key, version))
+        if key == self._turn_at:
+            self._client._note_busy(key)
         return version

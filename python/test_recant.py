@@ -43,6 +43,70 @@ class WithClient(unittest.TestCase):
 
 
 class Calm(WithClient):
+    def undo(self, run):
+        """Return the key that each conflict is because of."""
+        path = "/v1/rollbacks/" + self.client.call("POST", "/v1/rollbacks", {"select": {"run": run}})["id"]
+        while self.client.call("GET", path)["state"] != "complete":
+            time.sleep(0.02)
+        return {c["key"]: c["because"]["key"] for c in self.client.call("GET", path + "/conflicts")["conflicts"]}
+
+    def test_a_rollback_follows_an_edits_scans_and_reads_of_the_past(self):
+        self.client.write({"op": "put", "key": f"sum/claim/{i:04}", "value": 1} for i in range(2500))
+        good = self.client.after
+        bad = self.client.delete("sum/claim/2499", overwrite=True, run="bad-claim")
+
+        def total(edit):
+            edit.put("sum/all", sum(claim.value for claim in edit.scan("sum/claim/")))
+
+        def first(edit):
+            edit.put("sum/first", next(edit.scan("sum/claim/")).value)
+
+        self.client.edit(total)
+        self.client.edit(first)
+        self.client.edit(lambda edit: edit.put("sum/none", len(list(edit.scan("sum/claim/2499")))))
+        self.client.edit(lambda edit: edit.put("sum/before", len(list(edit.scan("sum/claim/", as_of=good)))))
+        self.client.edit(lambda edit: edit.put("sum/was", edit.get("sum/claim/2499", as_of=good).value))
+        self.client.edit(lambda edit: edit.put("sum/then", edit.read(["sum/claim/2499"], as_of=bad)[0].exists))
+        (scan,) = self.history("sum/all")[0]["scans"]
+        self.assertEqual((set(scan), scan["prefix"]), ({"prefix", "as_of"}, "sum/claim/"))
+        self.assertEqual(self.history("sum/first")[0]["scans"][0]["through"], "sum/claim/0000")
+        self.assertEqual(self.undo("bad-claim"), dict.fromkeys(["sum/all", "sum/none", "sum/then"], "sum/claim/2499"))
+
+    def test_a_save_is_conditional_on_a_scan_and_not_on_the_past(self):
+        old = self.client.put("base/a", {"n": 1})
+        runs = []
+
+        def add(edit):
+            edit.get("base/a", as_of=old)
+            self.assert_fails("invalid", edit.patch, "base/a", {})
+            runs.append({record.key: record.value for record in edit.scan("base/")})
+            if len(runs) == 1:
+                self.client.put("base/b", {"n": 2})
+            if len(runs) == 2:
+                self.client.put("base/b", {"n": 3}, overwrite=True)
+            edit.put("base/b", {"n": sum(value["n"] for value in runs[-1].values())})
+
+        self.client.edit(add)
+        self.assertEqual((len(runs), self.client.get("base/b").value), (3, {"n": 4}))
+
+    def test_read_sets_carry_reads_to_another_client(self):
+        self.client.put("web/rate", 1, run="bad-web")
+        self.client.put("web/gone", 1)
+        self.client.delete("web/gone", overwrite=True, run="bad-web")
+        with self.assertRaises(recant.Error) as gone:
+            self.client.get("web/gone")
+        scan = self.client.scan("web/go")
+        self.assertEqual(list(scan), [])
+        with connect() as other:
+            other.put("bill/get", 1, read_sets=[self.client.get("web/rate").read_set])
+            other.put("bill/404", 1, read_sets=[gone.exception.read_set])
+            other.put("bill/scan", 1, read_sets=scan.read_sets)
+            other.put("bill/page", 1, read_sets=[self.client.scan_page("web/r", limit=1).read_set])
+            other.put("bill/clean", 1, read_sets=[self.client.read(["web/never"]).read_set])
+            other.edit(lambda edit: (edit.declare(self.client.read(["web/rate"]).read_set), edit.put("bill/edit", 1)))
+        self.assertEqual(self.undo("bad-web"), {"bill/get": "web/rate", "bill/404": "web/gone", "bill/scan": "web/gone",
+                                                "bill/page": "web/rate", "bill/edit": "web/rate"})
+
     def test_odd_keys_and_values_come_back(self):
         value = {"z": Decimal("1200.10"), "big": 10**30, "fine": Decimal("0.1234567890123456789012"), "é": [None, True, "\n😀"]}
         for key in ["odd/../a b?#%2F", "..", "odd/é"]:
@@ -96,6 +160,28 @@ class Calm(WithClient):
             time.sleep(0.02)
         conflicts = self.client.call("GET", path + "/conflicts")["conflicts"]
         self.assertEqual([(c["key"], c["kind"]) for c in conflicts], [("tax/policy", "derived")])
+        deadline = time.monotonic() + 60
+        while not self.client.get("tax/policy").open_conflicts and time.monotonic() < deadline:
+            time.sleep(0.05)  # the mark can lag
+        self.assertEqual(self.client.get("tax/policy").open_conflicts, (path.split("/")[-1],))
+
+    def test_edits_of_a_busy_record_take_turns(self):
+        self.client.put("busy/n", 0)
+        runs = []
+
+        def increment(edit):
+            n = edit.get("busy/n").value
+            runs.append(n)
+            time.sleep(0.005)
+            edit.put("busy/n", n + 1)
+
+        requests, exchange = [], self.client._exchange
+        self.client._exchange = lambda *request: (requests.append(request[2]), exchange(*request))[1]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda _: self.client.edit(increment), range(80)))
+        self.assertEqual(self.client.get("busy/n").value, 80)
+        self.assertEqual([change["value"] for change in self.history("busy/n")], list(range(81)))
+        self.assertTrue(any("turn_ms=" in path for path in requests), f"80 edits ran {len(runs)} times, with no turn")
 
     def test_an_edit_is_not_run_again_after_a_save(self):
         self.client.put("race/b", 0)
@@ -106,8 +192,28 @@ class Calm(WithClient):
             self.client.put("race/b", 1, overwrite=True)
             edit.put("race/b", 2)
 
-        self.assert_fails("version_mismatch", self.client.edit, outrun)
+        with self.assertRaises(recant.PartlyApplied) as caught:
+            self.client.edit(outrun)
+        error = caught.exception
+        self.assertEqual((error.code, error.saves), ("partly_applied", [("race/a", self.client.get("race/a").version)]))
+        self.assertEqual(error.__cause__.code, "version_mismatch")
+        self.assertNotIn("read it again", str(error))
         self.assertEqual(len(self.history("race/b")), 2)
+        self.assert_fails("partly_applied", self.client.edit, lambda edit: (edit.put("race/c", 1), 1 / 0))
+
+    def test_numbers_that_python_cannot_hold_are_read_and_saved_again(self):
+        texts = ["9" * 4301, "-" + "1" * 100_000, "1e9999999999999999999", "-1.5E-9999999999999999999"]
+        body = ('{"value":{"n":[' + ",".join(texts) + "]}}").encode()
+        _, cursor = next(self.client.feed(prefix="huge/", from_now=True))
+        self.client._attempt("PUT", "/v1/records/huge/1", body, {})
+        want = {"n": [Decimal(texts[0]), Decimal(texts[1]), recant.RawNumber(texts[2]), recant.RawNumber(texts[3])]}
+        self.assertEqual([record.value for record in self.client.scan("huge/")], [want])
+        self.assertEqual(next(self.client.feed(prefix="huge/", cursor=cursor))[0][0]["value"], want)
+        self.client.edit(lambda edit: edit.put("huge/1", edit.get("huge/1").value))
+        self.assertEqual([change["value"] for change in self.history("huge/1")], [want, want])
+        self.client.put("huge/2", 10**5000)
+        self.assertEqual(self.client.get("huge/2").value, 10**5000)
+        self.assertRaises(ValueError, recant.RawNumber, '1,"other":2')
 
     def test_a_lost_reply_adds_no_version(self):
         self.client.lose = 2

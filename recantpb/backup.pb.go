@@ -321,6 +321,95 @@ func (x *BackupHistory) GetReached() uint64 {
 	return 0
 }
 
+type FinishBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cut           uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishBackupRequest) Reset() {
+	*x = FinishBackupRequest{}
+	mi := &file_recantpb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishBackupRequest) ProtoMessage() {}
+
+func (x *FinishBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishBackupRequest.ProtoReflect.Descriptor instead.
+func (*FinishBackupRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FinishBackupRequest) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+type FinishedBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cut of the newest backup that has finished.
+	Newest        uint64 `protobuf:"fixed64,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedBackup) Reset() {
+	*x = FinishedBackup{}
+	mi := &file_recantpb_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedBackup) ProtoMessage() {}
+
+func (x *FinishedBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedBackup.ProtoReflect.Descriptor instead.
+func (*FinishedBackup) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FinishedBackup) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 var File_recantpb_backup_proto protoreflect.FileDescriptor
 
 const file_recantpb_backup_proto_rawDesc = "" +
@@ -345,11 +434,16 @@ const file_recantpb_backup_proto_rawDesc = "" +
 	"\x05up_to\x18\x03 \x01(\x06R\x04upTo\"=\n" +
 	"\rBackupHistory\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x06R\areached2\xec\x01\n" +
+	"\areached\x18\x02 \x01(\x06R\areached\"'\n" +
+	"\x13FinishBackupRequest\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"(\n" +
+	"\x0eFinishedBackup\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\x06R\x06newest2\xb7\x02\n" +
 	"\aBackups\x12B\n" +
 	"\vBeginBackup\x12\x1d.recant.v1.BeginBackupRequest\x1a\x14.recant.v1.BackupCut\x12I\n" +
 	"\x0eReadBackupRows\x12 .recant.v1.ReadBackupRowsRequest\x1a\x15.recant.v1.BackupRows\x12R\n" +
-	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistoryB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistory\x12I\n" +
+	"\fFinishBackup\x12\x1e.recant.v1.FinishBackupRequest\x1a\x19.recant.v1.FinishedBackupB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_backup_proto_rawDescOnce sync.Once
@@ -363,7 +457,7 @@ func file_recantpb_backup_proto_rawDescGZIP() []byte {
 	return file_recantpb_backup_proto_rawDescData
 }
 
-var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_recantpb_backup_proto_goTypes = []any{
 	(*BeginBackupRequest)(nil),       // 0: recant.v1.BeginBackupRequest
 	(*BackupCut)(nil),                // 1: recant.v1.BackupCut
@@ -371,16 +465,20 @@ var file_recantpb_backup_proto_goTypes = []any{
 	(*BackupRows)(nil),               // 3: recant.v1.BackupRows
 	(*ReadBackupHistoryRequest)(nil), // 4: recant.v1.ReadBackupHistoryRequest
 	(*BackupHistory)(nil),            // 5: recant.v1.BackupHistory
+	(*FinishBackupRequest)(nil),      // 6: recant.v1.FinishBackupRequest
+	(*FinishedBackup)(nil),           // 7: recant.v1.FinishedBackup
 }
 var file_recantpb_backup_proto_depIdxs = []int32{
 	0, // 0: recant.v1.Backups.BeginBackup:input_type -> recant.v1.BeginBackupRequest
 	2, // 1: recant.v1.Backups.ReadBackupRows:input_type -> recant.v1.ReadBackupRowsRequest
 	4, // 2: recant.v1.Backups.ReadBackupHistory:input_type -> recant.v1.ReadBackupHistoryRequest
-	1, // 3: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
-	3, // 4: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
-	5, // 5: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	6, // 3: recant.v1.Backups.FinishBackup:input_type -> recant.v1.FinishBackupRequest
+	1, // 4: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
+	3, // 5: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
+	5, // 6: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
+	7, // 7: recant.v1.Backups.FinishBackup:output_type -> recant.v1.FinishedBackup
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -397,7 +495,7 @@ func file_recantpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_backup_proto_rawDesc), len(file_recantpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

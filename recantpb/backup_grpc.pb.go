@@ -22,6 +22,7 @@ const (
 	Backups_BeginBackup_FullMethodName       = "/recant.v1.Backups/BeginBackup"
 	Backups_ReadBackupRows_FullMethodName    = "/recant.v1.Backups/ReadBackupRows"
 	Backups_ReadBackupHistory_FullMethodName = "/recant.v1.Backups/ReadBackupHistory"
+	Backups_FinishBackup_FullMethodName      = "/recant.v1.Backups/FinishBackup"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -37,6 +38,8 @@ type BackupsClient interface {
 	ReadBackupRows(ctx context.Context, in *ReadBackupRowsRequest, opts ...grpc.CallOption) (*BackupRows, error)
 	// ReadBackupHistory reads a group's history, at any later time.
 	ReadBackupHistory(ctx context.Context, in *ReadBackupHistoryRequest, opts ...grpc.CallOption) (*BackupHistory, error)
+	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
+	FinishBackup(ctx context.Context, in *FinishBackupRequest, opts ...grpc.CallOption) (*FinishedBackup, error)
 }
 
 type backupsClient struct {
@@ -77,6 +80,16 @@ func (c *backupsClient) ReadBackupHistory(ctx context.Context, in *ReadBackupHis
 	return out, nil
 }
 
+func (c *backupsClient) FinishBackup(ctx context.Context, in *FinishBackupRequest, opts ...grpc.CallOption) (*FinishedBackup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishedBackup)
+	err := c.cc.Invoke(ctx, Backups_FinishBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -90,6 +103,8 @@ type BackupsServer interface {
 	ReadBackupRows(context.Context, *ReadBackupRowsRequest) (*BackupRows, error)
 	// ReadBackupHistory reads a group's history, at any later time.
 	ReadBackupHistory(context.Context, *ReadBackupHistoryRequest) (*BackupHistory, error)
+	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
+	FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedBackupsServer) ReadBackupRows(context.Context, *ReadBackupRow
 }
 func (UnimplementedBackupsServer) ReadBackupHistory(context.Context, *ReadBackupHistoryRequest) (*BackupHistory, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadBackupHistory not implemented")
+}
+func (UnimplementedBackupsServer) FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishBackup not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -184,6 +202,24 @@ func _Backups_ReadBackupHistory_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_FinishBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).FinishBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_FinishBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).FinishBackup(ctx, req.(*FinishBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +238,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadBackupHistory",
 			Handler:    _Backups_ReadBackupHistory_Handler,
+		},
+		{
+			MethodName: "FinishBackup",
+			Handler:    _Backups_FinishBackup_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

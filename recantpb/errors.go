@@ -35,6 +35,7 @@ var grpcCodes = map[Code]codes.Code{
 	Code_CODE_OVERLOADED:       codes.ResourceExhausted,
 	Code_CODE_UNAVAILABLE:      codes.Unavailable,
 	Code_CODE_OUTCOME_UNKNOWN:  codes.Unknown,
+	Code_CODE_PARTLY_APPLIED:   codes.Unknown,
 }
 
 // GRPCStatus makes gRPC send the error as a status with itself as the detail.

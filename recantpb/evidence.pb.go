@@ -515,17 +515,24 @@ func (x *UncheckedReplica) GetReason() string {
 
 // ExportRequest has the fields of an audit. Each page repeats the filter.
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actors        []string               `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
-	Via           string                 `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
-	Keys          []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Prefix        string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Run           string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
-	Rollback      string                 `protobuf:"bytes,6,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	From          uint64                 `protobuf:"fixed64,7,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,8,opt,name=to,proto3" json:"to,omitempty"`
-	Limit         uint32                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cursor        string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Actors   []string               `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	Via      string                 `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
+	Keys     []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Prefix   string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Run      string                 `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	Rollback string                 `protobuf:"bytes,6,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	From     uint64                 `protobuf:"fixed64,7,opt,name=from,proto3" json:"from,omitempty"`
+	To       uint64                 `protobuf:"fixed64,8,opt,name=to,proto3" json:"to,omitempty"`
+	Limit    uint32                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor   string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// "jsonl", which is the default, or "csv", which has a heading and always the values before and the fields.
+	Format string `protobuf:"bytes,11,opt,name=format,proto3" json:"format,omitempty"`
+	// As in an audit.
+	Before bool `protobuf:"varint,12,opt,name=before,proto3" json:"before,omitempty"`
+	Fields bool `protobuf:"varint,13,opt,name=fields,proto3" json:"fields,omitempty"`
+	// For the times in CSV: a name such as Europe/London, or an offset such as +01:00. Empty means UTC.
+	Zone          string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,9 +637,37 @@ func (x *ExportRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ExportRequest) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetBefore() bool {
+	if x != nil {
+		return x.Before
+	}
+	return false
+}
+
+func (x *ExportRequest) GetFields() bool {
+	if x != nil {
+		return x.Fields
+	}
+	return false
+}
+
+func (x *ExportRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ExportPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One change on each line, as JSON. The export is these bytes of all pages, joined.
+	// The next rows, in the format asked for. The export is these bytes of all pages, joined.
 	Lines []byte `protobuf:"bytes,1,opt,name=lines,proto3" json:"lines,omitempty"`
 	// A page has either a cursor or the manifest.
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -733,7 +768,7 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x10UncheckedReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\tR\x06shards\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xe5\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc1\x02\n" +
 	"\rExportRequest\x12\x16\n" +
 	"\x06actors\x18\x01 \x03(\tR\x06actors\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -745,7 +780,11 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x02to\x18\b \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\n" +
-	" \x01(\tR\x06cursor\"V\n" +
+	" \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06format\x18\v \x01(\tR\x06format\x12\x16\n" +
+	"\x06before\x18\f \x01(\bR\x06before\x12\x16\n" +
+	"\x06fields\x18\r \x01(\bR\x06fields\x12\x12\n" +
+	"\x04zone\x18\x0e \x01(\tR\x04zone\"V\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x16\n" +

@@ -18,12 +18,26 @@ const (
 	MaxMessageBytes = 2 * MaxBatchBytes
 )
 
-// Limits on a page of any list. A page also ends once its values pass MaxPageBytes.
+// Limits on a page of any list. A page also ends before the row that would take it past MaxPageBytes.
+// That leaves room, within the 4 MiB that a stock gRPC client accepts, for cursors and the rows' framing.
 const (
 	DefaultPageRows = 100
 	MaxPageRows     = 10_000
-	MaxPageBytes    = 8 << 20
+	MaxPageBytes    = 4<<20 - 256<<10
 )
+
+// Fits reports whether a page of so many rows and bytes may take another row. It always takes its first.
+func Fits(rows, bytes, rowBytes int) bool { return rows == 0 || bytes+rowBytes <= MaxPageBytes }
+
+// Fitting returns how many of the first rows come to at most so many bytes.
+func Fitting[Row interface{ SizeVT() int }](rows []Row, bytes int) int {
+	for n, row := range rows {
+		if bytes -= row.SizeVT(); bytes < 0 {
+			return n
+		}
+	}
+	return len(rows)
+}
 
 // MaxFeedWaitMs is the longest that a call to the change feed waits for a change.
 const MaxFeedWaitMs = 10_000

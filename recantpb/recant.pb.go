@@ -40,6 +40,8 @@ const (
 	Code_CODE_OUTCOME_UNKNOWN Code = 11
 	// A write with `if_changed` found its record already as it would leave it.
 	Code_CODE_UNCHANGED Code = 20
+	// No node sends this. A client's edit failed after one of its saves was applied.
+	Code_CODE_PARTLY_APPLIED Code = 21
 )
 
 // Enum value maps for Code.
@@ -58,6 +60,7 @@ var (
 		10: "CODE_UNAVAILABLE",
 		11: "CODE_OUTCOME_UNKNOWN",
 		20: "CODE_UNCHANGED",
+		21: "CODE_PARTLY_APPLIED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":      0,
@@ -73,6 +76,7 @@ var (
 		"CODE_UNAVAILABLE":      10,
 		"CODE_OUTCOME_UNKNOWN":  11,
 		"CODE_UNCHANGED":        20,
+		"CODE_PARTLY_APPLIED":   21,
 	}
 )
 
@@ -161,6 +165,115 @@ func (Op) EnumDescriptor() ([]byte, []int) {
 	return file_recantpb_recant_proto_rawDescGZIP(), []int{1}
 }
 
+// Confirmation says who makes sure that a key's leader still leads. A caller that does so itself saves a round trip.
+type Confirmation int32
+
+const (
+	// The leader does, before it answers.
+	Confirmation_CONFIRMATION_UNSPECIFIED Confirmation = 0
+	// A record may be stale, unless `testimonies_needed` of its `testimonies` are given by other nodes, each in
+	// answer to a request that was sent after this read began.
+	Confirmation_CONFIRMATION_BY_CALLER Confirmation = 1
+	// Nothing is read. Each record has only this node's testimony for the key's group.
+	Confirmation_CONFIRMATION_TESTIFY Confirmation = 2
+)
+
+// Enum value maps for Confirmation.
+var (
+	Confirmation_name = map[int32]string{
+		0: "CONFIRMATION_UNSPECIFIED",
+		1: "CONFIRMATION_BY_CALLER",
+		2: "CONFIRMATION_TESTIFY",
+	}
+	Confirmation_value = map[string]int32{
+		"CONFIRMATION_UNSPECIFIED": 0,
+		"CONFIRMATION_BY_CALLER":   1,
+		"CONFIRMATION_TESTIFY":     2,
+	}
+)
+
+func (x Confirmation) Enum() *Confirmation {
+	p := new(Confirmation)
+	*p = x
+	return p
+}
+
+func (x Confirmation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Confirmation) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[2].Descriptor()
+}
+
+func (Confirmation) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[2]
+}
+
+func (x Confirmation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Confirmation.Descriptor instead.
+func (Confirmation) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{2}
+}
+
+// Grouping says what the keys of a Get have to do with each other.
+type Grouping int32
+
+const (
+	// They are one read, and the node makes their records agree.
+	Grouping_GROUPING_UNSPECIFIED Grouping = 0
+	// They are separate reads that share a request.
+	Grouping_GROUPING_SEPARATE Grouping = 1
+	// They are part of a read that the caller spreads over several requests. Its records agree unless one
+	// is above some reply's `complete_to`. The caller then picks a moment, no earlier than any record or one reply's
+	// causal token, and asks with that reply's `receipt` for the keys that are not complete up to it.
+	Grouping_GROUPING_PART Grouping = 2
+)
+
+// Enum value maps for Grouping.
+var (
+	Grouping_name = map[int32]string{
+		0: "GROUPING_UNSPECIFIED",
+		1: "GROUPING_SEPARATE",
+		2: "GROUPING_PART",
+	}
+	Grouping_value = map[string]int32{
+		"GROUPING_UNSPECIFIED": 0,
+		"GROUPING_SEPARATE":    1,
+		"GROUPING_PART":        2,
+	}
+)
+
+func (x Grouping) Enum() *Grouping {
+	p := new(Grouping)
+	*p = x
+	return p
+}
+
+func (x Grouping) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Grouping) Descriptor() protoreflect.EnumDescriptor {
+	return file_recantpb_recant_proto_enumTypes[3].Descriptor()
+}
+
+func (Grouping) Type() protoreflect.EnumType {
+	return &file_recantpb_recant_proto_enumTypes[3]
+}
+
+func (x Grouping) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Grouping.Descriptor instead.
+func (Grouping) EnumDescriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{3}
+}
+
 type RollbackState int32
 
 const (
@@ -206,11 +319,11 @@ func (x RollbackState) String() string {
 }
 
 func (RollbackState) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[2].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[4].Descriptor()
 }
 
 func (RollbackState) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[2]
+	return &file_recantpb_recant_proto_enumTypes[4]
 }
 
 func (x RollbackState) Number() protoreflect.EnumNumber {
@@ -219,7 +332,7 @@ func (x RollbackState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RollbackState.Descriptor instead.
 func (RollbackState) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{2}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{4}
 }
 
 type RollbackAction int32
@@ -261,11 +374,11 @@ func (x RollbackAction) String() string {
 }
 
 func (RollbackAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[3].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[5].Descriptor()
 }
 
 func (RollbackAction) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[3]
+	return &file_recantpb_recant_proto_enumTypes[5]
 }
 
 func (x RollbackAction) Number() protoreflect.EnumNumber {
@@ -274,7 +387,7 @@ func (x RollbackAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RollbackAction.Descriptor instead.
 func (RollbackAction) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{3}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{5}
 }
 
 type Outcome int32
@@ -313,11 +426,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[4].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[6].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[4]
+	return &file_recantpb_recant_proto_enumTypes[6]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -326,7 +439,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{4}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{6}
 }
 
 type ConflictKind int32
@@ -362,11 +475,11 @@ func (x ConflictKind) String() string {
 }
 
 func (ConflictKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[5].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[7].Descriptor()
 }
 
 func (ConflictKind) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[5]
+	return &file_recantpb_recant_proto_enumTypes[7]
 }
 
 func (x ConflictKind) Number() protoreflect.EnumNumber {
@@ -375,7 +488,7 @@ func (x ConflictKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConflictKind.Descriptor instead.
 func (ConflictKind) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{5}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{7}
 }
 
 type ConflictState int32
@@ -411,11 +524,11 @@ func (x ConflictState) String() string {
 }
 
 func (ConflictState) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[6].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[8].Descriptor()
 }
 
 func (ConflictState) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[6]
+	return &file_recantpb_recant_proto_enumTypes[8]
 }
 
 func (x ConflictState) Number() protoreflect.EnumNumber {
@@ -424,7 +537,7 @@ func (x ConflictState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConflictState.Descriptor instead.
 func (ConflictState) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{6}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{8}
 }
 
 // Match says how a filter's list of names must relate to a conflict's.
@@ -468,11 +581,11 @@ func (x Match) String() string {
 }
 
 func (Match) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[7].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[9].Descriptor()
 }
 
 func (Match) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[7]
+	return &file_recantpb_recant_proto_enumTypes[9]
 }
 
 func (x Match) Number() protoreflect.EnumNumber {
@@ -481,7 +594,7 @@ func (x Match) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Match.Descriptor instead.
 func (Match) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{7}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{9}
 }
 
 type Facet int32
@@ -532,11 +645,11 @@ func (x Facet) String() string {
 }
 
 func (Facet) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[8].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[10].Descriptor()
 }
 
 func (Facet) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[8]
+	return &file_recantpb_recant_proto_enumTypes[10]
 }
 
 func (x Facet) Number() protoreflect.EnumNumber {
@@ -545,7 +658,7 @@ func (x Facet) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Facet.Descriptor instead.
 func (Facet) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{8}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
 }
 
 type ResolveAction int32
@@ -587,11 +700,11 @@ func (x ResolveAction) String() string {
 }
 
 func (ResolveAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[9].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[11].Descriptor()
 }
 
 func (ResolveAction) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[9]
+	return &file_recantpb_recant_proto_enumTypes[11]
 }
 
 func (x ResolveAction) Number() protoreflect.EnumNumber {
@@ -600,7 +713,7 @@ func (x ResolveAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveAction.Descriptor instead.
 func (ResolveAction) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{9}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{11}
 }
 
 type SkipReason int32
@@ -636,11 +749,11 @@ func (x SkipReason) String() string {
 }
 
 func (SkipReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[10].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[12].Descriptor()
 }
 
 func (SkipReason) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[10]
+	return &file_recantpb_recant_proto_enumTypes[12]
 }
 
 func (x SkipReason) Number() protoreflect.EnumNumber {
@@ -649,7 +762,7 @@ func (x SkipReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SkipReason.Descriptor instead.
 func (SkipReason) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{12}
 }
 
 type NodeAction int32
@@ -691,11 +804,11 @@ func (x NodeAction) String() string {
 }
 
 func (NodeAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_recantpb_recant_proto_enumTypes[11].Descriptor()
+	return file_recantpb_recant_proto_enumTypes[13].Descriptor()
 }
 
 func (NodeAction) Type() protoreflect.EnumType {
-	return &file_recantpb_recant_proto_enumTypes[11]
+	return &file_recantpb_recant_proto_enumTypes[13]
 }
 
 func (x NodeAction) Number() protoreflect.EnumNumber {
@@ -704,7 +817,7 @@ func (x NodeAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeAction.Descriptor instead.
 func (NodeAction) EnumDescriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{11}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{13}
 }
 
 type Error struct {
@@ -821,6 +934,78 @@ func (x *Ref) GetVersion() uint64 {
 	return 0
 }
 
+// ScanRange is a declared scan. It reads, for each key in its range, the version that was current at
+// `as_of`, deletions included.
+type ScanRange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The range has the keys with the prefix that are above `after` and at or below `through`.
+	// An empty bound leaves that end open.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       string `protobuf:"bytes,3,opt,name=through,proto3" json:"through,omitempty"`
+	AsOf          uint64 `protobuf:"fixed64,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRange) Reset() {
+	*x = ScanRange{}
+	mi := &file_recantpb_recant_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRange) ProtoMessage() {}
+
+func (x *ScanRange) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
+func (*ScanRange) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ScanRange) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ScanRange) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ScanRange) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *ScanRange) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 // Record is a key at one moment. An absent key has no value; a deleted one has the deletion's version.
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -834,14 +1019,17 @@ type Record struct {
 	// Only from a Get without as_of: the rollbacks in which the key has an open conflict.
 	OpenConflicts []string `protobuf:"bytes,6,rep,name=open_conflicts,json=openConflicts,proto3" json:"open_conflicts,omitempty"`
 	// Only from a Get with for_update.
-	Turn          uint64 `protobuf:"fixed64,7,opt,name=turn,proto3" json:"turn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Turn uint64 `protobuf:"fixed64,7,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Only from a Get with a `confirmation`.
+	Testimonies       []uint64 `protobuf:"fixed64,8,rep,packed,name=testimonies,proto3" json:"testimonies,omitempty"`
+	TestimoniesNeeded uint32   `protobuf:"varint,9,opt,name=testimonies_needed,json=testimoniesNeeded,proto3" json:"testimonies_needed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_recantpb_recant_proto_msgTypes[2]
+	mi := &file_recantpb_recant_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1041,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[2]
+	mi := &file_recantpb_recant_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1054,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{2}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetKey() string {
@@ -918,6 +1106,20 @@ func (x *Record) GetTurn() uint64 {
 	return 0
 }
 
+func (x *Record) GetTestimonies() []uint64 {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
+}
+
+func (x *Record) GetTestimoniesNeeded() uint32 {
+	if x != nil {
+		return x.TestimoniesNeeded
+	}
+	return 0
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -928,14 +1130,27 @@ type GetRequest struct {
 	ForUpdate bool `protobuf:"varint,3,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
 	// Ends this turn of the one key with no write. The key gets CODE_VERSION_MISMATCH unless the
 	// record that came with the turn is now known to have been real.
-	DeclinedTurn  uint64 `protobuf:"fixed64,4,opt,name=declined_turn,json=declinedTurn,proto3" json:"declined_turn,omitempty"`
+	DeclinedTurn uint64 `protobuf:"fixed64,4,opt,name=declined_turn,json=declinedTurn,proto3" json:"declined_turn,omitempty"`
+	// How long the turn of one key may last, from 20 ms to 10 s. Without for_update it takes a plain turn: the record
+	// is committed, as from any read, and the next write that is applied to it ends the turn.
+	TurnMs   uint32   `protobuf:"varint,5,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
+	Grouping Grouping `protobuf:"varint,10,opt,name=grouping,proto3,enum=recant.v1.Grouping" json:"grouping,omitempty"`
+	// With `as_of`: a receipt from a reply of the last ten minutes, and no later than `as_of`. It lets a
+	// reader ask for that moment.
+	Receipt string `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With `receipt`: a version for each key. A record that has that version comes without its value.
+	KnownVersions []uint64 `protobuf:"fixed64,12,rep,packed,name=known_versions,json=knownVersions,proto3" json:"known_versions,omitempty"`
+	// Only with GROUPING_SEPARATE, for up to 64 keys at present.
+	Confirmation Confirmation `protobuf:"varint,13,opt,name=confirmation,proto3,enum=recant.v1.Confirmation" json:"confirmation,omitempty"`
+	// Asks for the reply's read_set. Not with for_update, whose records may never commit.
+	WithReadSet   bool `protobuf:"varint,30,opt,name=with_read_set,json=withReadSet,proto3" json:"with_read_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[3]
+	mi := &file_recantpb_recant_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1162,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[3]
+	mi := &file_recantpb_recant_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1175,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{3}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetKeys() []string {
@@ -991,17 +1206,66 @@ func (x *GetRequest) GetDeclinedTurn() uint64 {
 	return 0
 }
 
+func (x *GetRequest) GetTurnMs() uint32 {
+	if x != nil {
+		return x.TurnMs
+	}
+	return 0
+}
+
+func (x *GetRequest) GetGrouping() Grouping {
+	if x != nil {
+		return x.Grouping
+	}
+	return Grouping_GROUPING_UNSPECIFIED
+}
+
+func (x *GetRequest) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *GetRequest) GetKnownVersions() []uint64 {
+	if x != nil {
+		return x.KnownVersions
+	}
+	return nil
+}
+
+func (x *GetRequest) GetConfirmation() Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return Confirmation_CONFIRMATION_UNSPECIFIED
+}
+
+func (x *GetRequest) GetWithReadSet() bool {
+	if x != nil {
+		return x.WithReadSet
+	}
+	return false
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the keys. Once the values pass 32 MiB, the remaining keys get CODE_TOO_LARGE.
-	Records       []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Only for GROUPING_PART. None of these keys has a later change, up to and including this version.
+	CompleteTo uint64 `protobuf:"fixed64,10,opt,name=complete_to,json=completeTo,proto3" json:"complete_to,omitempty"`
+	Receipt    string `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The node has time for callers who confirm their own reads. That takes more requests than its own way.
+	TakesWitnesses bool `protobuf:"varint,12,opt,name=takes_witnesses,json=takesWitnesses,proto3" json:"takes_witnesses,omitempty"`
+	// If asked for: opaque text that stands for the records that were read. See Write.read_sets.
+	ReadSet       string `protobuf:"bytes,30,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[4]
+	mi := &file_recantpb_recant_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1277,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[4]
+	mi := &file_recantpb_recant_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1290,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{4}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetResponse) GetRecords() []*Record {
@@ -1034,6 +1298,34 @@ func (x *GetResponse) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *GetResponse) GetCompleteTo() uint64 {
+	if x != nil {
+		return x.CompleteTo
+	}
+	return 0
+}
+
+func (x *GetResponse) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *GetResponse) GetTakesWitnesses() bool {
+	if x != nil {
+		return x.TakesWitnesses
+	}
+	return false
+}
+
+func (x *GetResponse) GetReadSet() string {
+	if x != nil {
+		return x.ReadSet
+	}
+	return ""
 }
 
 type Write struct {
@@ -1061,14 +1353,18 @@ type Write struct {
 	// other condition, the version that item makes takes the place of if_version.
 	IfPrevious bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
 	// Ends a turn from a Get with for_update. The write gets CODE_VERSION_MISMATCH if the leader has changed since.
-	Turn          uint64 `protobuf:"fixed64,22,opt,name=turn,proto3" json:"turn,omitempty"`
+	Turn uint64 `protobuf:"fixed64,22,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The scans that the change was built on. Ranges that meet are joined, and each then counts as one read.
+	Scans []*ScanRange `protobuf:"bytes,30,rep,name=scans,proto3" json:"scans,omitempty"`
+	// The read_set of earlier replies, from any node. What they stand for is added to reads and scans.
+	ReadSets      []string `protobuf:"bytes,31,rep,name=read_sets,json=readSets,proto3" json:"read_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_recantpb_recant_proto_msgTypes[5]
+	mi := &file_recantpb_recant_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1376,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[5]
+	mi := &file_recantpb_recant_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1389,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{5}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetOp() Op {
@@ -1194,6 +1490,20 @@ func (x *Write) GetTurn() uint64 {
 	return 0
 }
 
+func (x *Write) GetScans() []*ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+func (x *Write) GetReadSets() []string {
+	if x != nil {
+		return x.ReadSets
+	}
+	return nil
+}
+
 type WriteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Writes        []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
@@ -1203,7 +1513,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[6]
+	mi := &file_recantpb_recant_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1525,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[6]
+	mi := &file_recantpb_recant_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1538,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{6}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteRequest) GetWrites() []*Write {
@@ -1239,16 +1549,18 @@ func (x *WriteRequest) GetWrites() []*Write {
 }
 
 type WriteResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	Error   *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The write was applied during another editor's turn, who must now start again. Take a turn next time.
+	OutOfTurn     bool `protobuf:"varint,3,opt,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_recantpb_recant_proto_msgTypes[7]
+	mi := &file_recantpb_recant_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1572,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[7]
+	mi := &file_recantpb_recant_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1585,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{7}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResult) GetVersion() uint64 {
@@ -1290,6 +1602,13 @@ func (x *WriteResult) GetError() *Error {
 	return nil
 }
 
+func (x *WriteResult) GetOutOfTurn() bool {
+	if x != nil {
+		return x.OutOfTurn
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -1299,7 +1618,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[8]
+	mi := &file_recantpb_recant_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1630,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[8]
+	mi := &file_recantpb_recant_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1643,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{8}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetResults() []*WriteResult {
@@ -1353,7 +1672,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[9]
+	mi := &file_recantpb_recant_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1684,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[9]
+	mi := &file_recantpb_recant_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1697,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{9}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamRequest) GetId() uint64 {
@@ -1461,7 +1780,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[10]
+	mi := &file_recantpb_recant_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1792,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[10]
+	mi := &file_recantpb_recant_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1805,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{10}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamResponse) GetId() uint64 {
@@ -1567,16 +1886,18 @@ func (*StreamResponse_Write) isStreamResponse_Reply() {}
 func (*StreamResponse_Error) isStreamResponse_Reply() {}
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	AsOf  uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Asks for the reply's read_set.
+	WithReadSet   bool `protobuf:"varint,30,opt,name=with_read_set,json=withReadSet,proto3" json:"with_read_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[11]
+	mi := &file_recantpb_recant_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1909,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[11]
+	mi := &file_recantpb_recant_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1922,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{11}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1618,17 +1939,26 @@ func (x *ReadRequest) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetWithReadSet() bool {
+	if x != nil {
+		return x.WithReadSet
+	}
+	return false
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AsOf    uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Records []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// As in GetResponse.
+	ReadSet       string `protobuf:"bytes,30,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[12]
+	mi := &file_recantpb_recant_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1970,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[12]
+	mi := &file_recantpb_recant_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1983,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{12}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetAsOf() uint64 {
@@ -1670,6 +2000,13 @@ func (x *ReadResponse) GetRecords() []*Record {
 	return nil
 }
 
+func (x *ReadResponse) GetReadSet() string {
+	if x != nil {
+		return x.ReadSet
+	}
+	return ""
+}
+
 type ScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -1682,7 +2019,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[13]
+	mi := &file_recantpb_recant_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +2031,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[13]
+	mi := &file_recantpb_recant_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +2044,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{13}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -1739,17 +2076,19 @@ func (x *ScanRequest) GetCursor() string {
 }
 
 type ScanResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AsOf    uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Records []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Cursor  string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Stands for this page's own range of keys at as_of, deletions included. See Write.read_sets.
+	ReadSet       string `protobuf:"bytes,30,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[14]
+	mi := &file_recantpb_recant_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2100,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[14]
+	mi := &file_recantpb_recant_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2113,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{14}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanResponse) GetAsOf() uint64 {
@@ -1794,6 +2133,13 @@ func (x *ScanResponse) GetRecords() []*Record {
 func (x *ScanResponse) GetCursor() string {
 	if x != nil {
 		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanResponse) GetReadSet() string {
+	if x != nil {
+		return x.ReadSet
 	}
 	return ""
 }
@@ -1819,13 +2165,15 @@ type Change struct {
 	// If asked for: where the two values differ, and how many more places were left out for their size.
 	Fields        []*FieldChange `protobuf:"bytes,21,rep,name=fields,proto3" json:"fields,omitempty"`
 	FieldsOmitted uint32         `protobuf:"varint,22,opt,name=fields_omitted,json=fieldsOmitted,proto3" json:"fields_omitted,omitempty"`
+	// The scans that the writer declared.
+	Scans         []*ScanRange `protobuf:"bytes,30,rep,name=scans,proto3" json:"scans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_recantpb_recant_proto_msgTypes[15]
+	mi := &file_recantpb_recant_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2185,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[15]
+	mi := &file_recantpb_recant_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2198,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{15}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetKey() string {
@@ -1958,6 +2306,13 @@ func (x *Change) GetFieldsOmitted() uint32 {
 	return 0
 }
 
+func (x *Change) GetScans() []*ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
 // FieldChange is one place where two values differ. An empty side is absent.
 type FieldChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1972,7 +2327,7 @@ type FieldChange struct {
 
 func (x *FieldChange) Reset() {
 	*x = FieldChange{}
-	mi := &file_recantpb_recant_proto_msgTypes[16]
+	mi := &file_recantpb_recant_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2339,7 @@ func (x *FieldChange) String() string {
 func (*FieldChange) ProtoMessage() {}
 
 func (x *FieldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[16]
+	mi := &file_recantpb_recant_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2352,7 @@ func (x *FieldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldChange.ProtoReflect.Descriptor instead.
 func (*FieldChange) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{16}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FieldChange) GetPath() string {
@@ -2044,7 +2399,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[17]
+	mi := &file_recantpb_recant_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2411,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[17]
+	mi := &file_recantpb_recant_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2424,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{17}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditRequest) GetActors() []string {
@@ -2178,7 +2533,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[18]
+	mi := &file_recantpb_recant_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2545,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[18]
+	mi := &file_recantpb_recant_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2558,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{18}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditResponse) GetAsOf() uint64 {
@@ -2255,7 +2610,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[19]
+	mi := &file_recantpb_recant_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2622,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[19]
+	mi := &file_recantpb_recant_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2635,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{19}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedRequest) GetAudit() *AuditRequest {
@@ -2316,7 +2671,7 @@ type SummarizeRequest struct {
 
 func (x *SummarizeRequest) Reset() {
 	*x = SummarizeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[20]
+	mi := &file_recantpb_recant_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2683,7 @@ func (x *SummarizeRequest) String() string {
 func (*SummarizeRequest) ProtoMessage() {}
 
 func (x *SummarizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[20]
+	mi := &file_recantpb_recant_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2696,7 @@ func (x *SummarizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeRequest.ProtoReflect.Descriptor instead.
 func (*SummarizeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{20}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SummarizeRequest) GetAudit() *AuditRequest {
@@ -2374,7 +2729,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_recantpb_recant_proto_msgTypes[21]
+	mi := &file_recantpb_recant_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2741,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[21]
+	mi := &file_recantpb_recant_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2754,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{21}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Count) GetName() string {
@@ -2450,7 +2805,7 @@ type Breakdown struct {
 
 func (x *Breakdown) Reset() {
 	*x = Breakdown{}
-	mi := &file_recantpb_recant_proto_msgTypes[22]
+	mi := &file_recantpb_recant_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2817,7 @@ func (x *Breakdown) String() string {
 func (*Breakdown) ProtoMessage() {}
 
 func (x *Breakdown) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[22]
+	mi := &file_recantpb_recant_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2830,7 @@ func (x *Breakdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakdown.ProtoReflect.Descriptor instead.
 func (*Breakdown) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{22}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Breakdown) GetBy() string {
@@ -2510,7 +2865,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_recantpb_recant_proto_msgTypes[23]
+	mi := &file_recantpb_recant_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2877,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[23]
+	mi := &file_recantpb_recant_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2890,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{23}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Summary) GetAsOf() uint64 {
@@ -2578,7 +2933,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_recantpb_recant_proto_msgTypes[24]
+	mi := &file_recantpb_recant_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2945,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[24]
+	mi := &file_recantpb_recant_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2958,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{24}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Selector) GetActors() []string {
@@ -2688,7 +3043,7 @@ type CreateRollbackRequest struct {
 
 func (x *CreateRollbackRequest) Reset() {
 	*x = CreateRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[25]
+	mi := &file_recantpb_recant_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +3055,7 @@ func (x *CreateRollbackRequest) String() string {
 func (*CreateRollbackRequest) ProtoMessage() {}
 
 func (x *CreateRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[25]
+	mi := &file_recantpb_recant_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +3068,7 @@ func (x *CreateRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRollbackRequest.ProtoReflect.Descriptor instead.
 func (*CreateRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{25}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateRollbackRequest) GetSelect() *Selector {
@@ -2761,7 +3116,7 @@ type RollbackCounts struct {
 
 func (x *RollbackCounts) Reset() {
 	*x = RollbackCounts{}
-	mi := &file_recantpb_recant_proto_msgTypes[26]
+	mi := &file_recantpb_recant_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +3128,7 @@ func (x *RollbackCounts) String() string {
 func (*RollbackCounts) ProtoMessage() {}
 
 func (x *RollbackCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[26]
+	mi := &file_recantpb_recant_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +3141,7 @@ func (x *RollbackCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackCounts.ProtoReflect.Descriptor instead.
 func (*RollbackCounts) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{26}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollbackCounts) GetTargets() uint64 {
@@ -2853,14 +3208,15 @@ func (x *RollbackCounts) GetResolved() uint64 {
 }
 
 type Rollback struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	State     RollbackState          `protobuf:"varint,2,opt,name=state,proto3,enum=recant.v1.RollbackState" json:"state,omitempty"`
-	Select    *Selector              `protobuf:"bytes,3,opt,name=select,proto3" json:"select,omitempty"`
-	StartedBy string                 `protobuf:"bytes,4,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
-	Cut       uint64                 `protobuf:"fixed64,5,opt,name=cut,proto3" json:"cut,omitempty"`
-	Counts    *RollbackCounts        `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
-	Reason    string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	State  RollbackState          `protobuf:"varint,2,opt,name=state,proto3,enum=recant.v1.RollbackState" json:"state,omitempty"`
+	Select *Selector              `protobuf:"bytes,3,opt,name=select,proto3" json:"select,omitempty"`
+	// Empty for a plan that was cancelled before it started.
+	StartedBy string          `protobuf:"bytes,4,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	Cut       uint64          `protobuf:"fixed64,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	Counts    *RollbackCounts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
+	Reason    string          `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Shards that have decided all their targeted keys, out of all shards.
 	ShardsDone uint32 `protobuf:"varint,8,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
 	Shards     uint32 `protobuf:"varint,9,opt,name=shards,proto3" json:"shards,omitempty"`
@@ -2869,14 +3225,35 @@ type Rollback struct {
 	// How far the search for changes built on bad values has come.
 	TracedTo uint64 `protobuf:"fixed64,10,opt,name=traced_to,json=tracedTo,proto3" json:"traced_to,omitempty"`
 	// Who created it, if it began as a dry run.
-	PlannedBy     string `protobuf:"bytes,11,opt,name=planned_by,json=plannedBy,proto3" json:"planned_by,omitempty"`
+	PlannedBy string `protobuf:"bytes,11,opt,name=planned_by,json=plannedBy,proto3" json:"planned_by,omitempty"`
+	// Whether creating it suspended the selector's actors.
+	SuspendActor bool `protobuf:"varint,40,opt,name=suspend_actor,json=suspendActor,proto3" json:"suspend_actor,omitempty"`
+	// What the operator should know, in sentences. The fields below say the same to programs.
+	Warnings []string `protobuf:"bytes,41,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// No change matches the selector.
+	MatchedNothing bool `protobuf:"varint,42,opt,name=matched_nothing,json=matchedNothing,proto3" json:"matched_nothing,omitempty"`
+	// By actor, the changes that would be targets if the selector's `from` were an hour earlier.
+	BeforeFrom []*Count `protobuf:"bytes,43,rep,name=before_from,json=beforeFrom,proto3" json:"before_from,omitempty"`
+	// Who wrote to a targeted key with no condition after its first target, and how many times.
+	// The trace cannot see what they had read.
+	UnconditionalActors []*NameCount `protobuf:"bytes,44,rep,name=unconditional_actors,json=unconditionalActors,proto3" json:"unconditional_actors,omitempty"`
+	// When undoing a rollback: how many of that one's resolves stay in place.
+	ResolvesLeft uint64 `protobuf:"varint,45,opt,name=resolves_left,json=resolvesLeft,proto3" json:"resolves_left,omitempty"`
+	// By rollback, the keys to which the plan would bring back a value that was one of that rollback's targets.
+	BringsBack []*NameCount `protobuf:"bytes,46,rep,name=brings_back,json=bringsBack,proto3" json:"brings_back,omitempty"`
+	// By rollback, the keys on which that one has undone this one's revert.
+	UndoneBy []*NameCount `protobuf:"bytes,47,rep,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
+	// Set while the trace has been at work for over a second.
+	Tracing *TraceProgress `protobuf:"bytes,48,opt,name=tracing,proto3" json:"tracing,omitempty"`
+	// Set while groups are deciding keys, once the targets have been counted.
+	Deciding      *DecidingProgress `protobuf:"bytes,60,opt,name=deciding,proto3" json:"deciding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_recantpb_recant_proto_msgTypes[27]
+	mi := &file_recantpb_recant_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3265,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[27]
+	mi := &file_recantpb_recant_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3278,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{27}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rollback) GetId() string {
@@ -2988,6 +3365,194 @@ func (x *Rollback) GetPlannedBy() string {
 	return ""
 }
 
+func (x *Rollback) GetSuspendActor() bool {
+	if x != nil {
+		return x.SuspendActor
+	}
+	return false
+}
+
+func (x *Rollback) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Rollback) GetMatchedNothing() bool {
+	if x != nil {
+		return x.MatchedNothing
+	}
+	return false
+}
+
+func (x *Rollback) GetBeforeFrom() []*Count {
+	if x != nil {
+		return x.BeforeFrom
+	}
+	return nil
+}
+
+func (x *Rollback) GetUnconditionalActors() []*NameCount {
+	if x != nil {
+		return x.UnconditionalActors
+	}
+	return nil
+}
+
+func (x *Rollback) GetResolvesLeft() uint64 {
+	if x != nil {
+		return x.ResolvesLeft
+	}
+	return 0
+}
+
+func (x *Rollback) GetBringsBack() []*NameCount {
+	if x != nil {
+		return x.BringsBack
+	}
+	return nil
+}
+
+func (x *Rollback) GetUndoneBy() []*NameCount {
+	if x != nil {
+		return x.UndoneBy
+	}
+	return nil
+}
+
+func (x *Rollback) GetTracing() *TraceProgress {
+	if x != nil {
+		return x.Tracing
+	}
+	return nil
+}
+
+func (x *Rollback) GetDeciding() *DecidingProgress {
+	if x != nil {
+		return x.Deciding
+	}
+	return nil
+}
+
+// DecidingProgress is what is left of giving the targeted keys their outcomes.
+type DecidingProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TargetsLeft uint64                 `protobuf:"varint,1,opt,name=targets_left,json=targetsLeft,proto3" json:"targets_left,omitempty"`
+	// At the rate so far. Zero until there is one.
+	SecondsLeft   uint64 `protobuf:"varint,2,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecidingProgress) Reset() {
+	*x = DecidingProgress{}
+	mi := &file_recantpb_recant_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecidingProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecidingProgress) ProtoMessage() {}
+
+func (x *DecidingProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecidingProgress.ProtoReflect.Descriptor instead.
+func (*DecidingProgress) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DecidingProgress) GetTargetsLeft() uint64 {
+	if x != nil {
+		return x.TargetsLeft
+	}
+	return 0
+}
+
+func (x *DecidingProgress) GetSecondsLeft() uint64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
+}
+
+// TraceProgress has changes_found during a search, whose end cannot be foreseen. It has the other
+// fields while history is read in order.
+type TraceProgress struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ChangesFound uint64                 `protobuf:"varint,1,opt,name=changes_found,json=changesFound,proto3" json:"changes_found,omitempty"`
+	// An estimate, from the history's size on disk.
+	ChangesLeft uint64 `protobuf:"varint,2,opt,name=changes_left,json=changesLeft,proto3" json:"changes_left,omitempty"`
+	// At the rate so far. Zero until there is one.
+	SecondsLeft   uint64 `protobuf:"varint,3,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceProgress) Reset() {
+	*x = TraceProgress{}
+	mi := &file_recantpb_recant_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceProgress) ProtoMessage() {}
+
+func (x *TraceProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
+func (*TraceProgress) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *TraceProgress) GetChangesFound() uint64 {
+	if x != nil {
+		return x.ChangesFound
+	}
+	return 0
+}
+
+func (x *TraceProgress) GetChangesLeft() uint64 {
+	if x != nil {
+		return x.ChangesLeft
+	}
+	return 0
+}
+
+func (x *TraceProgress) GetSecondsLeft() uint64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
+}
+
 // GroupProgress is how far a rollback has come in the shards that share one replicated log.
 type GroupProgress struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3003,7 +3568,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3580,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[28]
+	mi := &file_recantpb_recant_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3593,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{28}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupProgress) GetFirstShard() uint32 {
@@ -3076,7 +3641,7 @@ type ControlRollbackRequest struct {
 
 func (x *ControlRollbackRequest) Reset() {
 	*x = ControlRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3653,7 @@ func (x *ControlRollbackRequest) String() string {
 func (*ControlRollbackRequest) ProtoMessage() {}
 
 func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[29]
+	mi := &file_recantpb_recant_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3666,7 @@ func (x *ControlRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRollbackRequest.ProtoReflect.Descriptor instead.
 func (*ControlRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{29}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlRollbackRequest) GetId() string {
@@ -3127,7 +3692,7 @@ type GetRollbackRequest struct {
 
 func (x *GetRollbackRequest) Reset() {
 	*x = GetRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3704,7 @@ func (x *GetRollbackRequest) String() string {
 func (*GetRollbackRequest) ProtoMessage() {}
 
 func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[30]
+	mi := &file_recantpb_recant_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3717,7 @@ func (x *GetRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollbackRequest.ProtoReflect.Descriptor instead.
 func (*GetRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{30}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRollbackRequest) GetId() string {
@@ -3172,7 +3737,7 @@ type ListRollbacksRequest struct {
 
 func (x *ListRollbacksRequest) Reset() {
 	*x = ListRollbacksRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3749,7 @@ func (x *ListRollbacksRequest) String() string {
 func (*ListRollbacksRequest) ProtoMessage() {}
 
 func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[31]
+	mi := &file_recantpb_recant_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3762,7 @@ func (x *ListRollbacksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbacksRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{31}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRollbacksRequest) GetLimit() uint32 {
@@ -3224,7 +3789,7 @@ type ListRollbacksResponse struct {
 
 func (x *ListRollbacksResponse) Reset() {
 	*x = ListRollbacksResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3801,7 @@ func (x *ListRollbacksResponse) String() string {
 func (*ListRollbacksResponse) ProtoMessage() {}
 
 func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[32]
+	mi := &file_recantpb_recant_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3814,7 @@ func (x *ListRollbacksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbacksResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbacksResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{32}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRollbacksResponse) GetRollbacks() []*Rollback {
@@ -3276,7 +3841,7 @@ type KeyOutcome struct {
 
 func (x *KeyOutcome) Reset() {
 	*x = KeyOutcome{}
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3853,7 @@ func (x *KeyOutcome) String() string {
 func (*KeyOutcome) ProtoMessage() {}
 
 func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[33]
+	mi := &file_recantpb_recant_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3866,7 @@ func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
 func (*KeyOutcome) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{33}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyOutcome) GetKey() string {
@@ -3330,7 +3895,7 @@ type ListRollbackKeysRequest struct {
 
 func (x *ListRollbackKeysRequest) Reset() {
 	*x = ListRollbackKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3907,7 @@ func (x *ListRollbackKeysRequest) String() string {
 func (*ListRollbackKeysRequest) ProtoMessage() {}
 
 func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[34]
+	mi := &file_recantpb_recant_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3920,7 @@ func (x *ListRollbackKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{34}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRollbackKeysRequest) GetId() string {
@@ -3396,7 +3961,7 @@ type ListRollbackKeysResponse struct {
 
 func (x *ListRollbackKeysResponse) Reset() {
 	*x = ListRollbackKeysResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3973,7 @@ func (x *ListRollbackKeysResponse) String() string {
 func (*ListRollbackKeysResponse) ProtoMessage() {}
 
 func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[35]
+	mi := &file_recantpb_recant_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3986,7 @@ func (x *ListRollbackKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRollbackKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListRollbackKeysResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{35}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRollbackKeysResponse) GetKeys() []*KeyOutcome {
@@ -3451,7 +4016,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +4028,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[36]
+	mi := &file_recantpb_recant_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +4041,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{36}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Conflict) GetKey() string {
@@ -3527,7 +4092,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +4104,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[37]
+	mi := &file_recantpb_recant_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +4117,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{37}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListConflictsRequest) GetId() string {
@@ -3644,7 +4209,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +4221,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[38]
+	mi := &file_recantpb_recant_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +4234,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{38}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListConflictsResponse) GetAsOf() uint64 {
@@ -3705,7 +4270,7 @@ type GetConflictRequest struct {
 
 func (x *GetConflictRequest) Reset() {
 	*x = GetConflictRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +4282,7 @@ func (x *GetConflictRequest) String() string {
 func (*GetConflictRequest) ProtoMessage() {}
 
 func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[39]
+	mi := &file_recantpb_recant_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +4295,7 @@ func (x *GetConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConflictRequest.ProtoReflect.Descriptor instead.
 func (*GetConflictRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{39}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetConflictRequest) GetId() string {
@@ -3786,7 +4351,7 @@ type ConflictDetail struct {
 
 func (x *ConflictDetail) Reset() {
 	*x = ConflictDetail{}
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +4363,7 @@ func (x *ConflictDetail) String() string {
 func (*ConflictDetail) ProtoMessage() {}
 
 func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[40]
+	mi := &file_recantpb_recant_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +4376,7 @@ func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictDetail.ProtoReflect.Descriptor instead.
 func (*ConflictDetail) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{40}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ConflictDetail) GetAsOf() uint64 {
@@ -3916,7 +4481,7 @@ type ConflictFilter struct {
 
 func (x *ConflictFilter) Reset() {
 	*x = ConflictFilter{}
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4493,7 @@ func (x *ConflictFilter) String() string {
 func (*ConflictFilter) ProtoMessage() {}
 
 func (x *ConflictFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[41]
+	mi := &file_recantpb_recant_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4506,7 @@ func (x *ConflictFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictFilter.ProtoReflect.Descriptor instead.
 func (*ConflictFilter) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{41}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConflictFilter) GetKind() ConflictKind {
@@ -4006,7 +4571,7 @@ type GroupConflictsRequest struct {
 
 func (x *GroupConflictsRequest) Reset() {
 	*x = GroupConflictsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4583,7 @@ func (x *GroupConflictsRequest) String() string {
 func (*GroupConflictsRequest) ProtoMessage() {}
 
 func (x *GroupConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[42]
+	mi := &file_recantpb_recant_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4596,7 @@ func (x *GroupConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupConflictsRequest.ProtoReflect.Descriptor instead.
 func (*GroupConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{42}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GroupConflictsRequest) GetId() string {
@@ -4088,7 +4653,7 @@ type ConflictGroup struct {
 
 func (x *ConflictGroup) Reset() {
 	*x = ConflictGroup{}
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4100,7 +4665,7 @@ func (x *ConflictGroup) String() string {
 func (*ConflictGroup) ProtoMessage() {}
 
 func (x *ConflictGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[43]
+	mi := &file_recantpb_recant_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4113,7 +4678,7 @@ func (x *ConflictGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictGroup.ProtoReflect.Descriptor instead.
 func (*ConflictGroup) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{43}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConflictGroup) GetKind() ConflictKind {
@@ -4193,7 +4758,7 @@ type GroupConflictsResponse struct {
 
 func (x *GroupConflictsResponse) Reset() {
 	*x = GroupConflictsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4770,7 @@ func (x *GroupConflictsResponse) String() string {
 func (*GroupConflictsResponse) ProtoMessage() {}
 
 func (x *GroupConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[44]
+	mi := &file_recantpb_recant_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4783,7 @@ func (x *GroupConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupConflictsResponse.ProtoReflect.Descriptor instead.
 func (*GroupConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{44}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GroupConflictsResponse) GetAsOf() uint64 {
@@ -4261,7 +4826,7 @@ type GetConflictPathRequest struct {
 
 func (x *GetConflictPathRequest) Reset() {
 	*x = GetConflictPathRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4838,7 @@ func (x *GetConflictPathRequest) String() string {
 func (*GetConflictPathRequest) ProtoMessage() {}
 
 func (x *GetConflictPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[45]
+	mi := &file_recantpb_recant_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4851,7 @@ func (x *GetConflictPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConflictPathRequest.ProtoReflect.Descriptor instead.
 func (*GetConflictPathRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{45}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetConflictPathRequest) GetId() string {
@@ -4334,7 +4899,7 @@ type PathStep struct {
 
 func (x *PathStep) Reset() {
 	*x = PathStep{}
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4911,7 @@ func (x *PathStep) String() string {
 func (*PathStep) ProtoMessage() {}
 
 func (x *PathStep) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[46]
+	mi := &file_recantpb_recant_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4924,7 @@ func (x *PathStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStep.ProtoReflect.Descriptor instead.
 func (*PathStep) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{46}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PathStep) GetKey() string {
@@ -4423,7 +4988,7 @@ type ConflictPath struct {
 
 func (x *ConflictPath) Reset() {
 	*x = ConflictPath{}
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +5000,7 @@ func (x *ConflictPath) String() string {
 func (*ConflictPath) ProtoMessage() {}
 
 func (x *ConflictPath) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[47]
+	mi := &file_recantpb_recant_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +5013,7 @@ func (x *ConflictPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictPath.ProtoReflect.Descriptor instead.
 func (*ConflictPath) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{47}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ConflictPath) GetAsOf() uint64 {
@@ -4481,7 +5046,7 @@ type PreviewRollbackRequest struct {
 
 func (x *PreviewRollbackRequest) Reset() {
 	*x = PreviewRollbackRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +5058,7 @@ func (x *PreviewRollbackRequest) String() string {
 func (*PreviewRollbackRequest) ProtoMessage() {}
 
 func (x *PreviewRollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[48]
+	mi := &file_recantpb_recant_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +5071,7 @@ func (x *PreviewRollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewRollbackRequest.ProtoReflect.Descriptor instead.
 func (*PreviewRollbackRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{48}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PreviewRollbackRequest) GetId() string {
@@ -4528,7 +5093,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +5105,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[49]
+	mi := &file_recantpb_recant_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +5118,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{49}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Difference) GetField() string {
@@ -4591,7 +5156,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +5168,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[50]
+	mi := &file_recantpb_recant_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +5181,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{50}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Sample) GetKey() string {
@@ -4664,7 +5229,7 @@ type NameCount struct {
 
 func (x *NameCount) Reset() {
 	*x = NameCount{}
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +5241,7 @@ func (x *NameCount) String() string {
 func (*NameCount) ProtoMessage() {}
 
 func (x *NameCount) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[51]
+	mi := &file_recantpb_recant_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +5254,7 @@ func (x *NameCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameCount.ProtoReflect.Descriptor instead.
 func (*NameCount) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{51}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NameCount) GetName() string {
@@ -4724,7 +5289,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +5301,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[52]
+	mi := &file_recantpb_recant_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +5314,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{52}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Preview) GetRollback() *Rollback {
@@ -4823,7 +5388,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5400,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[53]
+	mi := &file_recantpb_recant_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5413,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{53}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ResolveRequest) GetId() string {
@@ -4909,7 +5474,7 @@ type CreateResolutionRequest struct {
 
 func (x *CreateResolutionRequest) Reset() {
 	*x = CreateResolutionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5486,7 @@ func (x *CreateResolutionRequest) String() string {
 func (*CreateResolutionRequest) ProtoMessage() {}
 
 func (x *CreateResolutionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[54]
+	mi := &file_recantpb_recant_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5499,7 @@ func (x *CreateResolutionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResolutionRequest.ProtoReflect.Descriptor instead.
 func (*CreateResolutionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{54}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateResolutionRequest) GetId() string {
@@ -4993,7 +5558,7 @@ type ResolutionCounts struct {
 
 func (x *ResolutionCounts) Reset() {
 	*x = ResolutionCounts{}
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5570,7 @@ func (x *ResolutionCounts) String() string {
 func (*ResolutionCounts) ProtoMessage() {}
 
 func (x *ResolutionCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[55]
+	mi := &file_recantpb_recant_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5583,7 @@ func (x *ResolutionCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolutionCounts.ProtoReflect.Descriptor instead.
 func (*ResolutionCounts) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{55}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ResolutionCounts) GetMatched() uint64 {
@@ -5062,23 +5627,28 @@ type Resolution struct {
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Rollback string                 `protobuf:"bytes,2,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	// Never paused.
-	State         RollbackState     `protobuf:"varint,3,opt,name=state,proto3,enum=recant.v1.RollbackState" json:"state,omitempty"`
-	Filter        *ConflictFilter   `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
-	Action        ResolveAction     `protobuf:"varint,5,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
-	AsOf          uint64            `protobuf:"fixed64,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	DryRun        bool              `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	StartedBy     string            `protobuf:"bytes,8,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
-	Reason        string            `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
-	Counts        *ResolutionCounts `protobuf:"bytes,10,opt,name=counts,proto3" json:"counts,omitempty"`
-	ShardsDone    uint32            `protobuf:"varint,11,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
-	Shards        uint32            `protobuf:"varint,12,opt,name=shards,proto3" json:"shards,omitempty"`
+	State      RollbackState     `protobuf:"varint,3,opt,name=state,proto3,enum=recant.v1.RollbackState" json:"state,omitempty"`
+	Filter     *ConflictFilter   `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	Action     ResolveAction     `protobuf:"varint,5,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
+	AsOf       uint64            `protobuf:"fixed64,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	DryRun     bool              `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	StartedBy  string            `protobuf:"bytes,8,opt,name=started_by,json=startedBy,proto3" json:"started_by,omitempty"`
+	Reason     string            `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Counts     *ResolutionCounts `protobuf:"bytes,10,opt,name=counts,proto3" json:"counts,omitempty"`
+	ShardsDone uint32            `protobuf:"varint,11,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
+	Shards     uint32            `protobuf:"varint,12,opt,name=shards,proto3" json:"shards,omitempty"`
+	// For restore: the actors and the fields of the later changes that it erases, each with its number of keys.
+	LostActors []*NameCount `protobuf:"bytes,13,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty"`
+	LostFields []*NameCount `protobuf:"bytes,14,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty"`
+	// For restore: the resolved keys whose record it deletes, because that did not exist before.
+	Deleted       uint64 `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5090,7 +5660,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[56]
+	mi := &file_recantpb_recant_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5103,7 +5673,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{56}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Resolution) GetId() string {
@@ -5190,6 +5760,27 @@ func (x *Resolution) GetShards() uint32 {
 	return 0
 }
 
+func (x *Resolution) GetLostActors() []*NameCount {
+	if x != nil {
+		return x.LostActors
+	}
+	return nil
+}
+
+func (x *Resolution) GetLostFields() []*NameCount {
+	if x != nil {
+		return x.LostFields
+	}
+	return nil
+}
+
+func (x *Resolution) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
 type GetResolutionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rollback.
@@ -5201,7 +5792,7 @@ type GetResolutionRequest struct {
 
 func (x *GetResolutionRequest) Reset() {
 	*x = GetResolutionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[57]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5213,7 +5804,7 @@ func (x *GetResolutionRequest) String() string {
 func (*GetResolutionRequest) ProtoMessage() {}
 
 func (x *GetResolutionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[57]
+	mi := &file_recantpb_recant_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5226,7 +5817,7 @@ func (x *GetResolutionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResolutionRequest.ProtoReflect.Descriptor instead.
 func (*GetResolutionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{57}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetResolutionRequest) GetId() string {
@@ -5253,7 +5844,7 @@ type CancelResolutionRequest struct {
 
 func (x *CancelResolutionRequest) Reset() {
 	*x = CancelResolutionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5856,7 @@ func (x *CancelResolutionRequest) String() string {
 func (*CancelResolutionRequest) ProtoMessage() {}
 
 func (x *CancelResolutionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[58]
+	mi := &file_recantpb_recant_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5869,7 @@ func (x *CancelResolutionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResolutionRequest.ProtoReflect.Descriptor instead.
 func (*CancelResolutionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{58}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CancelResolutionRequest) GetId() string {
@@ -5306,7 +5897,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5909,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[59]
+	mi := &file_recantpb_recant_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +5922,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{59}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListResolutionsRequest) GetId() string {
@@ -5365,7 +5956,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5968,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[60]
+	mi := &file_recantpb_recant_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5390,7 +5981,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{60}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -5417,7 +6008,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +6020,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[61]
+	mi := &file_recantpb_recant_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +6033,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{61}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Skip) GetKey() string {
@@ -5471,7 +6062,7 @@ type ListSkipsRequest struct {
 
 func (x *ListSkipsRequest) Reset() {
 	*x = ListSkipsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +6074,7 @@ func (x *ListSkipsRequest) String() string {
 func (*ListSkipsRequest) ProtoMessage() {}
 
 func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[62]
+	mi := &file_recantpb_recant_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +6087,7 @@ func (x *ListSkipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsRequest.ProtoReflect.Descriptor instead.
 func (*ListSkipsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{62}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListSkipsRequest) GetId() string {
@@ -5538,7 +6129,7 @@ type ListSkipsResponse struct {
 
 func (x *ListSkipsResponse) Reset() {
 	*x = ListSkipsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +6141,7 @@ func (x *ListSkipsResponse) String() string {
 func (*ListSkipsResponse) ProtoMessage() {}
 
 func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[63]
+	mi := &file_recantpb_recant_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +6154,7 @@ func (x *ListSkipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSkipsResponse.ProtoReflect.Descriptor instead.
 func (*ListSkipsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{63}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSkipsResponse) GetSkipped() []*Skip {
@@ -5588,7 +6179,7 @@ type GetSecondOperatorRequest struct {
 
 func (x *GetSecondOperatorRequest) Reset() {
 	*x = GetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +6191,7 @@ func (x *GetSecondOperatorRequest) String() string {
 func (*GetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[64]
+	mi := &file_recantpb_recant_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +6204,7 @@ func (x *GetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{64}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
 }
 
 type SetSecondOperatorRequest struct {
@@ -5626,7 +6217,7 @@ type SetSecondOperatorRequest struct {
 
 func (x *SetSecondOperatorRequest) Reset() {
 	*x = SetSecondOperatorRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +6229,7 @@ func (x *SetSecondOperatorRequest) String() string {
 func (*SetSecondOperatorRequest) ProtoMessage() {}
 
 func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[65]
+	mi := &file_recantpb_recant_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +6242,7 @@ func (x *SetSecondOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecondOperatorRequest.ProtoReflect.Descriptor instead.
 func (*SetSecondOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{65}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SetSecondOperatorRequest) GetRequired() bool {
@@ -5681,7 +6272,7 @@ type SecondOperator struct {
 
 func (x *SecondOperator) Reset() {
 	*x = SecondOperator{}
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +6284,7 @@ func (x *SecondOperator) String() string {
 func (*SecondOperator) ProtoMessage() {}
 
 func (x *SecondOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[66]
+	mi := &file_recantpb_recant_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +6297,7 @@ func (x *SecondOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondOperator.ProtoReflect.Descriptor instead.
 func (*SecondOperator) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{66}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SecondOperator) GetRequired() bool {
@@ -5748,7 +6339,7 @@ type SetSuspensionRequest struct {
 
 func (x *SetSuspensionRequest) Reset() {
 	*x = SetSuspensionRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5760,7 +6351,7 @@ func (x *SetSuspensionRequest) String() string {
 func (*SetSuspensionRequest) ProtoMessage() {}
 
 func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[67]
+	mi := &file_recantpb_recant_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5773,7 +6364,7 @@ func (x *SetSuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SetSuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{67}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetSuspensionRequest) GetActor() string {
@@ -5810,7 +6401,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5822,7 +6413,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[68]
+	mi := &file_recantpb_recant_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5835,7 +6426,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{68}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Suspension) GetActor() string {
@@ -5881,7 +6472,7 @@ type ListSuspensionsRequest struct {
 
 func (x *ListSuspensionsRequest) Reset() {
 	*x = ListSuspensionsRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6484,7 @@ func (x *ListSuspensionsRequest) String() string {
 func (*ListSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[69]
+	mi := &file_recantpb_recant_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +6497,7 @@ func (x *ListSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{69}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
 }
 
 type ListSuspensionsResponse struct {
@@ -5918,7 +6509,7 @@ type ListSuspensionsResponse struct {
 
 func (x *ListSuspensionsResponse) Reset() {
 	*x = ListSuspensionsResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5930,7 +6521,7 @@ func (x *ListSuspensionsResponse) String() string {
 func (*ListSuspensionsResponse) ProtoMessage() {}
 
 func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[70]
+	mi := &file_recantpb_recant_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +6534,7 @@ func (x *ListSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{70}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListSuspensionsResponse) GetSuspensions() []*Suspension {
@@ -5965,7 +6556,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5977,7 +6568,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[71]
+	mi := &file_recantpb_recant_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5990,7 +6581,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{71}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *IssueTokenRequest) GetSubject() string {
@@ -6032,7 +6623,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6044,7 +6635,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[72]
+	mi := &file_recantpb_recant_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6057,7 +6648,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{72}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -6093,7 +6684,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6696,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[73]
+	mi := &file_recantpb_recant_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6118,7 +6709,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{73}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RevokeRequest) GetId() string {
@@ -6151,7 +6742,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6754,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[74]
+	mi := &file_recantpb_recant_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6767,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{74}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RotateKeysRequest) GetReason() string {
@@ -6195,7 +6786,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6207,7 +6798,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[75]
+	mi := &file_recantpb_recant_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6220,7 +6811,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{75}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RetireKeysRequest) GetReason() string {
@@ -6241,7 +6832,7 @@ type SetProviderRequest struct {
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6253,7 +6844,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[76]
+	mi := &file_recantpb_recant_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6266,7 +6857,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{76}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SetProviderRequest) GetProvider() *Provider {
@@ -6291,13 +6882,17 @@ type Provider struct {
 	SubjectClaim  string      `protobuf:"bytes,3,opt,name=subject_claim,json=subjectClaim,proto3" json:"subject_claim,omitempty"`
 	SubjectPrefix string      `protobuf:"bytes,4,opt,name=subject_prefix,json=subjectPrefix,proto3" json:"subject_prefix,omitempty"`
 	Rules         []*RoleRule `protobuf:"bytes,5,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The clients that a token's "azp" may name, besides the audience.
+	Clients []string `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
+	// The domains in which an address needs no "email_verified".
+	EmailDomains  []string `protobuf:"bytes,7,rep,name=email_domains,json=emailDomains,proto3" json:"email_domains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6309,7 +6904,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[77]
+	mi := &file_recantpb_recant_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6322,7 +6917,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{77}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -6360,6 +6955,20 @@ func (x *Provider) GetRules() []*RoleRule {
 	return nil
 }
 
+func (x *Provider) GetClients() []string {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Provider) GetEmailDomains() []string {
+	if x != nil {
+		return x.EmailDomains
+	}
+	return nil
+}
+
 // RoleRule gives roles to the tokens whose claim is the value, or is a list that holds it.
 type RoleRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6373,7 +6982,7 @@ type RoleRule struct {
 
 func (x *RoleRule) Reset() {
 	*x = RoleRule{}
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6385,7 +6994,7 @@ func (x *RoleRule) String() string {
 func (*RoleRule) ProtoMessage() {}
 
 func (x *RoleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[78]
+	mi := &file_recantpb_recant_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +7007,7 @@ func (x *RoleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleRule.ProtoReflect.Descriptor instead.
 func (*RoleRule) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{78}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RoleRule) GetClaim() string {
@@ -6441,7 +7050,7 @@ type SignInChange struct {
 
 func (x *SignInChange) Reset() {
 	*x = SignInChange{}
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6453,7 +7062,7 @@ func (x *SignInChange) String() string {
 func (*SignInChange) ProtoMessage() {}
 
 func (x *SignInChange) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[79]
+	mi := &file_recantpb_recant_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6466,7 +7075,7 @@ func (x *SignInChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInChange.ProtoReflect.Descriptor instead.
 func (*SignInChange) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{79}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SignInChange) GetVersion() uint64 {
@@ -6493,7 +7102,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +7114,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[80]
+	mi := &file_recantpb_recant_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6518,7 +7127,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{80}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RoutesRequest) GetProbe() bool {
@@ -6534,14 +7143,16 @@ type NodeAddress struct {
 	// host:port
 	Grpc string `protobuf:"bytes,2,opt,name=grpc,proto3" json:"grpc,omitempty"`
 	// A base URL.
-	Http          string `protobuf:"bytes,3,opt,name=http,proto3" json:"http,omitempty"`
+	Http string `protobuf:"bytes,3,opt,name=http,proto3" json:"http,omitempty"`
+	// The answering node should be hearing from this one, and is not.
+	Silent        bool `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6553,7 +7164,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[81]
+	mi := &file_recantpb_recant_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6566,7 +7177,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{81}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6590,19 +7201,28 @@ func (x *NodeAddress) GetHttp() string {
 	return ""
 }
 
+func (x *NodeAddress) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
 // GroupRoute covers the shards from first_shard up to the next route's.
 type GroupRoute struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstShard uint32                 `protobuf:"varint,1,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	// Indexes into nodes, the likeliest leader first.
-	Replicas      []uint32 `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint32 `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// The answering node has a replica, and knows of no working leader. A call may then wait for an election.
+	Leaderless    bool `protobuf:"varint,3,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRoute) Reset() {
 	*x = GroupRoute{}
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6614,7 +7234,7 @@ func (x *GroupRoute) String() string {
 func (*GroupRoute) ProtoMessage() {}
 
 func (x *GroupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[82]
+	mi := &file_recantpb_recant_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6627,7 +7247,7 @@ func (x *GroupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoute.ProtoReflect.Descriptor instead.
 func (*GroupRoute) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{82}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GroupRoute) GetFirstShard() uint32 {
@@ -6644,6 +7264,13 @@ func (x *GroupRoute) GetReplicas() []uint32 {
 	return nil
 }
 
+func (x *GroupRoute) GetLeaderless() bool {
+	if x != nil {
+		return x.Leaderless
+	}
+	return false
+}
+
 type RoutesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
@@ -6656,7 +7283,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[83]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6668,7 +7295,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[83]
+	mi := &file_recantpb_recant_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6681,7 +7308,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{83}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RoutesResponse) GetShards() uint32 {
@@ -6720,7 +7347,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[84]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6732,7 +7359,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[84]
+	mi := &file_recantpb_recant_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6745,7 +7372,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{84}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{87}
 }
 
 type NodeStatus struct {
@@ -6768,14 +7395,26 @@ type NodeStatus struct {
 	Dead       bool   `protobuf:"varint,13,opt,name=dead,proto3" json:"dead,omitempty"`
 	ShardsHeld uint32 `protobuf:"varint,14,opt,name=shards_held,json=shardsHeld,proto3" json:"shards_held,omitempty"`
 	// The nodes that it exchanges heartbeats with.
-	Peers         uint32 `protobuf:"varint,15,opt,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peers uint32 `protobuf:"varint,15,opt,name=peers,proto3" json:"peers,omitempty"`
+	// The build that it runs, and the formats that this can write.
+	Release      string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	OldestFormat uint32 `protobuf:"varint,21,opt,name=oldest_format,json=oldestFormat,proto3" json:"oldest_format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,22,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// How far its time may be from the agreed time. Over 10 ms, writes with no causal token may sort out of order.
+	ClockDoubtMs float64 `protobuf:"fixed64,30,opt,name=clock_doubt_ms,json=clockDoubtMs,proto3" json:"clock_doubt_ms,omitempty"`
+	// Why it serves nothing yet, while it does not know the time.
+	WaitingForTime string `protobuf:"bytes,31,opt,name=waiting_for_time,json=waitingForTime,proto3" json:"waiting_for_time,omitempty"`
+	// The archived history of the shards that it leads.
+	ArchivedBytes uint64 `protobuf:"varint,40,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"`
+	// What is wrong with the archive, or with this node's work on it.
+	ArchiveProblem string `protobuf:"bytes,41,opt,name=archive_problem,json=archiveProblem,proto3" json:"archive_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[85]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6787,7 +7426,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[85]
+	mi := &file_recantpb_recant_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6800,7 +7439,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{85}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6908,22 +7547,80 @@ func (x *NodeStatus) GetPeers() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetOldestFormat() uint32 {
+	if x != nil {
+		return x.OldestFormat
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockDoubtMs() float64 {
+	if x != nil {
+		return x.ClockDoubtMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWaitingForTime() string {
+	if x != nil {
+		return x.WaitingForTime
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetArchivedBytes() uint64 {
+	if x != nil {
+		return x.ArchivedBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetArchiveProblem() string {
+	if x != nil {
+		return x.ArchiveProblem
+	}
+	return ""
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// leader, follower, candidate, doubtful, catching_up, repairing, joining, left or down.
+	// leader, follower, candidate, doubtful, catching_up, healing, repairing, contradicted, joining, left or down.
+	// One that is healing votes, and may lead, but is still fetching history.
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The members that a doubtful replica has yet to hear from.
-	WaitingFor    []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Its shards stay down until a missing node returns, or an operator vouches for this one.
+	NeedsVouch bool `protobuf:"varint,6,opt,name=needs_vouch,json=needsVouch,proto3" json:"needs_vouch,omitempty"`
+	// It leads its shards, whatever its state.
+	Leads bool `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
+	// About how much history it has yet to fetch, apart from indexes.
+	MissingBytes uint64 `protobuf:"varint,8,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	// The format of the last entry that it has applied.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[86]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6935,7 +7632,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[86]
+	mi := &file_recantpb_recant_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6948,7 +7645,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{86}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -6986,6 +7683,34 @@ func (x *ReplicaStatus) GetWaitingFor() []string {
 	return nil
 }
 
+func (x *ReplicaStatus) GetNeedsVouch() bool {
+	if x != nil {
+		return x.NeedsVouch
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetMissingBytes() uint64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // GroupStatus describes the shards that share one replicated log.
 type GroupStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -7004,7 +7729,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_recantpb_recant_proto_msgTypes[87]
+	mi := &file_recantpb_recant_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7016,7 +7741,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[87]
+	mi := &file_recantpb_recant_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7029,7 +7754,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{87}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GroupStatus) GetFirstShard() uint32 {
@@ -7086,13 +7811,17 @@ type StatusResponse struct {
 	Control       *GroupStatus `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	LayoutVersion uint64       `protobuf:"varint,7,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	Settings      *Settings    `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// What an operator must do, in sentences. Empty if the cluster can mend itself.
+	Advice []string `protobuf:"bytes,12,rep,name=advice,proto3" json:"advice,omitempty"`
+	// The format that nodes write.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[88]
+	mi := &file_recantpb_recant_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +7833,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[88]
+	mi := &file_recantpb_recant_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +7846,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{88}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -7176,17 +7905,122 @@ func (x *StatusResponse) GetSettings() *Settings {
 	return nil
 }
 
-type VouchRequest struct {
+func (x *StatusResponse) GetAdvice() []string {
+	if x != nil {
+		return x.Advice
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+type FinalizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeRequest) Reset() {
+	*x = FinalizeRequest{}
+	mi := &file_recantpb_recant_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeRequest) ProtoMessage() {}
+
+func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *FinalizeRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type FinalizeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format that nodes now write.
+	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeResponse) Reset() {
+	*x = FinalizeResponse{}
+	mi := &file_recantpb_recant_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeResponse) ProtoMessage() {}
+
+func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_recant_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeResponse) Descriptor() ([]byte, []int) {
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{93}
+}
+
+func (x *FinalizeResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+type VouchRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In place of a node: every node that is up and waiting.
+	All           bool `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[89]
+	mi := &file_recantpb_recant_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7198,7 +8032,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[89]
+	mi := &file_recantpb_recant_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7211,7 +8045,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{89}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -7228,19 +8062,30 @@ func (x *VouchRequest) GetReason() string {
 	return ""
 }
 
+func (x *VouchRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type VouchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Shards whose replica on that node stopped waiting.
+	// Shards of which a replica stopped waiting.
 	Shards uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	// What the operator has taken on.
-	Risk          string `protobuf:"bytes,2,opt,name=risk,proto3" json:"risk,omitempty"`
+	Risk string `protobuf:"bytes,2,opt,name=risk,proto3" json:"risk,omitempty"`
+	// The nodes that were vouched for.
+	Nodes []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Other nodes that need a vouch too. If history cannot take this one's record until then, it is written afterwards.
+	StillWaiting  []string `protobuf:"bytes,4,rep,name=still_waiting,json=stillWaiting,proto3" json:"still_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_recantpb_recant_proto_msgTypes[90]
+	mi := &file_recantpb_recant_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7252,7 +8097,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[90]
+	mi := &file_recantpb_recant_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7265,7 +8110,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{90}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *VouchResponse) GetShards() uint32 {
@@ -7282,6 +8127,20 @@ func (x *VouchResponse) GetRisk() string {
 	return ""
 }
 
+func (x *VouchResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *VouchResponse) GetStillWaiting() []string {
+	if x != nil {
+		return x.StillWaiting
+	}
+	return nil
+}
+
 type CreateJoinTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means an hour.
@@ -7293,7 +8152,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[91]
+	mi := &file_recantpb_recant_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +8164,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[91]
+	mi := &file_recantpb_recant_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +8177,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{91}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *CreateJoinTokenRequest) GetTtlS() uint64 {
@@ -7348,7 +8207,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_recantpb_recant_proto_msgTypes[92]
+	mi := &file_recantpb_recant_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7360,7 +8219,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[92]
+	mi := &file_recantpb_recant_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7373,7 +8232,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{92}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *JoinToken) GetToken() string {
@@ -7415,7 +8274,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[93]
+	mi := &file_recantpb_recant_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7427,7 +8286,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[93]
+	mi := &file_recantpb_recant_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7440,7 +8299,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{93}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ChangeNodeRequest) GetNode() string {
@@ -7473,7 +8332,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[94]
+	mi := &file_recantpb_recant_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7485,7 +8344,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[94]
+	mi := &file_recantpb_recant_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7498,7 +8357,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{94}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *GetNodeRequest) GetNode() string {
@@ -7523,7 +8382,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_recantpb_recant_proto_msgTypes[95]
+	mi := &file_recantpb_recant_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7535,7 +8394,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[95]
+	mi := &file_recantpb_recant_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7548,7 +8407,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{95}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *NodeProgress) GetNode() string {
@@ -7583,13 +8442,21 @@ type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long a node may be silent before its replicas are rebuilt elsewhere.
 	ReplaceAfterS uint64 `protobuf:"varint,1,opt,name=replace_after_s,json=replaceAfterS,proto3" json:"replace_after_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Where old history goes: a folder or s3://BUCKET/PREFIX. Empty while it all stays on the replicas.
+	Archive string `protobuf:"bytes,2,opt,name=archive,proto3" json:"archive,omitempty"`
+	// How long history, and a value that has been replaced, stay on the replicas.
+	KeepLocalS uint64 `protobuf:"varint,3,opt,name=keep_local_s,json=keepLocalS,proto3" json:"keep_local_s,omitempty"`
+	// Zero unless an operator has asked for groups beyond those that growth brings.
+	LeastGroups uint32 `protobuf:"varint,10,opt,name=least_groups,json=leastGroups,proto3" json:"least_groups,omitempty"`
+	// Earlier archives, in which history is still looked for.
+	FormerArchives []string `protobuf:"bytes,4,rep,name=former_archives,json=formerArchives,proto3" json:"former_archives,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_recantpb_recant_proto_msgTypes[96]
+	mi := &file_recantpb_recant_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7601,7 +8468,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[96]
+	mi := &file_recantpb_recant_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7614,7 +8481,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{96}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Settings) GetReplaceAfterS() uint64 {
@@ -7624,17 +8491,51 @@ func (x *Settings) GetReplaceAfterS() uint64 {
 	return 0
 }
 
+func (x *Settings) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *Settings) GetKeepLocalS() uint64 {
+	if x != nil {
+		return x.KeepLocalS
+	}
+	return 0
+}
+
+func (x *Settings) GetLeastGroups() uint32 {
+	if x != nil {
+		return x.LeastGroups
+	}
+	return 0
+}
+
+func (x *Settings) GetFormerArchives() []string {
+	if x != nil {
+		return x.FormerArchives
+	}
+	return nil
+}
+
+// ConfigureRequest changes the settings that it gives, and must give one.
 type ConfigureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplaceAfterS uint64                 `protobuf:"varint,1,opt,name=replace_after_s,json=replaceAfterS,proto3" json:"replace_after_s,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// An absolute path that every node shares, s3://BUCKET/PREFIX, or "off".
+	Archive    string `protobuf:"bytes,3,opt,name=archive,proto3" json:"archive,omitempty"`
+	KeepLocalS uint64 `protobuf:"varint,4,opt,name=keep_local_s,json=keepLocalS,proto3" json:"keep_local_s,omitempty"`
+	// Groups are split until there are this many or more, or one for each shard. None are ever joined.
+	LeastGroups   uint32 `protobuf:"varint,10,opt,name=least_groups,json=leastGroups,proto3" json:"least_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_recantpb_recant_proto_msgTypes[97]
+	mi := &file_recantpb_recant_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7646,7 +8547,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_recant_proto_msgTypes[97]
+	mi := &file_recantpb_recant_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7659,7 +8560,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_recant_proto_rawDescGZIP(), []int{97}
+	return file_recantpb_recant_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ConfigureRequest) GetReplaceAfterS() uint64 {
@@ -7676,6 +8577,27 @@ func (x *ConfigureRequest) GetReason() string {
 	return ""
 }
 
+func (x *ConfigureRequest) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *ConfigureRequest) GetKeepLocalS() uint64 {
+	if x != nil {
+		return x.KeepLocalS
+	}
+	return 0
+}
+
+func (x *ConfigureRequest) GetLeastGroups() uint32 {
+	if x != nil {
+		return x.LeastGroups
+	}
+	return 0
+}
+
 var File_recantpb_recant_proto protoreflect.FileDescriptor
 
 const file_recantpb_recant_proto_rawDesc = "" +
@@ -7687,7 +8609,12 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"1\n" +
 	"\x03Ref\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xc3\x01\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"h\n" +
+	"\tScanRange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\tR\athrough\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x06R\x04asOf\"\x94\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -7695,16 +8622,31 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12%\n" +
 	"\x0eopen_conflicts\x18\x06 \x03(\tR\ropenConflicts\x12\x12\n" +
-	"\x04turn\x18\a \x01(\x06R\x04turn\"y\n" +
+	"\x04turn\x18\a \x01(\x06R\x04turn\x12 \n" +
+	"\vtestimonies\x18\b \x03(\x06R\vtestimonies\x12-\n" +
+	"\x12testimonies_needed\x18\t \x01(\rR\x11testimoniesNeeded\"\xe5\x02\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1d\n" +
 	"\n" +
 	"for_update\x18\x03 \x01(\bR\tforUpdate\x12#\n" +
-	"\rdeclined_turn\x18\x04 \x01(\x06R\fdeclinedTurn\":\n" +
+	"\rdeclined_turn\x18\x04 \x01(\x06R\fdeclinedTurn\x12\x17\n" +
+	"\aturn_ms\x18\x05 \x01(\rR\x06turnMs\x12/\n" +
+	"\bgrouping\x18\n" +
+	" \x01(\x0e2\x13.recant.v1.GroupingR\bgrouping\x12\x18\n" +
+	"\areceipt\x18\v \x01(\tR\areceipt\x12%\n" +
+	"\x0eknown_versions\x18\f \x03(\x06R\rknownVersions\x12;\n" +
+	"\fconfirmation\x18\r \x01(\x0e2\x17.recant.v1.ConfirmationR\fconfirmation\x12\"\n" +
+	"\rwith_read_set\x18\x1e \x01(\bR\vwithReadSet\"\xb9\x01\n" +
 	"\vGetResponse\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\"\x94\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x1f\n" +
+	"\vcomplete_to\x18\n" +
+	" \x01(\x06R\n" +
+	"completeTo\x12\x18\n" +
+	"\areceipt\x18\v \x01(\tR\areceipt\x12'\n" +
+	"\x0ftakes_witnesses\x18\f \x01(\bR\x0etakesWitnesses\x12\x19\n" +
+	"\bread_set\x18\x1e \x01(\tR\areadSet\"\xdd\x03\n" +
 	"\x05Write\x12\x1d\n" +
 	"\x02op\x18\x01 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7723,12 +8665,15 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"if_changed\x18\x14 \x01(\bR\tifChanged\x12\x1f\n" +
 	"\vif_previous\x18\x15 \x01(\bR\n" +
 	"ifPrevious\x12\x12\n" +
-	"\x04turn\x18\x16 \x01(\x06R\x04turn\"8\n" +
+	"\x04turn\x18\x16 \x01(\x06R\x04turn\x12*\n" +
+	"\x05scans\x18\x1e \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x12\x1b\n" +
+	"\tread_sets\x18\x1f \x03(\tR\breadSets\"8\n" +
 	"\fWriteRequest\x12(\n" +
-	"\x06writes\x18\x01 \x03(\v2\x10.recant.v1.WriteR\x06writes\"O\n" +
+	"\x06writes\x18\x01 \x03(\v2\x10.recant.v1.WriteR\x06writes\"o\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.recant.v1.ErrorR\x05error\"A\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12\x1e\n" +
+	"\vout_of_turn\x18\x03 \x01(\bR\toutOfTurn\"A\n" +
 	"\rWriteResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.recant.v1.WriteResultR\aresults\"\xad\x01\n" +
 	"\rStreamRequest\x12\x0e\n" +
@@ -7745,22 +8690,25 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x05write\x18\x04 \x01(\v2\x18.recant.v1.WriteResponseH\x00R\x05write\x12(\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.recant.v1.ErrorH\x00R\x05error\x12!\n" +
 	"\froutes_epoch\x18\x06 \x01(\x04R\vroutesEpochB\a\n" +
-	"\x05reply\"6\n" +
+	"\x05reply\"Z\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"P\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\"\n" +
+	"\rwith_read_set\x18\x1e \x01(\bR\vwithReadSet\"k\n" +
 	"\fReadResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12+\n" +
-	"\arecords\x18\x02 \x03(\v2\x11.recant.v1.RecordR\arecords\"h\n" +
+	"\arecords\x18\x02 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x19\n" +
+	"\bread_set\x18\x1e \x01(\tR\areadSet\"h\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"h\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x83\x01\n" +
 	"\fScanResponse\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x9c\x03\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bread_set\x18\x1e \x01(\tR\areadSet\"\xc8\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -7777,7 +8725,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\brestores\x18\f \x01(\x06R\brestores\x12\x16\n" +
 	"\x06before\x18\x14 \x01(\fR\x06before\x12.\n" +
 	"\x06fields\x18\x15 \x03(\v2\x16.recant.v1.FieldChangeR\x06fields\x12%\n" +
-	"\x0efields_omitted\x18\x16 \x01(\rR\rfieldsOmitted\"O\n" +
+	"\x0efields_omitted\x18\x16 \x01(\rR\rfieldsOmitted\x12*\n" +
+	"\x05scans\x18\x1e \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\"O\n" +
 	"\vFieldChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
@@ -7855,7 +8804,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0ealready_undone\x18\x06 \x01(\x04R\ralreadyUndone\x12\x18\n" +
 	"\aderived\x18\a \x01(\x04R\aderived\x12\x12\n" +
 	"\x04open\x18\b \x01(\x04R\x04open\x12\x1a\n" +
-	"\bresolved\x18\t \x01(\x04R\bresolved\"\x9a\x03\n" +
+	"\bresolved\x18\t \x01(\x04R\bresolved\"\xfc\x06\n" +
 	"\bRollback\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.RollbackStateR\x05state\x12+\n" +
@@ -7872,7 +8821,26 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\ttraced_to\x18\n" +
 	" \x01(\x06R\btracedTo\x12\x1d\n" +
 	"\n" +
-	"planned_by\x18\v \x01(\tR\tplannedBy\"\x91\x01\n" +
+	"planned_by\x18\v \x01(\tR\tplannedBy\x12#\n" +
+	"\rsuspend_actor\x18( \x01(\bR\fsuspendActor\x12\x1a\n" +
+	"\bwarnings\x18) \x03(\tR\bwarnings\x12'\n" +
+	"\x0fmatched_nothing\x18* \x01(\bR\x0ematchedNothing\x121\n" +
+	"\vbefore_from\x18+ \x03(\v2\x10.recant.v1.CountR\n" +
+	"beforeFrom\x12G\n" +
+	"\x14unconditional_actors\x18, \x03(\v2\x14.recant.v1.NameCountR\x13unconditionalActors\x12#\n" +
+	"\rresolves_left\x18- \x01(\x04R\fresolvesLeft\x125\n" +
+	"\vbrings_back\x18. \x03(\v2\x14.recant.v1.NameCountR\n" +
+	"bringsBack\x121\n" +
+	"\tundone_by\x18/ \x03(\v2\x14.recant.v1.NameCountR\bundoneBy\x122\n" +
+	"\atracing\x180 \x01(\v2\x18.recant.v1.TraceProgressR\atracing\x127\n" +
+	"\bdeciding\x18< \x01(\v2\x1b.recant.v1.DecidingProgressR\bdeciding\"X\n" +
+	"\x10DecidingProgress\x12!\n" +
+	"\ftargets_left\x18\x01 \x01(\x04R\vtargetsLeft\x12!\n" +
+	"\fseconds_left\x18\x02 \x01(\x04R\vsecondsLeft\"z\n" +
+	"\rTraceProgress\x12#\n" +
+	"\rchanges_found\x18\x01 \x01(\x04R\fchangesFound\x12!\n" +
+	"\fchanges_left\x18\x02 \x01(\x04R\vchangesLeft\x12!\n" +
+	"\fseconds_left\x18\x03 \x01(\x04R\vsecondsLeft\"\x91\x01\n" +
 	"\rGroupProgress\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1d\n" +
@@ -8042,7 +9010,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12#\n" +
-	"\rnot_mergeable\x18\x05 \x01(\x04R\fnotMergeable\"\xa0\x03\n" +
+	"\rnot_mergeable\x18\x05 \x01(\x04R\fnotMergeable\"\xa8\x04\n" +
 	"\n" +
 	"Resolution\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
@@ -8059,7 +9027,12 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	" \x01(\v2\x1b.recant.v1.ResolutionCountsR\x06counts\x12\x1f\n" +
 	"\vshards_done\x18\v \x01(\rR\n" +
 	"shardsDone\x12\x16\n" +
-	"\x06shards\x18\f \x01(\rR\x06shards\"8\n" +
+	"\x06shards\x18\f \x01(\rR\x06shards\x125\n" +
+	"\vlost_actors\x18\r \x03(\v2\x14.recant.v1.NameCountR\n" +
+	"lostActors\x125\n" +
+	"\vlost_fields\x18\x0e \x03(\v2\x14.recant.v1.NameCountR\n" +
+	"lostFields\x12\x18\n" +
+	"\adeleted\x18\x0f \x01(\x04R\adeleted\"8\n" +
 	"\x14GetResolutionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\";\n" +
@@ -8126,13 +9099,15 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"]\n" +
 	"\x12SetProviderRequest\x12/\n" +
 	"\bprovider\x18\x01 \x01(\v2\x13.recant.v1.ProviderR\bprovider\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf4\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1a\n" +
 	"\baudience\x18\x02 \x01(\tR\baudience\x12#\n" +
 	"\rsubject_claim\x18\x03 \x01(\tR\fsubjectClaim\x12%\n" +
 	"\x0esubject_prefix\x18\x04 \x01(\tR\rsubjectPrefix\x12)\n" +
-	"\x05rules\x18\x05 \x03(\v2\x13.recant.v1.RoleRuleR\x05rules\"h\n" +
+	"\x05rules\x18\x05 \x03(\v2\x13.recant.v1.RoleRuleR\x05rules\x12\x18\n" +
+	"\aclients\x18\x06 \x03(\tR\aclients\x12#\n" +
+	"\remail_domains\x18\a \x03(\tR\femailDomains\"h\n" +
 	"\bRoleRule\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
@@ -8144,22 +9119,26 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\"%\n" +
 	"\rRoutesRequest\x12\x14\n" +
-	"\x05probe\x18\x01 \x01(\bR\x05probe\"I\n" +
+	"\x05probe\x18\x01 \x01(\bR\x05probe\"a\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x12\n" +
-	"\x04http\x18\x03 \x01(\tR\x04http\"I\n" +
+	"\x04http\x18\x03 \x01(\tR\x04http\x12\x16\n" +
+	"\x06silent\x18\x04 \x01(\bR\x06silent\"i\n" +
 	"\n" +
 	"GroupRoute\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xa8\x01\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x03 \x01(\bR\n" +
+	"leaderless\"\xa8\x01\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.recant.v1.NodeAddressR\x05nodes\x12-\n" +
 	"\x06groups\x18\x03 \x03(\v2\x15.recant.v1.GroupRouteR\x06groups\x12!\n" +
 	"\froutes_epoch\x18\x04 \x01(\x04R\vroutesEpoch\"\x0f\n" +
-	"\rStatusRequest\"\xa1\x03\n" +
+	"\rStatusRequest\"\xa5\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -8179,14 +9158,26 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x04dead\x18\r \x01(\bR\x04dead\x12\x1f\n" +
 	"\vshards_held\x18\x0e \x01(\rR\n" +
 	"shardsHeld\x12\x14\n" +
-	"\x05peers\x18\x0f \x01(\rR\x05peers\"\x93\x01\n" +
+	"\x05peers\x18\x0f \x01(\rR\x05peers\x12\x18\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\x12#\n" +
+	"\roldest_format\x18\x15 \x01(\rR\foldestFormat\x12#\n" +
+	"\rnewest_format\x18\x16 \x01(\rR\fnewestFormat\x12$\n" +
+	"\x0eclock_doubt_ms\x18\x1e \x01(\x01R\fclockDoubtMs\x12(\n" +
+	"\x10waiting_for_time\x18\x1f \x01(\tR\x0ewaitingForTime\x12%\n" +
+	"\x0earchived_bytes\x18( \x01(\x04R\rarchivedBytes\x12'\n" +
+	"\x0farchive_problem\x18) \x01(\tR\x0earchiveProblem\"\x87\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\tR\n" +
-	"waitingFor\"\xda\x01\n" +
+	"waitingFor\x12\x1f\n" +
+	"\vneeds_vouch\x18\x06 \x01(\bR\n" +
+	"needsVouch\x12\x14\n" +
+	"\x05leads\x18\a \x01(\bR\x05leads\x12#\n" +
+	"\rmissing_bytes\x18\b \x01(\x04R\fmissingBytes\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xda\x01\n" +
 	"\vGroupStatus\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1d\n" +
@@ -8195,7 +9186,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x124\n" +
 	"\breplicas\x18\x04 \x03(\v2\x18.recant.v1.ReplicaStatusR\breplicas\x12\x16\n" +
 	"\x06moving\x18\x05 \x01(\bR\x06moving\x12%\n" +
-	"\x0eshares_machine\x18\x06 \x01(\bR\rsharesMachine\"\xd4\x02\n" +
+	"\x0eshares_machine\x18\x06 \x01(\bR\rsharesMachine\"\x84\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12)\n" +
@@ -8204,13 +9195,22 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x16.recant.v1.GroupStatusR\x06groups\x120\n" +
 	"\acontrol\x18\x06 \x01(\v2\x16.recant.v1.GroupStatusR\acontrol\x12%\n" +
 	"\x0elayout_version\x18\a \x01(\x04R\rlayoutVersion\x12/\n" +
-	"\bsettings\x18\b \x01(\v2\x13.recant.v1.SettingsR\bsettings\":\n" +
+	"\bsettings\x18\b \x01(\v2\x13.recant.v1.SettingsR\bsettings\x12\x16\n" +
+	"\x06advice\x18\f \x03(\tR\x06advice\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\")\n" +
+	"\x0fFinalizeRequest\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"*\n" +
+	"\x10FinalizeResponse\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"L\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\";\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\"v\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04risk\x18\x02 \x01(\tR\x04risk\"E\n" +
+	"\x04risk\x18\x02 \x01(\tR\x04risk\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
+	"\rstill_waiting\x18\x04 \x03(\tR\fstillWaiting\"E\n" +
 	"\x16CreateJoinTokenRequest\x12\x13\n" +
 	"\x05ttl_s\x18\x01 \x01(\x04R\x04ttlS\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +
@@ -8230,12 +9230,23 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\bR\x04dead\x12\x1f\n" +
 	"\vshards_held\x18\x04 \x01(\rR\n" +
-	"shardsHeld\"2\n" +
+	"shardsHeld\"\xba\x01\n" +
 	"\bSettings\x12&\n" +
-	"\x0freplace_after_s\x18\x01 \x01(\x04R\rreplaceAfterS\"R\n" +
+	"\x0freplace_after_s\x18\x01 \x01(\x04R\rreplaceAfterS\x12\x18\n" +
+	"\aarchive\x18\x02 \x01(\tR\aarchive\x12 \n" +
+	"\fkeep_local_s\x18\x03 \x01(\x04R\n" +
+	"keepLocalS\x12!\n" +
+	"\fleast_groups\x18\n" +
+	" \x01(\rR\vleastGroups\x12'\n" +
+	"\x0fformer_archives\x18\x04 \x03(\tR\x0eformerArchives\"\xb1\x01\n" +
 	"\x10ConfigureRequest\x12&\n" +
 	"\x0freplace_after_s\x18\x01 \x01(\x04R\rreplaceAfterS\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason*\xa3\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
+	"\aarchive\x18\x03 \x01(\tR\aarchive\x12 \n" +
+	"\fkeep_local_s\x18\x04 \x01(\x04R\n" +
+	"keepLocalS\x12!\n" +
+	"\fleast_groups\x18\n" +
+	" \x01(\rR\vleastGroups*\xbc\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -8250,7 +9261,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x10CODE_UNAVAILABLE\x10\n" +
 	"\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\v\x12\x12\n" +
-	"\x0eCODE_UNCHANGED\x10\x14*`\n" +
+	"\x0eCODE_UNCHANGED\x10\x14\x12\x17\n" +
+	"\x13CODE_PARTLY_APPLIED\x10\x15*`\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -8259,7 +9271,15 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\tOP_DELETE\x10\x03\x12\r\n" +
 	"\tOP_REVERT\x10\x04\x12\x0e\n" +
 	"\n" +
-	"OP_RESOLVE\x10\x05*\xda\x01\n" +
+	"OP_RESOLVE\x10\x05*b\n" +
+	"\fConfirmation\x12\x1c\n" +
+	"\x18CONFIRMATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16CONFIRMATION_BY_CALLER\x10\x01\x12\x18\n" +
+	"\x14CONFIRMATION_TESTIFY\x10\x02*N\n" +
+	"\bGrouping\x12\x18\n" +
+	"\x14GROUPING_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11GROUPING_SEPARATE\x10\x01\x12\x11\n" +
+	"\rGROUPING_PART\x10\x02*\xda\x01\n" +
 	"\rRollbackState\x12\x1e\n" +
 	"\x1aROLLBACK_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17ROLLBACK_STATE_PLANNING\x10\x01\x12\x1a\n" +
@@ -8319,7 +9339,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x17NODE_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_ACTION_DRAIN\x10\x01\x12\x17\n" +
 	"\x13NODE_ACTION_UNDRAIN\x10\x02\x12\x16\n" +
-	"\x12NODE_ACTION_REMOVE\x10\x032\xa6\x16\n" +
+	"\x12NODE_ACTION_REMOVE\x10\x032\xeb\x16\n" +
 	"\x06Recant\x124\n" +
 	"\x03Get\x12\x15.recant.v1.GetRequest\x1a\x16.recant.v1.GetResponse\x12:\n" +
 	"\x05Write\x12\x17.recant.v1.WriteRequest\x1a\x18.recant.v1.WriteResponse\x12A\n" +
@@ -8364,7 +9384,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x1c.recant.v1.ChangeNodeRequest\x1a\x17.recant.v1.NodeProgress\x12=\n" +
 	"\aGetNode\x12\x19.recant.v1.GetNodeRequest\x1a\x17.recant.v1.NodeProgress\x12=\n" +
-	"\tConfigure\x12\x1b.recant.v1.ConfigureRequest\x1a\x13.recant.v1.SettingsB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\tConfigure\x12\x1b.recant.v1.ConfigureRequest\x1a\x13.recant.v1.Settings\x12C\n" +
+	"\bFinalize\x12\x1a.recant.v1.FinalizeRequest\x1a\x1b.recant.v1.FinalizeResponseB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_recant_proto_rawDescOnce sync.Once
@@ -8378,290 +9399,311 @@ func file_recantpb_recant_proto_rawDescGZIP() []byte {
 	return file_recantpb_recant_proto_rawDescData
 }
 
-var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_recantpb_recant_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_recantpb_recant_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
 var file_recantpb_recant_proto_goTypes = []any{
 	(Code)(0),                        // 0: recant.v1.Code
 	(Op)(0),                          // 1: recant.v1.Op
-	(RollbackState)(0),               // 2: recant.v1.RollbackState
-	(RollbackAction)(0),              // 3: recant.v1.RollbackAction
-	(Outcome)(0),                     // 4: recant.v1.Outcome
-	(ConflictKind)(0),                // 5: recant.v1.ConflictKind
-	(ConflictState)(0),               // 6: recant.v1.ConflictState
-	(Match)(0),                       // 7: recant.v1.Match
-	(Facet)(0),                       // 8: recant.v1.Facet
-	(ResolveAction)(0),               // 9: recant.v1.ResolveAction
-	(SkipReason)(0),                  // 10: recant.v1.SkipReason
-	(NodeAction)(0),                  // 11: recant.v1.NodeAction
-	(*Error)(nil),                    // 12: recant.v1.Error
-	(*Ref)(nil),                      // 13: recant.v1.Ref
-	(*Record)(nil),                   // 14: recant.v1.Record
-	(*GetRequest)(nil),               // 15: recant.v1.GetRequest
-	(*GetResponse)(nil),              // 16: recant.v1.GetResponse
-	(*Write)(nil),                    // 17: recant.v1.Write
-	(*WriteRequest)(nil),             // 18: recant.v1.WriteRequest
-	(*WriteResult)(nil),              // 19: recant.v1.WriteResult
-	(*WriteResponse)(nil),            // 20: recant.v1.WriteResponse
-	(*StreamRequest)(nil),            // 21: recant.v1.StreamRequest
-	(*StreamResponse)(nil),           // 22: recant.v1.StreamResponse
-	(*ReadRequest)(nil),              // 23: recant.v1.ReadRequest
-	(*ReadResponse)(nil),             // 24: recant.v1.ReadResponse
-	(*ScanRequest)(nil),              // 25: recant.v1.ScanRequest
-	(*ScanResponse)(nil),             // 26: recant.v1.ScanResponse
-	(*Change)(nil),                   // 27: recant.v1.Change
-	(*FieldChange)(nil),              // 28: recant.v1.FieldChange
-	(*AuditRequest)(nil),             // 29: recant.v1.AuditRequest
-	(*AuditResponse)(nil),            // 30: recant.v1.AuditResponse
-	(*FeedRequest)(nil),              // 31: recant.v1.FeedRequest
-	(*SummarizeRequest)(nil),         // 32: recant.v1.SummarizeRequest
-	(*Count)(nil),                    // 33: recant.v1.Count
-	(*Breakdown)(nil),                // 34: recant.v1.Breakdown
-	(*Summary)(nil),                  // 35: recant.v1.Summary
-	(*Selector)(nil),                 // 36: recant.v1.Selector
-	(*CreateRollbackRequest)(nil),    // 37: recant.v1.CreateRollbackRequest
-	(*RollbackCounts)(nil),           // 38: recant.v1.RollbackCounts
-	(*Rollback)(nil),                 // 39: recant.v1.Rollback
-	(*GroupProgress)(nil),            // 40: recant.v1.GroupProgress
-	(*ControlRollbackRequest)(nil),   // 41: recant.v1.ControlRollbackRequest
-	(*GetRollbackRequest)(nil),       // 42: recant.v1.GetRollbackRequest
-	(*ListRollbacksRequest)(nil),     // 43: recant.v1.ListRollbacksRequest
-	(*ListRollbacksResponse)(nil),    // 44: recant.v1.ListRollbacksResponse
-	(*KeyOutcome)(nil),               // 45: recant.v1.KeyOutcome
-	(*ListRollbackKeysRequest)(nil),  // 46: recant.v1.ListRollbackKeysRequest
-	(*ListRollbackKeysResponse)(nil), // 47: recant.v1.ListRollbackKeysResponse
-	(*Conflict)(nil),                 // 48: recant.v1.Conflict
-	(*ListConflictsRequest)(nil),     // 49: recant.v1.ListConflictsRequest
-	(*ListConflictsResponse)(nil),    // 50: recant.v1.ListConflictsResponse
-	(*GetConflictRequest)(nil),       // 51: recant.v1.GetConflictRequest
-	(*ConflictDetail)(nil),           // 52: recant.v1.ConflictDetail
-	(*ConflictFilter)(nil),           // 53: recant.v1.ConflictFilter
-	(*GroupConflictsRequest)(nil),    // 54: recant.v1.GroupConflictsRequest
-	(*ConflictGroup)(nil),            // 55: recant.v1.ConflictGroup
-	(*GroupConflictsResponse)(nil),   // 56: recant.v1.GroupConflictsResponse
-	(*GetConflictPathRequest)(nil),   // 57: recant.v1.GetConflictPathRequest
-	(*PathStep)(nil),                 // 58: recant.v1.PathStep
-	(*ConflictPath)(nil),             // 59: recant.v1.ConflictPath
-	(*PreviewRollbackRequest)(nil),   // 60: recant.v1.PreviewRollbackRequest
-	(*Difference)(nil),               // 61: recant.v1.Difference
-	(*Sample)(nil),                   // 62: recant.v1.Sample
-	(*NameCount)(nil),                // 63: recant.v1.NameCount
-	(*Preview)(nil),                  // 64: recant.v1.Preview
-	(*ResolveRequest)(nil),           // 65: recant.v1.ResolveRequest
-	(*CreateResolutionRequest)(nil),  // 66: recant.v1.CreateResolutionRequest
-	(*ResolutionCounts)(nil),         // 67: recant.v1.ResolutionCounts
-	(*Resolution)(nil),               // 68: recant.v1.Resolution
-	(*GetResolutionRequest)(nil),     // 69: recant.v1.GetResolutionRequest
-	(*CancelResolutionRequest)(nil),  // 70: recant.v1.CancelResolutionRequest
-	(*ListResolutionsRequest)(nil),   // 71: recant.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil),  // 72: recant.v1.ListResolutionsResponse
-	(*Skip)(nil),                     // 73: recant.v1.Skip
-	(*ListSkipsRequest)(nil),         // 74: recant.v1.ListSkipsRequest
-	(*ListSkipsResponse)(nil),        // 75: recant.v1.ListSkipsResponse
-	(*GetSecondOperatorRequest)(nil), // 76: recant.v1.GetSecondOperatorRequest
-	(*SetSecondOperatorRequest)(nil), // 77: recant.v1.SetSecondOperatorRequest
-	(*SecondOperator)(nil),           // 78: recant.v1.SecondOperator
-	(*SetSuspensionRequest)(nil),     // 79: recant.v1.SetSuspensionRequest
-	(*Suspension)(nil),               // 80: recant.v1.Suspension
-	(*ListSuspensionsRequest)(nil),   // 81: recant.v1.ListSuspensionsRequest
-	(*ListSuspensionsResponse)(nil),  // 82: recant.v1.ListSuspensionsResponse
-	(*IssueTokenRequest)(nil),        // 83: recant.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 84: recant.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),            // 85: recant.v1.RevokeRequest
-	(*RotateKeysRequest)(nil),        // 86: recant.v1.RotateKeysRequest
-	(*RetireKeysRequest)(nil),        // 87: recant.v1.RetireKeysRequest
-	(*SetProviderRequest)(nil),       // 88: recant.v1.SetProviderRequest
-	(*Provider)(nil),                 // 89: recant.v1.Provider
-	(*RoleRule)(nil),                 // 90: recant.v1.RoleRule
-	(*SignInChange)(nil),             // 91: recant.v1.SignInChange
-	(*RoutesRequest)(nil),            // 92: recant.v1.RoutesRequest
-	(*NodeAddress)(nil),              // 93: recant.v1.NodeAddress
-	(*GroupRoute)(nil),               // 94: recant.v1.GroupRoute
-	(*RoutesResponse)(nil),           // 95: recant.v1.RoutesResponse
-	(*StatusRequest)(nil),            // 96: recant.v1.StatusRequest
-	(*NodeStatus)(nil),               // 97: recant.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 98: recant.v1.ReplicaStatus
-	(*GroupStatus)(nil),              // 99: recant.v1.GroupStatus
-	(*StatusResponse)(nil),           // 100: recant.v1.StatusResponse
-	(*VouchRequest)(nil),             // 101: recant.v1.VouchRequest
-	(*VouchResponse)(nil),            // 102: recant.v1.VouchResponse
-	(*CreateJoinTokenRequest)(nil),   // 103: recant.v1.CreateJoinTokenRequest
-	(*JoinToken)(nil),                // 104: recant.v1.JoinToken
-	(*ChangeNodeRequest)(nil),        // 105: recant.v1.ChangeNodeRequest
-	(*GetNodeRequest)(nil),           // 106: recant.v1.GetNodeRequest
-	(*NodeProgress)(nil),             // 107: recant.v1.NodeProgress
-	(*Settings)(nil),                 // 108: recant.v1.Settings
-	(*ConfigureRequest)(nil),         // 109: recant.v1.ConfigureRequest
+	(Confirmation)(0),                // 2: recant.v1.Confirmation
+	(Grouping)(0),                    // 3: recant.v1.Grouping
+	(RollbackState)(0),               // 4: recant.v1.RollbackState
+	(RollbackAction)(0),              // 5: recant.v1.RollbackAction
+	(Outcome)(0),                     // 6: recant.v1.Outcome
+	(ConflictKind)(0),                // 7: recant.v1.ConflictKind
+	(ConflictState)(0),               // 8: recant.v1.ConflictState
+	(Match)(0),                       // 9: recant.v1.Match
+	(Facet)(0),                       // 10: recant.v1.Facet
+	(ResolveAction)(0),               // 11: recant.v1.ResolveAction
+	(SkipReason)(0),                  // 12: recant.v1.SkipReason
+	(NodeAction)(0),                  // 13: recant.v1.NodeAction
+	(*Error)(nil),                    // 14: recant.v1.Error
+	(*Ref)(nil),                      // 15: recant.v1.Ref
+	(*ScanRange)(nil),                // 16: recant.v1.ScanRange
+	(*Record)(nil),                   // 17: recant.v1.Record
+	(*GetRequest)(nil),               // 18: recant.v1.GetRequest
+	(*GetResponse)(nil),              // 19: recant.v1.GetResponse
+	(*Write)(nil),                    // 20: recant.v1.Write
+	(*WriteRequest)(nil),             // 21: recant.v1.WriteRequest
+	(*WriteResult)(nil),              // 22: recant.v1.WriteResult
+	(*WriteResponse)(nil),            // 23: recant.v1.WriteResponse
+	(*StreamRequest)(nil),            // 24: recant.v1.StreamRequest
+	(*StreamResponse)(nil),           // 25: recant.v1.StreamResponse
+	(*ReadRequest)(nil),              // 26: recant.v1.ReadRequest
+	(*ReadResponse)(nil),             // 27: recant.v1.ReadResponse
+	(*ScanRequest)(nil),              // 28: recant.v1.ScanRequest
+	(*ScanResponse)(nil),             // 29: recant.v1.ScanResponse
+	(*Change)(nil),                   // 30: recant.v1.Change
+	(*FieldChange)(nil),              // 31: recant.v1.FieldChange
+	(*AuditRequest)(nil),             // 32: recant.v1.AuditRequest
+	(*AuditResponse)(nil),            // 33: recant.v1.AuditResponse
+	(*FeedRequest)(nil),              // 34: recant.v1.FeedRequest
+	(*SummarizeRequest)(nil),         // 35: recant.v1.SummarizeRequest
+	(*Count)(nil),                    // 36: recant.v1.Count
+	(*Breakdown)(nil),                // 37: recant.v1.Breakdown
+	(*Summary)(nil),                  // 38: recant.v1.Summary
+	(*Selector)(nil),                 // 39: recant.v1.Selector
+	(*CreateRollbackRequest)(nil),    // 40: recant.v1.CreateRollbackRequest
+	(*RollbackCounts)(nil),           // 41: recant.v1.RollbackCounts
+	(*Rollback)(nil),                 // 42: recant.v1.Rollback
+	(*DecidingProgress)(nil),         // 43: recant.v1.DecidingProgress
+	(*TraceProgress)(nil),            // 44: recant.v1.TraceProgress
+	(*GroupProgress)(nil),            // 45: recant.v1.GroupProgress
+	(*ControlRollbackRequest)(nil),   // 46: recant.v1.ControlRollbackRequest
+	(*GetRollbackRequest)(nil),       // 47: recant.v1.GetRollbackRequest
+	(*ListRollbacksRequest)(nil),     // 48: recant.v1.ListRollbacksRequest
+	(*ListRollbacksResponse)(nil),    // 49: recant.v1.ListRollbacksResponse
+	(*KeyOutcome)(nil),               // 50: recant.v1.KeyOutcome
+	(*ListRollbackKeysRequest)(nil),  // 51: recant.v1.ListRollbackKeysRequest
+	(*ListRollbackKeysResponse)(nil), // 52: recant.v1.ListRollbackKeysResponse
+	(*Conflict)(nil),                 // 53: recant.v1.Conflict
+	(*ListConflictsRequest)(nil),     // 54: recant.v1.ListConflictsRequest
+	(*ListConflictsResponse)(nil),    // 55: recant.v1.ListConflictsResponse
+	(*GetConflictRequest)(nil),       // 56: recant.v1.GetConflictRequest
+	(*ConflictDetail)(nil),           // 57: recant.v1.ConflictDetail
+	(*ConflictFilter)(nil),           // 58: recant.v1.ConflictFilter
+	(*GroupConflictsRequest)(nil),    // 59: recant.v1.GroupConflictsRequest
+	(*ConflictGroup)(nil),            // 60: recant.v1.ConflictGroup
+	(*GroupConflictsResponse)(nil),   // 61: recant.v1.GroupConflictsResponse
+	(*GetConflictPathRequest)(nil),   // 62: recant.v1.GetConflictPathRequest
+	(*PathStep)(nil),                 // 63: recant.v1.PathStep
+	(*ConflictPath)(nil),             // 64: recant.v1.ConflictPath
+	(*PreviewRollbackRequest)(nil),   // 65: recant.v1.PreviewRollbackRequest
+	(*Difference)(nil),               // 66: recant.v1.Difference
+	(*Sample)(nil),                   // 67: recant.v1.Sample
+	(*NameCount)(nil),                // 68: recant.v1.NameCount
+	(*Preview)(nil),                  // 69: recant.v1.Preview
+	(*ResolveRequest)(nil),           // 70: recant.v1.ResolveRequest
+	(*CreateResolutionRequest)(nil),  // 71: recant.v1.CreateResolutionRequest
+	(*ResolutionCounts)(nil),         // 72: recant.v1.ResolutionCounts
+	(*Resolution)(nil),               // 73: recant.v1.Resolution
+	(*GetResolutionRequest)(nil),     // 74: recant.v1.GetResolutionRequest
+	(*CancelResolutionRequest)(nil),  // 75: recant.v1.CancelResolutionRequest
+	(*ListResolutionsRequest)(nil),   // 76: recant.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),  // 77: recant.v1.ListResolutionsResponse
+	(*Skip)(nil),                     // 78: recant.v1.Skip
+	(*ListSkipsRequest)(nil),         // 79: recant.v1.ListSkipsRequest
+	(*ListSkipsResponse)(nil),        // 80: recant.v1.ListSkipsResponse
+	(*GetSecondOperatorRequest)(nil), // 81: recant.v1.GetSecondOperatorRequest
+	(*SetSecondOperatorRequest)(nil), // 82: recant.v1.SetSecondOperatorRequest
+	(*SecondOperator)(nil),           // 83: recant.v1.SecondOperator
+	(*SetSuspensionRequest)(nil),     // 84: recant.v1.SetSuspensionRequest
+	(*Suspension)(nil),               // 85: recant.v1.Suspension
+	(*ListSuspensionsRequest)(nil),   // 86: recant.v1.ListSuspensionsRequest
+	(*ListSuspensionsResponse)(nil),  // 87: recant.v1.ListSuspensionsResponse
+	(*IssueTokenRequest)(nil),        // 88: recant.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 89: recant.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),            // 90: recant.v1.RevokeRequest
+	(*RotateKeysRequest)(nil),        // 91: recant.v1.RotateKeysRequest
+	(*RetireKeysRequest)(nil),        // 92: recant.v1.RetireKeysRequest
+	(*SetProviderRequest)(nil),       // 93: recant.v1.SetProviderRequest
+	(*Provider)(nil),                 // 94: recant.v1.Provider
+	(*RoleRule)(nil),                 // 95: recant.v1.RoleRule
+	(*SignInChange)(nil),             // 96: recant.v1.SignInChange
+	(*RoutesRequest)(nil),            // 97: recant.v1.RoutesRequest
+	(*NodeAddress)(nil),              // 98: recant.v1.NodeAddress
+	(*GroupRoute)(nil),               // 99: recant.v1.GroupRoute
+	(*RoutesResponse)(nil),           // 100: recant.v1.RoutesResponse
+	(*StatusRequest)(nil),            // 101: recant.v1.StatusRequest
+	(*NodeStatus)(nil),               // 102: recant.v1.NodeStatus
+	(*ReplicaStatus)(nil),            // 103: recant.v1.ReplicaStatus
+	(*GroupStatus)(nil),              // 104: recant.v1.GroupStatus
+	(*StatusResponse)(nil),           // 105: recant.v1.StatusResponse
+	(*FinalizeRequest)(nil),          // 106: recant.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),         // 107: recant.v1.FinalizeResponse
+	(*VouchRequest)(nil),             // 108: recant.v1.VouchRequest
+	(*VouchResponse)(nil),            // 109: recant.v1.VouchResponse
+	(*CreateJoinTokenRequest)(nil),   // 110: recant.v1.CreateJoinTokenRequest
+	(*JoinToken)(nil),                // 111: recant.v1.JoinToken
+	(*ChangeNodeRequest)(nil),        // 112: recant.v1.ChangeNodeRequest
+	(*GetNodeRequest)(nil),           // 113: recant.v1.GetNodeRequest
+	(*NodeProgress)(nil),             // 114: recant.v1.NodeProgress
+	(*Settings)(nil),                 // 115: recant.v1.Settings
+	(*ConfigureRequest)(nil),         // 116: recant.v1.ConfigureRequest
 }
 var file_recantpb_recant_proto_depIdxs = []int32{
 	0,   // 0: recant.v1.Error.code:type_name -> recant.v1.Code
-	12,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
-	14,  // 2: recant.v1.GetResponse.records:type_name -> recant.v1.Record
-	1,   // 3: recant.v1.Write.op:type_name -> recant.v1.Op
-	13,  // 4: recant.v1.Write.reads:type_name -> recant.v1.Ref
-	17,  // 5: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
-	12,  // 6: recant.v1.WriteResult.error:type_name -> recant.v1.Error
-	19,  // 7: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
-	15,  // 8: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
-	18,  // 9: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
-	16,  // 10: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
-	20,  // 11: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
-	12,  // 12: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
-	14,  // 13: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
-	14,  // 14: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
-	1,   // 15: recant.v1.Change.op:type_name -> recant.v1.Op
-	13,  // 16: recant.v1.Change.reads:type_name -> recant.v1.Ref
-	28,  // 17: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
-	27,  // 18: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
-	29,  // 19: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
-	29,  // 20: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
-	33,  // 21: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
-	34,  // 22: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
-	13,  // 23: recant.v1.Selector.changes:type_name -> recant.v1.Ref
-	36,  // 24: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
-	2,   // 25: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
-	36,  // 26: recant.v1.Rollback.select:type_name -> recant.v1.Selector
-	38,  // 27: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
-	40,  // 28: recant.v1.Rollback.groups:type_name -> recant.v1.GroupProgress
-	3,   // 29: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
-	39,  // 30: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
-	4,   // 31: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
-	4,   // 32: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
-	45,  // 33: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
-	5,   // 34: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
-	6,   // 35: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
-	13,  // 36: recant.v1.Conflict.because:type_name -> recant.v1.Ref
-	5,   // 37: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
-	6,   // 38: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
-	7,   // 39: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
-	48,  // 40: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	48,  // 41: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
-	27,  // 42: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
-	14,  // 43: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
-	14,  // 44: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
-	14,  // 45: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
-	5,   // 46: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
-	6,   // 47: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
-	7,   // 48: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
-	53,  // 49: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
-	8,   // 50: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
-	5,   // 51: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
-	6,   // 52: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
-	55,  // 53: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
-	1,   // 54: recant.v1.PathStep.op:type_name -> recant.v1.Op
-	58,  // 55: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
-	4,   // 56: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
-	61,  // 57: recant.v1.Sample.differences:type_name -> recant.v1.Difference
-	39,  // 58: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
-	62,  // 59: recant.v1.Preview.samples:type_name -> recant.v1.Sample
-	63,  // 60: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
-	63,  // 61: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
-	63,  // 62: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
-	9,   // 63: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
-	53,  // 64: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
-	9,   // 65: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
-	2,   // 66: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
-	53,  // 67: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
-	9,   // 68: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
-	67,  // 69: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
-	68,  // 70: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
-	10,  // 71: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
-	73,  // 72: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
-	80,  // 73: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
-	89,  // 74: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
-	90,  // 75: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
-	93,  // 76: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
-	94,  // 77: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
-	98,  // 78: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
-	97,  // 79: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
-	99,  // 80: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
-	99,  // 81: recant.v1.StatusResponse.control:type_name -> recant.v1.GroupStatus
-	108, // 82: recant.v1.StatusResponse.settings:type_name -> recant.v1.Settings
-	11,  // 83: recant.v1.ChangeNodeRequest.action:type_name -> recant.v1.NodeAction
-	15,  // 84: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
-	18,  // 85: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
-	21,  // 86: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
-	23,  // 87: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
-	25,  // 88: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
-	29,  // 89: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
-	31,  // 90: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
-	32,  // 91: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
-	37,  // 92: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
-	41,  // 93: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
-	42,  // 94: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
-	43,  // 95: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
-	46,  // 96: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
-	49,  // 97: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
-	51,  // 98: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
-	54,  // 99: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
-	57,  // 100: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
-	60,  // 101: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
-	65,  // 102: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
-	66,  // 103: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
-	69,  // 104: recant.v1.Recant.GetResolution:input_type -> recant.v1.GetResolutionRequest
-	70,  // 105: recant.v1.Recant.CancelResolution:input_type -> recant.v1.CancelResolutionRequest
-	71,  // 106: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
-	74,  // 107: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
-	76,  // 108: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
-	77,  // 109: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
-	79,  // 110: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
-	81,  // 111: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
-	83,  // 112: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
-	85,  // 113: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
-	86,  // 114: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
-	87,  // 115: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
-	88,  // 116: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
-	92,  // 117: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
-	96,  // 118: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
-	101, // 119: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
-	103, // 120: recant.v1.Recant.CreateJoinToken:input_type -> recant.v1.CreateJoinTokenRequest
-	105, // 121: recant.v1.Recant.ChangeNode:input_type -> recant.v1.ChangeNodeRequest
-	106, // 122: recant.v1.Recant.GetNode:input_type -> recant.v1.GetNodeRequest
-	109, // 123: recant.v1.Recant.Configure:input_type -> recant.v1.ConfigureRequest
-	16,  // 124: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
-	20,  // 125: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
-	22,  // 126: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
-	24,  // 127: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
-	26,  // 128: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
-	30,  // 129: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
-	30,  // 130: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
-	35,  // 131: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
-	39,  // 132: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
-	39,  // 133: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
-	39,  // 134: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
-	44,  // 135: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
-	47,  // 136: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
-	50,  // 137: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
-	52,  // 138: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
-	56,  // 139: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
-	59,  // 140: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
-	64,  // 141: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
-	13,  // 142: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
-	68,  // 143: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
-	68,  // 144: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
-	68,  // 145: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
-	72,  // 146: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
-	75,  // 147: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
-	78,  // 148: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
-	78,  // 149: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
-	80,  // 150: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
-	82,  // 151: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
-	84,  // 152: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
-	91,  // 153: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
-	91,  // 154: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
-	91,  // 155: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
-	91,  // 156: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
-	95,  // 157: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
-	100, // 158: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
-	102, // 159: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
-	104, // 160: recant.v1.Recant.CreateJoinToken:output_type -> recant.v1.JoinToken
-	107, // 161: recant.v1.Recant.ChangeNode:output_type -> recant.v1.NodeProgress
-	107, // 162: recant.v1.Recant.GetNode:output_type -> recant.v1.NodeProgress
-	108, // 163: recant.v1.Recant.Configure:output_type -> recant.v1.Settings
-	124, // [124:164] is the sub-list for method output_type
-	84,  // [84:124] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	14,  // 1: recant.v1.Record.error:type_name -> recant.v1.Error
+	3,   // 2: recant.v1.GetRequest.grouping:type_name -> recant.v1.Grouping
+	2,   // 3: recant.v1.GetRequest.confirmation:type_name -> recant.v1.Confirmation
+	17,  // 4: recant.v1.GetResponse.records:type_name -> recant.v1.Record
+	1,   // 5: recant.v1.Write.op:type_name -> recant.v1.Op
+	15,  // 6: recant.v1.Write.reads:type_name -> recant.v1.Ref
+	16,  // 7: recant.v1.Write.scans:type_name -> recant.v1.ScanRange
+	20,  // 8: recant.v1.WriteRequest.writes:type_name -> recant.v1.Write
+	14,  // 9: recant.v1.WriteResult.error:type_name -> recant.v1.Error
+	22,  // 10: recant.v1.WriteResponse.results:type_name -> recant.v1.WriteResult
+	18,  // 11: recant.v1.StreamRequest.get:type_name -> recant.v1.GetRequest
+	21,  // 12: recant.v1.StreamRequest.write:type_name -> recant.v1.WriteRequest
+	19,  // 13: recant.v1.StreamResponse.get:type_name -> recant.v1.GetResponse
+	23,  // 14: recant.v1.StreamResponse.write:type_name -> recant.v1.WriteResponse
+	14,  // 15: recant.v1.StreamResponse.error:type_name -> recant.v1.Error
+	17,  // 16: recant.v1.ReadResponse.records:type_name -> recant.v1.Record
+	17,  // 17: recant.v1.ScanResponse.records:type_name -> recant.v1.Record
+	1,   // 18: recant.v1.Change.op:type_name -> recant.v1.Op
+	15,  // 19: recant.v1.Change.reads:type_name -> recant.v1.Ref
+	31,  // 20: recant.v1.Change.fields:type_name -> recant.v1.FieldChange
+	16,  // 21: recant.v1.Change.scans:type_name -> recant.v1.ScanRange
+	30,  // 22: recant.v1.AuditResponse.changes:type_name -> recant.v1.Change
+	32,  // 23: recant.v1.FeedRequest.audit:type_name -> recant.v1.AuditRequest
+	32,  // 24: recant.v1.SummarizeRequest.audit:type_name -> recant.v1.AuditRequest
+	36,  // 25: recant.v1.Breakdown.counts:type_name -> recant.v1.Count
+	37,  // 26: recant.v1.Summary.breakdowns:type_name -> recant.v1.Breakdown
+	15,  // 27: recant.v1.Selector.changes:type_name -> recant.v1.Ref
+	39,  // 28: recant.v1.CreateRollbackRequest.select:type_name -> recant.v1.Selector
+	4,   // 29: recant.v1.Rollback.state:type_name -> recant.v1.RollbackState
+	39,  // 30: recant.v1.Rollback.select:type_name -> recant.v1.Selector
+	41,  // 31: recant.v1.Rollback.counts:type_name -> recant.v1.RollbackCounts
+	45,  // 32: recant.v1.Rollback.groups:type_name -> recant.v1.GroupProgress
+	36,  // 33: recant.v1.Rollback.before_from:type_name -> recant.v1.Count
+	68,  // 34: recant.v1.Rollback.unconditional_actors:type_name -> recant.v1.NameCount
+	68,  // 35: recant.v1.Rollback.brings_back:type_name -> recant.v1.NameCount
+	68,  // 36: recant.v1.Rollback.undone_by:type_name -> recant.v1.NameCount
+	44,  // 37: recant.v1.Rollback.tracing:type_name -> recant.v1.TraceProgress
+	43,  // 38: recant.v1.Rollback.deciding:type_name -> recant.v1.DecidingProgress
+	5,   // 39: recant.v1.ControlRollbackRequest.action:type_name -> recant.v1.RollbackAction
+	42,  // 40: recant.v1.ListRollbacksResponse.rollbacks:type_name -> recant.v1.Rollback
+	6,   // 41: recant.v1.KeyOutcome.outcome:type_name -> recant.v1.Outcome
+	6,   // 42: recant.v1.ListRollbackKeysRequest.outcome:type_name -> recant.v1.Outcome
+	50,  // 43: recant.v1.ListRollbackKeysResponse.keys:type_name -> recant.v1.KeyOutcome
+	7,   // 44: recant.v1.Conflict.kind:type_name -> recant.v1.ConflictKind
+	8,   // 45: recant.v1.Conflict.state:type_name -> recant.v1.ConflictState
+	15,  // 46: recant.v1.Conflict.because:type_name -> recant.v1.Ref
+	7,   // 47: recant.v1.ListConflictsRequest.kind:type_name -> recant.v1.ConflictKind
+	8,   // 48: recant.v1.ListConflictsRequest.state:type_name -> recant.v1.ConflictState
+	9,   // 49: recant.v1.ListConflictsRequest.match:type_name -> recant.v1.Match
+	53,  // 50: recant.v1.ListConflictsResponse.conflicts:type_name -> recant.v1.Conflict
+	53,  // 51: recant.v1.ConflictDetail.conflict:type_name -> recant.v1.Conflict
+	30,  // 52: recant.v1.ConflictDetail.changes:type_name -> recant.v1.Change
+	17,  // 53: recant.v1.ConflictDetail.before:type_name -> recant.v1.Record
+	17,  // 54: recant.v1.ConflictDetail.current:type_name -> recant.v1.Record
+	17,  // 55: recant.v1.ConflictDetail.bad:type_name -> recant.v1.Record
+	7,   // 56: recant.v1.ConflictFilter.kind:type_name -> recant.v1.ConflictKind
+	8,   // 57: recant.v1.ConflictFilter.state:type_name -> recant.v1.ConflictState
+	9,   // 58: recant.v1.ConflictFilter.match:type_name -> recant.v1.Match
+	58,  // 59: recant.v1.GroupConflictsRequest.filter:type_name -> recant.v1.ConflictFilter
+	10,  // 60: recant.v1.GroupConflictsRequest.by:type_name -> recant.v1.Facet
+	7,   // 61: recant.v1.ConflictGroup.kind:type_name -> recant.v1.ConflictKind
+	8,   // 62: recant.v1.ConflictGroup.state:type_name -> recant.v1.ConflictState
+	60,  // 63: recant.v1.GroupConflictsResponse.groups:type_name -> recant.v1.ConflictGroup
+	1,   // 64: recant.v1.PathStep.op:type_name -> recant.v1.Op
+	63,  // 65: recant.v1.ConflictPath.steps:type_name -> recant.v1.PathStep
+	6,   // 66: recant.v1.Sample.outcome:type_name -> recant.v1.Outcome
+	66,  // 67: recant.v1.Sample.differences:type_name -> recant.v1.Difference
+	42,  // 68: recant.v1.Preview.rollback:type_name -> recant.v1.Rollback
+	67,  // 69: recant.v1.Preview.samples:type_name -> recant.v1.Sample
+	68,  // 70: recant.v1.Preview.target_fields:type_name -> recant.v1.NameCount
+	68,  // 71: recant.v1.Preview.later_actors:type_name -> recant.v1.NameCount
+	68,  // 72: recant.v1.Preview.later_fields:type_name -> recant.v1.NameCount
+	11,  // 73: recant.v1.ResolveRequest.action:type_name -> recant.v1.ResolveAction
+	58,  // 74: recant.v1.CreateResolutionRequest.filter:type_name -> recant.v1.ConflictFilter
+	11,  // 75: recant.v1.CreateResolutionRequest.action:type_name -> recant.v1.ResolveAction
+	4,   // 76: recant.v1.Resolution.state:type_name -> recant.v1.RollbackState
+	58,  // 77: recant.v1.Resolution.filter:type_name -> recant.v1.ConflictFilter
+	11,  // 78: recant.v1.Resolution.action:type_name -> recant.v1.ResolveAction
+	72,  // 79: recant.v1.Resolution.counts:type_name -> recant.v1.ResolutionCounts
+	68,  // 80: recant.v1.Resolution.lost_actors:type_name -> recant.v1.NameCount
+	68,  // 81: recant.v1.Resolution.lost_fields:type_name -> recant.v1.NameCount
+	73,  // 82: recant.v1.ListResolutionsResponse.resolutions:type_name -> recant.v1.Resolution
+	12,  // 83: recant.v1.Skip.reason:type_name -> recant.v1.SkipReason
+	78,  // 84: recant.v1.ListSkipsResponse.skipped:type_name -> recant.v1.Skip
+	85,  // 85: recant.v1.ListSuspensionsResponse.suspensions:type_name -> recant.v1.Suspension
+	94,  // 86: recant.v1.SetProviderRequest.provider:type_name -> recant.v1.Provider
+	95,  // 87: recant.v1.Provider.rules:type_name -> recant.v1.RoleRule
+	98,  // 88: recant.v1.RoutesResponse.nodes:type_name -> recant.v1.NodeAddress
+	99,  // 89: recant.v1.RoutesResponse.groups:type_name -> recant.v1.GroupRoute
+	103, // 90: recant.v1.GroupStatus.replicas:type_name -> recant.v1.ReplicaStatus
+	102, // 91: recant.v1.StatusResponse.nodes:type_name -> recant.v1.NodeStatus
+	104, // 92: recant.v1.StatusResponse.groups:type_name -> recant.v1.GroupStatus
+	104, // 93: recant.v1.StatusResponse.control:type_name -> recant.v1.GroupStatus
+	115, // 94: recant.v1.StatusResponse.settings:type_name -> recant.v1.Settings
+	13,  // 95: recant.v1.ChangeNodeRequest.action:type_name -> recant.v1.NodeAction
+	18,  // 96: recant.v1.Recant.Get:input_type -> recant.v1.GetRequest
+	21,  // 97: recant.v1.Recant.Write:input_type -> recant.v1.WriteRequest
+	24,  // 98: recant.v1.Recant.Stream:input_type -> recant.v1.StreamRequest
+	26,  // 99: recant.v1.Recant.Read:input_type -> recant.v1.ReadRequest
+	28,  // 100: recant.v1.Recant.Scan:input_type -> recant.v1.ScanRequest
+	32,  // 101: recant.v1.Recant.Audit:input_type -> recant.v1.AuditRequest
+	34,  // 102: recant.v1.Recant.Feed:input_type -> recant.v1.FeedRequest
+	35,  // 103: recant.v1.Recant.Summarize:input_type -> recant.v1.SummarizeRequest
+	40,  // 104: recant.v1.Recant.CreateRollback:input_type -> recant.v1.CreateRollbackRequest
+	46,  // 105: recant.v1.Recant.ControlRollback:input_type -> recant.v1.ControlRollbackRequest
+	47,  // 106: recant.v1.Recant.GetRollback:input_type -> recant.v1.GetRollbackRequest
+	48,  // 107: recant.v1.Recant.ListRollbacks:input_type -> recant.v1.ListRollbacksRequest
+	51,  // 108: recant.v1.Recant.ListRollbackKeys:input_type -> recant.v1.ListRollbackKeysRequest
+	54,  // 109: recant.v1.Recant.ListConflicts:input_type -> recant.v1.ListConflictsRequest
+	56,  // 110: recant.v1.Recant.GetConflict:input_type -> recant.v1.GetConflictRequest
+	59,  // 111: recant.v1.Recant.GroupConflicts:input_type -> recant.v1.GroupConflictsRequest
+	62,  // 112: recant.v1.Recant.GetConflictPath:input_type -> recant.v1.GetConflictPathRequest
+	65,  // 113: recant.v1.Recant.PreviewRollback:input_type -> recant.v1.PreviewRollbackRequest
+	70,  // 114: recant.v1.Recant.Resolve:input_type -> recant.v1.ResolveRequest
+	71,  // 115: recant.v1.Recant.CreateResolution:input_type -> recant.v1.CreateResolutionRequest
+	74,  // 116: recant.v1.Recant.GetResolution:input_type -> recant.v1.GetResolutionRequest
+	75,  // 117: recant.v1.Recant.CancelResolution:input_type -> recant.v1.CancelResolutionRequest
+	76,  // 118: recant.v1.Recant.ListResolutions:input_type -> recant.v1.ListResolutionsRequest
+	79,  // 119: recant.v1.Recant.ListSkips:input_type -> recant.v1.ListSkipsRequest
+	81,  // 120: recant.v1.Recant.GetSecondOperator:input_type -> recant.v1.GetSecondOperatorRequest
+	82,  // 121: recant.v1.Recant.SetSecondOperator:input_type -> recant.v1.SetSecondOperatorRequest
+	84,  // 122: recant.v1.Recant.SetSuspension:input_type -> recant.v1.SetSuspensionRequest
+	86,  // 123: recant.v1.Recant.ListSuspensions:input_type -> recant.v1.ListSuspensionsRequest
+	88,  // 124: recant.v1.Recant.IssueToken:input_type -> recant.v1.IssueTokenRequest
+	90,  // 125: recant.v1.Recant.Revoke:input_type -> recant.v1.RevokeRequest
+	91,  // 126: recant.v1.Recant.RotateKeys:input_type -> recant.v1.RotateKeysRequest
+	92,  // 127: recant.v1.Recant.RetireKeys:input_type -> recant.v1.RetireKeysRequest
+	93,  // 128: recant.v1.Recant.SetProvider:input_type -> recant.v1.SetProviderRequest
+	97,  // 129: recant.v1.Recant.Routes:input_type -> recant.v1.RoutesRequest
+	101, // 130: recant.v1.Recant.Status:input_type -> recant.v1.StatusRequest
+	108, // 131: recant.v1.Recant.Vouch:input_type -> recant.v1.VouchRequest
+	110, // 132: recant.v1.Recant.CreateJoinToken:input_type -> recant.v1.CreateJoinTokenRequest
+	112, // 133: recant.v1.Recant.ChangeNode:input_type -> recant.v1.ChangeNodeRequest
+	113, // 134: recant.v1.Recant.GetNode:input_type -> recant.v1.GetNodeRequest
+	116, // 135: recant.v1.Recant.Configure:input_type -> recant.v1.ConfigureRequest
+	106, // 136: recant.v1.Recant.Finalize:input_type -> recant.v1.FinalizeRequest
+	19,  // 137: recant.v1.Recant.Get:output_type -> recant.v1.GetResponse
+	23,  // 138: recant.v1.Recant.Write:output_type -> recant.v1.WriteResponse
+	25,  // 139: recant.v1.Recant.Stream:output_type -> recant.v1.StreamResponse
+	27,  // 140: recant.v1.Recant.Read:output_type -> recant.v1.ReadResponse
+	29,  // 141: recant.v1.Recant.Scan:output_type -> recant.v1.ScanResponse
+	33,  // 142: recant.v1.Recant.Audit:output_type -> recant.v1.AuditResponse
+	33,  // 143: recant.v1.Recant.Feed:output_type -> recant.v1.AuditResponse
+	38,  // 144: recant.v1.Recant.Summarize:output_type -> recant.v1.Summary
+	42,  // 145: recant.v1.Recant.CreateRollback:output_type -> recant.v1.Rollback
+	42,  // 146: recant.v1.Recant.ControlRollback:output_type -> recant.v1.Rollback
+	42,  // 147: recant.v1.Recant.GetRollback:output_type -> recant.v1.Rollback
+	49,  // 148: recant.v1.Recant.ListRollbacks:output_type -> recant.v1.ListRollbacksResponse
+	52,  // 149: recant.v1.Recant.ListRollbackKeys:output_type -> recant.v1.ListRollbackKeysResponse
+	55,  // 150: recant.v1.Recant.ListConflicts:output_type -> recant.v1.ListConflictsResponse
+	57,  // 151: recant.v1.Recant.GetConflict:output_type -> recant.v1.ConflictDetail
+	61,  // 152: recant.v1.Recant.GroupConflicts:output_type -> recant.v1.GroupConflictsResponse
+	64,  // 153: recant.v1.Recant.GetConflictPath:output_type -> recant.v1.ConflictPath
+	69,  // 154: recant.v1.Recant.PreviewRollback:output_type -> recant.v1.Preview
+	15,  // 155: recant.v1.Recant.Resolve:output_type -> recant.v1.Ref
+	73,  // 156: recant.v1.Recant.CreateResolution:output_type -> recant.v1.Resolution
+	73,  // 157: recant.v1.Recant.GetResolution:output_type -> recant.v1.Resolution
+	73,  // 158: recant.v1.Recant.CancelResolution:output_type -> recant.v1.Resolution
+	77,  // 159: recant.v1.Recant.ListResolutions:output_type -> recant.v1.ListResolutionsResponse
+	80,  // 160: recant.v1.Recant.ListSkips:output_type -> recant.v1.ListSkipsResponse
+	83,  // 161: recant.v1.Recant.GetSecondOperator:output_type -> recant.v1.SecondOperator
+	83,  // 162: recant.v1.Recant.SetSecondOperator:output_type -> recant.v1.SecondOperator
+	85,  // 163: recant.v1.Recant.SetSuspension:output_type -> recant.v1.Suspension
+	87,  // 164: recant.v1.Recant.ListSuspensions:output_type -> recant.v1.ListSuspensionsResponse
+	89,  // 165: recant.v1.Recant.IssueToken:output_type -> recant.v1.IssueTokenResponse
+	96,  // 166: recant.v1.Recant.Revoke:output_type -> recant.v1.SignInChange
+	96,  // 167: recant.v1.Recant.RotateKeys:output_type -> recant.v1.SignInChange
+	96,  // 168: recant.v1.Recant.RetireKeys:output_type -> recant.v1.SignInChange
+	96,  // 169: recant.v1.Recant.SetProvider:output_type -> recant.v1.SignInChange
+	100, // 170: recant.v1.Recant.Routes:output_type -> recant.v1.RoutesResponse
+	105, // 171: recant.v1.Recant.Status:output_type -> recant.v1.StatusResponse
+	109, // 172: recant.v1.Recant.Vouch:output_type -> recant.v1.VouchResponse
+	111, // 173: recant.v1.Recant.CreateJoinToken:output_type -> recant.v1.JoinToken
+	114, // 174: recant.v1.Recant.ChangeNode:output_type -> recant.v1.NodeProgress
+	114, // 175: recant.v1.Recant.GetNode:output_type -> recant.v1.NodeProgress
+	115, // 176: recant.v1.Recant.Configure:output_type -> recant.v1.Settings
+	107, // 177: recant.v1.Recant.Finalize:output_type -> recant.v1.FinalizeResponse
+	137, // [137:178] is the sub-list for method output_type
+	96,  // [96:137] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_recant_proto_init() }
@@ -8669,25 +9711,25 @@ func file_recantpb_recant_proto_init() {
 	if File_recantpb_recant_proto != nil {
 		return
 	}
-	file_recantpb_recant_proto_msgTypes[9].OneofWrappers = []any{
+	file_recantpb_recant_proto_msgTypes[10].OneofWrappers = []any{
 		(*StreamRequest_Get)(nil),
 		(*StreamRequest_Write)(nil),
 	}
-	file_recantpb_recant_proto_msgTypes[10].OneofWrappers = []any{
+	file_recantpb_recant_proto_msgTypes[11].OneofWrappers = []any{
 		(*StreamResponse_Get)(nil),
 		(*StreamResponse_Write)(nil),
 		(*StreamResponse_Error)(nil),
 	}
-	file_recantpb_recant_proto_msgTypes[37].OneofWrappers = []any{}
-	file_recantpb_recant_proto_msgTypes[41].OneofWrappers = []any{}
-	file_recantpb_recant_proto_msgTypes[43].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[40].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[44].OneofWrappers = []any{}
+	file_recantpb_recant_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_recant_proto_rawDesc), len(file_recantpb_recant_proto_rawDesc)),
-			NumEnums:      12,
-			NumMessages:   98,
+			NumEnums:      14,
+			NumMessages:   103,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,6 +59,7 @@ const (
 	Recant_ChangeNode_FullMethodName        = "/recant.v1.Recant/ChangeNode"
 	Recant_GetNode_FullMethodName           = "/recant.v1.Recant/GetNode"
 	Recant_Configure_FullMethodName         = "/recant.v1.Recant/Configure"
+	Recant_Finalize_FullMethodName          = "/recant.v1.Recant/Finalize"
 )
 
 // RecantClient is the client API for Recant service.
@@ -74,7 +75,7 @@ const (
 // A version is a fixed64 that sorts in time order; as text it is 16 hexadecimal digits.
 // `from`, `to` and `as_of` take a version or a time in Unix nanoseconds. Zero means "not given".
 type RecantClient interface {
-	// Get reads each key on its own, linearizably unless `as_of` is given.
+	// Get reads each key linearizably unless `as_of` is given, and never shows an effect without its cause.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -126,6 +127,8 @@ type RecantClient interface {
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
 	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
+	// Finalize ends an upgrade: nodes then write the newest format that all of them support.
+	Finalize(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error)
 }
 
 type recantClient struct {
@@ -539,6 +542,16 @@ func (c *recantClient) Configure(ctx context.Context, in *ConfigureRequest, opts
 	return out, nil
 }
 
+func (c *recantClient) Finalize(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeResponse)
+	err := c.cc.Invoke(ctx, Recant_Finalize_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecantServer is the server API for Recant service.
 // All implementations must embed UnimplementedRecantServer
 // for forward compatibility.
@@ -552,7 +565,7 @@ func (c *recantClient) Configure(ctx context.Context, in *ConfigureRequest, opts
 // A version is a fixed64 that sorts in time order; as text it is 16 hexadecimal digits.
 // `from`, `to` and `as_of` take a version or a time in Unix nanoseconds. Zero means "not given".
 type RecantServer interface {
-	// Get reads each key on its own, linearizably unless `as_of` is given.
+	// Get reads each key linearizably unless `as_of` is given, and never shows an effect without its cause.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
@@ -604,6 +617,8 @@ type RecantServer interface {
 	ChangeNode(context.Context, *ChangeNodeRequest) (*NodeProgress, error)
 	GetNode(context.Context, *GetNodeRequest) (*NodeProgress, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
+	// Finalize ends an upgrade: nodes then write the newest format that all of them support.
+	Finalize(context.Context, *FinalizeRequest) (*FinalizeResponse, error)
 	mustEmbedUnimplementedRecantServer()
 }
 
@@ -733,6 +748,9 @@ func (UnimplementedRecantServer) GetNode(context.Context, *GetNodeRequest) (*Nod
 }
 func (UnimplementedRecantServer) Configure(context.Context, *ConfigureRequest) (*Settings, error) {
 	return nil, status.Error(codes.Unimplemented, "method Configure not implemented")
+}
+func (UnimplementedRecantServer) Finalize(context.Context, *FinalizeRequest) (*FinalizeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Finalize not implemented")
 }
 func (UnimplementedRecantServer) mustEmbedUnimplementedRecantServer() {}
 func (UnimplementedRecantServer) testEmbeddedByValue()                {}
@@ -1464,6 +1482,24 @@ func _Recant_Configure_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_Finalize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Finalize(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Finalize_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Finalize(ctx, req.(*FinalizeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Recant_ServiceDesc is the grpc.ServiceDesc for Recant service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1626,6 +1662,10 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Configure",
 			Handler:    _Recant_Configure_Handler,
+		},
+		{
+			MethodName: "Finalize",
+			Handler:    _Recant_Finalize_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/harbor-mutual/recant/internal/cli"
+	"github.com/harbor-mutual/recant/internal/tools/cli"
 )
 
 const asRecant = "RECANT_BENCH_TEST_AS_RECANT"

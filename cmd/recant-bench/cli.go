@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
 )
 
 // cliDoor starts a process for each call.

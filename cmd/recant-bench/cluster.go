@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/local"
+	"github.com/harbor-mutual/recant/internal/tools/local"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

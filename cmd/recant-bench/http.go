@@ -14,7 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -63,8 +63,10 @@ func (d *httpDoor) call(ctx context.Context, method, path string, body any) (r r
 		return r, err
 	}
 	defer resp.Body.Close()
-	text := make([]byte, max(resp.ContentLength, 0))
-	switch _, err := io.ReadFull(resp.Body, text); {
+	received := bytes.NewBuffer(make([]byte, 0, max(resp.ContentLength, 0)+bytes.MinRead))
+	_, err = received.ReadFrom(resp.Body)
+	text := received.Bytes()
+	switch {
 	case err != nil:
 		return r, err
 	case resp.StatusCode == http.StatusTooManyRequests:

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harbor-mutual/recant/internal/cli"
-	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/tools/cli"
+	"github.com/harbor-mutual/recant/internal/verify/faults/workload"
 )
 
 func main() {

@@ -16,20 +16,20 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harbor-mutual/recant/internal/faults/suite"
-	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/verify/faults/suite"
+	"github.com/harbor-mutual/recant/internal/verify/faults/workload"
 )
 
 // portsPerCluster is the room that `recant local` asks for.
 const portsPerCluster = 100
 
 type longForm struct {
-	faults, perRound, parallel, basePort int
-	seed                                 uint64
-	mix                                  workload.Mix
-	dir, binary                          string
-	only                                 []string
-	privileged, restore, keep            bool
+	faults, perRound, parallel, basePort, splitInto int
+	seed                                            uint64
+	mix                                             workload.Mix
+	dir, binary                                     string
+	only                                            []string
+	privileged, restore, archive, keep              bool
 }
 
 func longFormCommand() *cobra.Command {
@@ -54,6 +54,8 @@ A round that fails keeps its logs.`,
 	f.StringArrayVar(&l.only, "only", nil, "draw only this fault; may be repeated")
 	f.BoolVar(&l.privileged, "privileged", false, "add packet loss, duplicates and full disks, in namespaces of each round's own; needs root, unshare, ip and nft")
 	f.BoolVar(&l.restore, "restore", false, "take backups during each round, and halfway through restore the last into more groups")
+	f.BoolVar(&l.archive, "archive", false, "move history to an archive a few seconds after it is written")
+	f.IntVar(&l.splitInto, "split-into", 0, "start with one group, and double the groups amid each episode's faults until there are this many")
 	addMixFlags(cmd, &l.mix)
 	f.StringVar(&l.dir, "dir", "", "a folder for the clusters (default a new temporary one)")
 	f.StringVar(&l.binary, "binary", "", "the recant program to test (default the one built into this)")
@@ -78,7 +80,8 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: faults, Only: l.only,
 		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving && !l.restore, Moving: moving,
-		SmallCaches: seed%2 == 1, DirectReads: seed%4 == 3, Restore: l.restore,
+		SmallCaches: seed%2 == 1, SmallSegments: seed%5 < 2, DirectReads: seed%4 == 3, Restore: l.restore, Archive: l.archive,
+		SplitInto: l.splitInto,
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/faults/check"
-	"github.com/harbor-mutual/recant/internal/faults/suite"
+	"github.com/harbor-mutual/recant/internal/verify/faults/check"
+	"github.com/harbor-mutual/recant/internal/verify/faults/suite"
 )
 
 // summary adds up rounds.
@@ -29,6 +29,9 @@ func (s *summary) addRound(o suite.Options, r *suite.Result, err error) {
 	if r != nil {
 		fmt.Printf("%d faults in %v, %d changes, %d rollbacks, worst stall of the suite %v: ",
 			suite.Total(r.Faults), r.Took.Round(time.Second), r.Changes, r.Rollbacks, r.WorstStall.Round(time.Millisecond))
+		if o.Archive {
+			fmt.Printf("%d segments evicted: ", r.Evicted)
+		}
 		s.faults, s.aims = sum(s.faults, r.Faults), sum(s.aims, r.Aims)
 		s.changes, s.rollbacks = s.changes+r.Changes, s.rollbacks+r.Rollbacks
 		s.incidents += len(r.Incidents)

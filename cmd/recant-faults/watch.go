@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/faults/check"
-	"github.com/harbor-mutual/recant/internal/faults/history"
-	"github.com/harbor-mutual/recant/internal/faults/suite"
-	"github.com/harbor-mutual/recant/internal/faults/workload"
+	"github.com/harbor-mutual/recant/internal/verify/faults/check"
+	"github.com/harbor-mutual/recant/internal/verify/faults/history"
+	"github.com/harbor-mutual/recant/internal/verify/faults/suite"
+	"github.com/harbor-mutual/recant/internal/verify/faults/workload"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/harbor-mutual/recant/internal/cli"
+	"github.com/harbor-mutual/recant/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

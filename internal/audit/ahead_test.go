@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/cursor"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
 )
 
 func FuzzPageEnds(f *testing.F) {

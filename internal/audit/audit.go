@@ -7,13 +7,15 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/cursor"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/route"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -21,22 +23,26 @@ import (
 type Audits struct {
 	router *route.Router
 	budget *budget.Budget
-	// A method asks a second replica when it is slower than usual, so each class has its own.
-	find     [budget.Export + 1]*route.Method[*wire.AuditPart, *wire.AuditMatches]
-	read     [budget.Export + 1]*route.Method[*wire.AuditWants, *wire.AuditRows]
+	// A method asks a second replica when it is slower than usual, so each size of page has its own.
+	find     [pageSizes]*route.Method[*wire.AuditPart, *wire.AuditMatches]
+	read     [pageSizes]*route.Method[*wire.AuditWants, *wire.AuditRows]
 	findMany *route.Method[*wire.AuditPart, *wire.AuditMatches]
 	count    *route.Method[*wire.SummaryPart, *recantpb.Summary]
+	followed followedPrefixes
 }
 
 // New registers the audit methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Audits {
 	a := &Audits{router: rt, budget: b}
-	for _, class := range []budget.Class{budget.Query, budget.Export} {
-		a.find[class] = route.Register(rt, fmt.Sprint("audit.Find", class), route.AnyReplica, a.searchGroup)
-		a.read[class] = route.Register(rt, fmt.Sprint("audit.Read", class), route.AnyReplica, a.readRows)
+	for size := range pageSizes {
+		a.find[size] = route.Register(rt, fmt.Sprint("audit.Find", size), route.AnyReplica, a.searchGroup).Metered(needOfSearch)
+		read := func(ctx context.Context, r *replica.Replica, req *wire.AuditWants) (*wire.AuditRows, error) {
+			return a.readRows(ctx, r, size, req)
+		}
+		a.read[size] = route.Register(rt, fmt.Sprint("audit.Read", size), route.AnyReplica, read).Metered(needOfRows)
 	}
-	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup)
-	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup)
+	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch)
+	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount)
 	return a
 }
 
@@ -55,18 +61,45 @@ func queryOf(req *recantpb.AuditRequest) *recantpb.AuditRequest {
 type inquiry struct {
 	*Audits
 	caller string
-	req    *recantpb.AuditRequest
-	groups []cluster.GroupID
+	// listing is set once the cut is known.
+	listing budget.Listing
+	ticket  *admit.Ticket
+	req     *recantpb.AuditRequest
+	layout  *cluster.Layout
+	groups  []cluster.GroupID
 }
 
 func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry {
-	return inquiry{a, by.Subject, req, filterOf(req).Compile().Groups(a.router.Layout())}
+	layout := a.router.Layout()
+	return inquiry{Audits: a, caller: by.Caller(), ticket: by.Ticket, req: req, layout: layout, groups: filterOf(req).Compile().Groups(layout)}
 }
 
-func (q inquiry) class() budget.Class { return budget.ClassOfPage(q.req.Limit) }
+// pageSize says about how long a page's calls take. It has no say in their class.
+type pageSize uint8
+
+const (
+	smallPage pageSize = iota
+	largePage
+	pageSizes
+)
+
+const mostSmallPageRows = 200
+
+func (q inquiry) size() pageSize { return sizeOf(q.req.Limit) }
+
+func sizeOf(limit uint32) pageSize {
+	if limit > mostSmallPageRows {
+		return largePage
+	}
+	return smallPage
+}
 
 // Page returns the next page of an audit.
 func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
+	return route.Replan(func() (*recantpb.AuditResponse, error) { return a.nextPage(ctx, by, req) })
+}
+
+func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
 	queryBytes, err := queryOf(req).MarshalVT()
 	if err != nil {
 		return nil, err
@@ -76,6 +109,7 @@ func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.Audi
 	if err != nil {
 		return nil, err
 	}
+	q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf))
 	changes, more, err := q.page(ctx, position, ends)
 	if err != nil {
 		return nil, err
@@ -86,7 +120,7 @@ func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.Audi
 	}
 	position = positionAfter(changes, position.AsOf)
 	ends, stride := ends.after(position.Version), len(changes)
-	exporting := req.Cursor != "" && q.class() == budget.Export && stride == int(req.Limit)
+	exporting := req.Cursor != "" && q.size() == largePage && stride == int(req.Limit)
 	if stride < int(req.Limit) {
 		stride -= stride / 4 // the page was full of bytes, and the next rows may be larger
 	}
@@ -145,14 +179,14 @@ func (q inquiry) start(ctx context.Context, after hlc.Timestamp, query []byte) (
 
 // queriesByGroup gives each group the query with only its own keys.
 func (q inquiry) queriesByGroup() map[cluster.GroupID]*recantpb.AuditRequest {
-	layout, queries := q.router.Layout(), make(map[cluster.GroupID]*recantpb.AuditRequest, len(q.groups))
+	queries := make(map[cluster.GroupID]*recantpb.AuditRequest, len(q.groups))
 	for _, g := range q.groups {
 		query := queryOf(q.req)
 		query.Keys, query.Before, query.Fields = nil, q.req.Before, q.req.Fields
 		queries[g] = query
 	}
 	for _, key := range q.req.Keys {
-		query := queries[layout.GroupOf(key)]
+		query := queries[q.layout.GroupOf(key)]
 		query.Keys = append(query.Keys, key)
 	}
 	return queries

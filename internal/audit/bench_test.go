@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/drill/policy"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/internal/tools/drill/policy"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 

@@ -2,12 +2,15 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cursor"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -37,9 +40,10 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 			return nil, err
 		}
 	}
-	q := a.inquire(by, query)
 	giveUp := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for pause := firstLook; ; pause, fromNow = min(2*pause, slowestLook), false {
+		q := a.inquire(by, query)
+		q.listing = budget.ListingOf(string(queryBytes), 0) // its pages have a cut each, but are one listing
 		if position.AsOf, err = a.router.Now(ctx, q.groups, max(by.After, position.AsOf)); err != nil {
 			return nil, err
 		}
@@ -47,7 +51,9 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 			position.Version = position.AsOf + 1
 		}
 		changes, more, err := q.page(ctx, position, nil)
-		if err != nil {
+		if errors.Is(err, route.ErrDivided) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if more {

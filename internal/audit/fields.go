@@ -3,10 +3,10 @@ package audit
 import (
 	"cmp"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -16,21 +16,23 @@ const (
 	maxRowPathBytes = 64 << 10
 )
 
-// addValues gives a row its value, and what the query asks of the value before.
-func addValues(past *store.Past, row *recantpb.Change, query *wire.AuditWants) (err error) {
-	if !query.Before && !query.Fields {
-		row.Value, err = past.Value(hlc.Timestamp(row.Version))
-		return err
+// addValues gives a row its value, and what the query asks of the value before. The row's values go in room.
+func addValues(past *store.Past, room store.Room, row *recantpb.Change, query *wire.AuditWants) (err error) {
+	var before []byte
+	if query.Before {
+		before, err = past.ValueInRoom(room, hlc.Timestamp(row.Prev))
+	} else if query.Fields {
+		before, err = past.Value(hlc.Timestamp(row.Prev))
 	}
-	before, after, err := valuesAround(past, hlc.Timestamp(row.Prev), hlc.Timestamp(row.Version))
-	if err != nil {
+	after, errAfter := past.ValueInRoom(room, hlc.Timestamp(row.Version))
+	if err := cmp.Or(err, errAfter); err != nil {
 		return err
 	}
 	if row.Value = after; query.Before {
 		row.Before = before
 	}
 	if query.Fields {
-		row.Fields, row.FieldsOmitted = changedFields(before, after)
+		row.Fields, row.FieldsOmitted = changedFields(before, after, recantpb.MaxPageBytes-row.SizeVT())
 	}
 	return nil
 }
@@ -41,13 +43,17 @@ func valuesAround(past *store.Past, prev, version hlc.Timestamp) (before, after 
 	return before, after, cmp.Or(errBefore, err)
 }
 
-func changedFields(before, after []byte) (fields []*recantpb.FieldChange, omitted uint32) {
+// changedFields returns the first fields, as many as fit in the bytes that their row has left.
+func changedFields(before, after []byte, left int) (fields []*recantpb.FieldChange, omitted uint32) {
 	room := maxRowPathBytes
 	for field := range jsondoc.EachField(before, after) {
 		if omitted == 0 && len(fields) < maxRowFields {
 			if path, whole := field.NameWithin(room); whole {
-				fields, room = append(fields, &recantpb.FieldChange{Path: path, Before: field.Before, After: field.After}), room-len(path)
-				continue
+				shown := &recantpb.FieldChange{Path: path, Before: field.Before, After: field.After}
+				if left -= shown.SizeVT(); left >= 0 {
+					fields, room = append(fields, shown), room-len(path)
+					continue
+				}
 			}
 		}
 		omitted++

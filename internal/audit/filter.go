@@ -8,15 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
-
-// fewKeys under a prefix, in one group, are quicker to follow one by one than history is to read.
-const fewKeys = 256
 
 // Filter selects changes. All the fields that are given must match. System keys match only by key or prefix.
 type Filter struct {
@@ -30,10 +27,14 @@ type Filter struct {
 type Matcher struct {
 	Filter
 	actors, keys map[string]bool
+	// followed, unless it is nil, spares the calls of one audit from each following the same keys.
+	followed *followedPrefixes
 }
 
 // Compile returns the filter's matcher.
-func (f Filter) Compile() *Matcher { return &Matcher{f, setOf(f.Actors), setOf(f.Keys)} }
+func (f Filter) Compile() *Matcher {
+	return &Matcher{Filter: f, actors: setOf(f.Actors), keys: setOf(f.Keys)}
+}
 
 func setOf(names []string) map[string]bool {
 	set := make(map[string]bool, len(names))
@@ -45,10 +46,15 @@ func setOf(names []string) map[string]bool {
 
 // Matches reports whether the filter selects c.
 func (m *Matcher) Matches(c *change.Change) bool {
-	return (m.Via == "" || m.Via == c.Via) && (m.Run == "" || m.Run == c.Run) && (m.Rollback == "" || m.Rollback == c.Rollback) &&
-		m.matchesActor(c.Actor) && (len(m.keys) == 0 || m.keys[c.Key]) &&
-		strings.HasPrefix(c.Key, m.Prefix) &&
-		(len(m.keys) > 0 || m.Prefix != "" || !recantpb.IsSystemKey(c.Key))
+	return m.matchesNames(c.Actor, c.Via, c.Run, c.Rollback) && (len(m.keys) == 0 || m.keys[c.Key]) &&
+		strings.HasPrefix(c.Key, m.Prefix) && (m.byKey() || !recantpb.IsSystemKey(c.Key))
+}
+
+// byKey reports whether the filter says anything of keys.
+func (m *Matcher) byKey() bool { return len(m.keys) > 0 || m.Prefix != "" }
+
+func (m *Matcher) matchesNames(actor, via, run, rollback string) bool {
+	return (m.Via == "" || m.Via == via) && (m.Run == "" || m.Run == run) && (m.Rollback == "" || m.Rollback == rollback) && m.matchesActor(actor)
 }
 
 func (m *Matcher) matchesActor(actor string) bool { return len(m.actors) == 0 || m.actors[actor] }
@@ -83,14 +89,11 @@ func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Grou
 		if span.After >= span.UpTo {
 			return
 		}
-		keys, few, err := m.fewKeys(g)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
 		changes := g.Changes(span, m.terms()...)
-		if few {
-			changes = m.changesOfKeys(ctx, job, g, keys, span)
+		if len(m.keys) > 0 {
+			changes = m.changesOfNamedKeys(ctx, job, g, span)
+		} else if m.Prefix != "" {
+			changes = m.changesUnderPrefix(ctx, job, g, span)
 		}
 		for c, err := range changes {
 			if err = cmp.Or(err, job.Step(ctx)); !yield(c, err) || err != nil {
@@ -98,19 +101,6 @@ func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Grou
 			}
 		}
 	}
-}
-
-// fewKeys returns the keys that can match, if the filter names them or has a narrow prefix.
-func (m *Matcher) fewKeys(g *store.Group) (keys []string, few bool, err error) {
-	if len(m.keys) > 0 || m.Prefix == "" {
-		return slices.Collect(maps.Keys(m.keys)), len(m.keys) > 0, nil
-	}
-	for key, err := range g.Keys(m.Prefix, m.Prefix) {
-		if keys = append(keys, key); err != nil || len(keys) > fewKeys {
-			return nil, false, err
-		}
-	}
-	return keys, true, nil
 }
 
 // terms returns the index terms that are likely to be the narrowest.

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -38,19 +39,48 @@ func (k *keyHistory) refill(g *store.Group) error {
 	return nil
 }
 
-// next returns the key's oldest change that has not been yielded. If its actor rules it out, the
-// change record is not read.
-func (m *Matcher) next(g *store.Group, k *keyHistory) (*change.Change, error) {
-	found := k.versions[0]
-	if !m.matchesActor(found.Actor) {
-		return &change.Change{Key: k.key, Version: found.Version, Actor: found.Actor}, nil
-	}
-	return g.Change(found.Version)
+// keyChange is what a key's history tells of one of its changes.
+type keyChange struct {
+	key string
+	store.KeyVersion
 }
 
-// changesOfKeys merges the keys' histories, oldest first.
+// changesOfNamedKeys is changesOfKeys for the filter's own. In the archive it may yield the actor's other changes too.
+func (m *Matcher) changesOfNamedKeys(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
+		keys, terms := slices.Collect(maps.Keys(m.keys)), m.terms()
+		if upTo, beats := g.IndexBeatsKeys(span, terms, keys); beats {
+			for c, err := range g.Changes(store.Range{After: span.After, UpTo: upTo}, terms...) {
+				if !yield(c, err) || err != nil {
+					return
+				}
+			}
+			span.After = upTo
+		}
+		if span.After < span.UpTo {
+			m.changesOfKeys(ctx, job, g, keys, span)(yield)
+		}
+	}
+}
+
+// changesOfKeys yields the keys' changes, oldest first. If its actor rules one out, its record is not read.
 func (m *Matcher) changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
+		for found, err := range versionsOfKeys(ctx, job, g, keys, span) {
+			c := &change.Change{Key: found.key, Version: found.Version, Actor: found.Actor}
+			if err == nil && m.matchesActor(found.Actor) {
+				c, err = g.Change(found.Version)
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+// versionsOfKeys merges the keys' histories, oldest first.
+func versionsOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[keyChange, error] {
+	return func(yield func(keyChange, error) bool) {
 		var queue []*keyHistory // sorted by next version, the oldest last
 		enqueue := func(k *keyHistory) error {
 			if len(k.versions) == 0 && k.rest.After < k.rest.UpTo {
@@ -69,18 +99,18 @@ func (m *Matcher) changesOfKeys(ctx context.Context, job *budget.Job, g *store.G
 				g.PrefetchVersions(keys[i:min(i+store.PrefetchBatch, len(keys))], span, firstRun)
 			}
 			if err := enqueue(&keyHistory{key: key, rest: span}); err != nil {
-				yield(nil, err)
+				yield(keyChange{}, err)
 				return
 			}
 		}
 		for len(queue) > 0 {
 			k := queue[len(queue)-1]
-			if !yield(m.next(g, k)) {
+			if !yield(keyChange{k.key, k.versions[0]}, nil) {
 				return
 			}
 			k.versions, queue = k.versions[1:], queue[:len(queue)-1]
 			if err := enqueue(k); err != nil {
-				yield(nil, err)
+				yield(keyChange{}, err)
 				return
 			}
 		}

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/apijson"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -230,7 +230,7 @@ func TestFetchingAheadLosesAndRepeatsNothing(t *testing.T) {
 }
 
 // Pages are sized by guesses from the rows before, so here the sizes change abruptly both ways.
-func TestAPageEndsWithTheRowThatPassesItsBytes(t *testing.T) {
+func TestAPageEndsBeforeTheRowThatWouldPassItsBytes(t *testing.T) {
 	c := nodetest.Start(t, 3).Dial()
 	var want []string
 	for i, size := range slices.Concat(slices.Repeat([]int{1}, 40), slices.Repeat([]int{900_000}, 22), slices.Repeat([]int{1, 3000}, 30)) {
@@ -247,7 +247,7 @@ func TestAPageEndsWithTheRowThatPassesItsBytes(t *testing.T) {
 		}
 		lengths, query.Cursor = append(lengths, len(page.Changes)), page.Cursor
 	}
-	if !slices.Equal(got, want) || !slices.Equal(lengths, []int{50, 10, 62}) {
+	if !slices.Equal(got, want) || !slices.Equal(lengths, []int{44, 4, 4, 4, 4, 62}) {
 		t.Errorf("pages of %v rows; the values are right: %t", lengths, slices.Equal(got, want))
 	}
 }
@@ -271,13 +271,20 @@ func TestPagesAreFullWhateverTheirCursorsExpect(t *testing.T) {
 	}
 	for _, prefix := range []string{"", "a"} {
 		read := func(limit func() uint32) (all []*pb.Change) {
+			left := -1 // the bytes that the last page left unused, if it was short of its rows
 			for query := (&pb.AuditRequest{Prefix: prefix, Before: true}); all == nil || query.Cursor != ""; {
 				query.Limit = limit()
 				page, err := c.AuditPage(t.Context(), query)
 				check(t, err)
-				rows, bytes := len(page.Changes), (&pb.AuditResponse{Changes: page.Changes}).SizeVT()
-				if rows == 0 || rows > int(query.Limit) || rows < int(query.Limit) && bytes <= pb.MaxPageBytes && page.Cursor != "" {
-					t.Fatalf("a page has %d of %d rows, in %d bytes", rows, query.Limit, bytes)
+				rows, bytes := len(page.Changes), 0
+				for _, change := range page.Changes {
+					bytes += change.SizeVT()
+				}
+				if rows == 0 || rows > int(query.Limit) || bytes > pb.MaxPageBytes || page.Changes[0].SizeVT() <= left {
+					t.Fatalf("a page has %d of %d rows, in %d bytes, after one that left %d", rows, query.Limit, bytes, left)
+				}
+				if left = -1; rows < int(query.Limit) {
+					left = pb.MaxPageBytes - bytes
 				}
 				all, query.Cursor = append(all, page.Changes...), page.Cursor
 			}

@@ -1,115 +1,231 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// guessedRowBytes stands in for the size of a page's rows until some have been read.
-const guessedRowBytes = 4 << 10
-
 var errNoRow = errors.New("a group gave no row for a change that it had found")
 
-// fill returns the rows of the first matches, up to the one that passes MaxPageBytes. A row's size
-// is known only once it has been read, so fill asks for as many as the sizes so far suggest, and
-// again until there is no gap. So it reads hardly any that it does not return.
-func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change, error) {
-	rows, sizes := make([]*recantpb.Change, len(matches)), make([]int, len(matches))
-	read, readBytes := 0, 0
-	keep := func(at int, row *recantpb.Change) {
-		rows[at], sizes[at] = row, row.SizeVT()
-		read, readBytes = read+1, readBytes+sizes[at]
+// draft is a page whose rows are being read.
+type draft struct {
+	matches []match
+	// sizes has the size of each row that a group has built, even if it had no room to send it.
+	sizes []int
+	// sized counts those rows, and sizedBytes adds them up.
+	sized, sizedBytes int
+}
+
+func (d *draft) learn(at, size int) {
+	if d.sizes[at] == 0 {
+		d.sizes[at], d.sized, d.sizedBytes = size, d.sized+1, d.sizedBytes+size
 	}
+}
+
+// trim drops the matches that are certainly past the page's end, and returns the size of the rows in hand.
+func (d *draft) trim() (inHand int) {
+	bytes := 0
+	for at, size := range d.sizes[:len(d.matches)] {
+		if !recantpb.Fits(at, bytes, size) {
+			clear(d.matches[at:])
+			d.matches = d.matches[:at]
+			break
+		}
+		if bytes += size; d.matches[at].row != nil {
+			inHand += size
+		}
+	}
+	return inHand
+}
+
+// gap is the rows that a page lacks of one group, and their likely size.
+type gap struct {
+	places []int
+	bytes  int
+}
+
+// gaps returns what a trimmed page lacks if each row of unknown size has the usual one, up to the row
+// that would overfill it. Only that row can show whether it does.
+func (d *draft) gaps(usual int) (gaps map[cluster.GroupID]gap, lacking int) {
+	gaps = map[cluster.GroupID]gap{}
+	for end, bytes := 0, 0; end < len(d.matches) && bytes <= recantpb.MaxPageBytes; end++ {
+		size := cmp.Or(d.sizes[end], usual)
+		if bytes += size; d.matches[end].row == nil {
+			g := d.matches[end].group
+			gaps[g], lacking = gap{append(gaps[g].places, end), gaps[g].bytes + size}, lacking+size
+		}
+	}
+	return gaps, lacking
+}
+
+// fill returns the rows of as many of the first matches as fit a page. A row's size is known only
+// once it has been read, so fill asks for as many as the sizes so far suggest, and again until there
+// is no gap. So it reads hardly any that it does not return.
+func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change, error) {
+	if len(matches) == 0 {
+		return nil, nil // and a feed that goes on waiting has taken no room
+	}
+	d := &draft{matches: matches, sizes: make([]int, len(matches))}
 	for at, m := range matches {
 		if m.row != nil {
-			keep(at, m.row)
+			d.learn(at, m.row.SizeVT())
 		}
 	}
-	for usual := guessedRowBytes; ; {
-		if read > 0 {
-			usual = readBytes / read
+	for room := q.ticket.Room(route.MostPageBytes); ; {
+		inHand, usual := d.trim(), min(admit.GuessedRowBytes, room/len(matches))
+		if d.sized > 0 {
+			usual = d.sizedBytes / d.sized
 		}
-		reqs, places := map[cluster.GroupID]*wire.AuditWants{}, map[cluster.GroupID][]int{}
-		end := 0
-		for bytes := 0; end < len(matches) && bytes <= recantpb.MaxPageBytes; end++ {
-			if bytes += sizes[end]; rows[end] != nil {
-				continue
+		gaps, lacking := d.gaps(usual)
+		if len(gaps) == 0 {
+			rows := make([]*recantpb.Change, len(d.matches))
+			for at := range rows {
+				rows[at] = d.matches[at].row
 			}
-			bytes += usual
-			g := matches[end].group
-			if reqs[g] == nil {
-				reqs[g] = &wire.AuditWants{Caller: q.caller, Class: uint32(q.class()), Before: q.req.Before, Fields: q.req.Fields}
+			return rows, nil
+		}
+		if inHand+lacking > room {
+			if err := q.ticket.Reserve(ctx, inHand, route.MostPageBytes); err != nil {
+				return nil, err
 			}
-			reqs[g].Versions, places[g] = append(reqs[g].Versions, matches[end].version), append(places[g], end)
-			reqs[g].MaxBytes += 2 * uint32(usual)
+			room = route.MostPageBytes
 		}
-		if len(reqs) == 0 {
-			return rows[:end], nil
-		}
-		parts, err := q.read[q.class()].CallAll(ctx, reqs)
-		if err != nil {
+		if err := q.fillGaps(ctx, d, gaps, max(room-inHand-lacking, 0)); err != nil {
 			return nil, err
-		}
-		for g, part := range parts {
-			if len(part.Changes) == 0 || len(part.Changes) > len(places[g]) {
-				return nil, errNoRow
-			}
-			for i, row := range part.Changes {
-				keep(places[g][i], row)
-			}
 		}
 	}
 }
 
-func (a *Audits) readRows(ctx context.Context, r *replica.Replica, req *wire.AuditWants) (*wire.AuditRows, error) {
+// fillGaps asks each group for its rows. Each has room for their likely size, and a part of the slack.
+func (q inquiry) fillGaps(ctx context.Context, d *draft, gaps map[cluster.GroupID]gap, slack int) error {
+	reqs := make(map[cluster.GroupID]*wire.AuditWants, len(gaps))
+	for g, gap := range gaps {
+		reqs[g] = &wire.AuditWants{
+			Caller: q.caller, Listing: uint64(q.listing), Before: q.req.Before, Fields: q.req.Fields,
+			MaxBytes: uint32(2 * gap.bytes), Room: uint32(gap.bytes + slack/len(gaps)),
+		}
+		for _, at := range gap.places {
+			reqs[g].Versions = append(reqs[g].Versions, d.matches[at].version)
+		}
+	}
+	parts, err := q.read[q.size()].CallAll(ctx, reqs)
+	if err != nil {
+		return err
+	}
+	for g, part := range parts {
+		places, sized := gaps[g].places, len(part.Changes)+min(int(part.NextBytes), 1)
+		if sized > len(places) || len(part.Changes) == 0 && part.NextBytes <= reqs[g].Room {
+			return errNoRow
+		}
+		for i, row := range part.Changes {
+			d.matches[places[i]].row = row
+			d.learn(places[i], row.SizeVT())
+		}
+		if part.NextBytes > 0 {
+			d.learn(places[sized-1], int(part.NextBytes))
+		}
+	}
+	return nil
+}
+
+func needOfRows(req *wire.AuditWants) route.Need {
+	return route.Need{Caller: req.Caller, ReplyBytes: int(req.Room), Buffers: true}
+}
+
+func (a *Audits) readRows(ctx context.Context, r *replica.Replica, page pageSize, req *wire.AuditWants) (*wire.AuditRows, error) {
 	if err := a.router.Reach(ctx, r, hlc.Timestamp(req.Versions[len(req.Versions)-1])); err != nil {
 		return nil, err
 	}
-	job := a.budget.Start(budget.Class(req.Class), req.Caller)
+	job := a.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
 	defer job.Pause()
-	rows := make([]*recantpb.Change, len(req.Versions))
-	for i, version := range req.Versions {
-		if err := job.Step(ctx); err != nil {
-			return nil, err
-		}
-		c, err := r.Store().Change(hlc.Timestamp(version))
+	return buildRows(ctx, job, r.Store(), page, req, func(i int) (*recantpb.Change, error) {
+		c, err := r.Store().Change(hlc.Timestamp(req.Versions[i]))
 		if err != nil {
 			return nil, err
 		}
-		rows[i] = c.Proto(nil)
-	}
-	rows, err := withValues(ctx, job, r.Store(), rows, req)
-	return &wire.AuditRows{Changes: rows}, err
+		return c.Proto(nil), nil
+	})
 }
 
-// withValues completes the first rows, up to the one that passes the query's bytes, and returns them.
-func withValues(ctx context.Context, job *budget.Job, g *store.Group, rows []*recantpb.Change, query *wire.AuditWants) ([]*recantpb.Change, error) {
-	past, size := g.Past(), 0
-	for i, row := range rows {
+// prefetch has an export wait for a scarce disk outside its turn. A small page on cold data may be classed as an export
+// too, and must wait neither for that disk nor for those turns.
+func prefetch(ctx context.Context, job *budget.Job, g *store.Group, size pageSize, versions []hlc.Timestamp) error {
+	if size == smallPage || job.Class() != budget.Export || !g.DiskScarce(versions[0]) {
+		g.PrefetchValues(versions)
+		return nil
+	}
+	job.Pause()
+	g.PrefetchSpare(versions)
+	return job.Step(ctx)
+}
+
+// likelyToFit returns about how many rows a request has room for after the first few. A page's first round may
+// ask for ten times that, and to prefetch them all would read the disk for nothing.
+func likelyToFit(req *wire.AuditWants, rows, size int) int {
+	const firstGuessBytes, least = 2 << 10, 8
+	usual := firstGuessBytes
+	if rows > 0 {
+		usual = size/rows + 1
+	}
+	return (int(min(req.MaxBytes, req.Room))-size)/usual + least
+}
+
+// buildRows returns the first of the rows that are wanted, as far as the request's sizes allow. bareRow
+// gives each without its values.
+func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSize, req *wire.AuditWants, bareRow func(i int) (*recantpb.Change, error)) (*wire.AuditRows, error) {
+	rows := &wire.AuditRows{Changes: make([]*recantpb.Change, 0, len(req.Versions))}
+	past, buffers, size := g.Past(), admit.Buffers{Meter: admit.MeterOf(ctx)}, 0
+	var spill store.Spill
+	defer spill.Release()
+	for i, prefetched := 0, 0; i < len(req.Versions) && size <= int(req.MaxBytes); i++ {
 		if err := job.Step(ctx); err != nil {
 			return nil, err
 		}
-		if i%store.PrefetchBatch == 0 {
-			versions := make([]hlc.Timestamp, min(store.PrefetchBatch, len(rows)-i))
+		if i == prefetched {
+			versions := make([]hlc.Timestamp, min(likelyToFit(req, i, size), store.PrefetchBatch, len(req.Versions)-i))
+			prefetched += len(versions)
 			for j := range versions {
-				versions[j] = hlc.Timestamp(rows[i+j].Version)
+				versions[j] = hlc.Timestamp(req.Versions[i+j])
 			}
-			g.PrefetchValues(versions)
+			if err := prefetch(ctx, job, g, page, versions); err != nil {
+				return nil, err
+			}
 		}
-		if err := addValues(past, row, query); err != nil {
+		row, err := bareRow(i)
+		if err != nil {
 			return nil, err
 		}
-		if size += row.SizeVT(); size > int(query.MaxBytes) {
-			return rows[:i+1], nil
+		spill.Over = int(req.Room) - size
+		complete := func() error { return addValues(past, spill.Room, row, req) }
+		if i == 0 { // with large values and little room, it is the only one
+			err = past.Borrowing(complete)
+		} else {
+			err = complete()
 		}
+		if err != nil {
+			return nil, err
+		}
+		rowBytes := row.SizeVT()
+		job.Handled(rowBytes)
+		if size += rowBytes; size > int(req.Room) {
+			rows.NextBytes = uint32(rowBytes)
+			break
+		}
+		if err := cmp.Or(buffers.Fit(len(row.Value)), buffers.Meter.Take(rowBytes)); err != nil {
+			return nil, err
+		}
+		rows.Changes = append(rows.Changes, row)
 	}
 	return rows, nil
 }

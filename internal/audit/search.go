@@ -7,14 +7,15 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/cursor"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -24,8 +25,6 @@ const (
 	// A match is dense if finding it cost less than reading its value will: denseLooks other changes.
 	// A group allows for a gap of denseGap changes besides.
 	denseLooks, denseGap = 16, 256
-	// leastRowBytes is the smallest share of a page's bytes that a group gets.
-	leastRowBytes = 64 << 10
 	// boundedGrowth is how many times more a group is asked for if it knows where to stop.
 	boundedGrowth = 4
 )
@@ -63,14 +62,20 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 	start, end := max(q.req.From, last.version, 1)-1, uint64(s.upTo)
 
 	queries, covered := q.queriesByGroup(), map[cluster.GroupID]uint64{}
+	rowBytes := 0
+	if s.withRows {
+		rowBytes = min(q.ticket.Room(route.MostPageBytes), 2*recantpb.MaxPageBytes) / len(q.groups)
+	}
 	ask := func(source *route.Source[match]) *wire.AuditPart {
 		part := &wire.AuditPart{
-			Caller: q.caller, Class: uint32(q.class()), Query: queries[source.Group], DenseOnly: s.denseOnly,
+			Caller: q.caller, Listing: uint64(q.listing), Query: queries[source.Group], DenseOnly: s.denseOnly,
 			After: max(start, covered[source.Group]), UpTo: end, Limit: uint32(source.WantRows),
 		}
 		switch {
 		case s.withRows:
-			part.Limit, part.RowBytes = uint32(s.limit+2), uint32(max(source.WantBytes, leastRowBytes))
+			if part.Limit = uint32(s.limit + 2); source.Reached == nil { // there is room for one round's rows
+				part.RowBytes = uint32(rowBytes)
+			}
 		case source.Bound != nil:
 			part.UpTo, part.Limit = min(end, source.Bound.version), uint32(min(boundedGrowth*source.WantRows, s.limit+1))
 		}
@@ -106,7 +111,7 @@ func (q inquiry) finder(s search) *route.Method[*wire.AuditPart, *wire.AuditMatc
 	if s.withRows || s.denseOnly {
 		return q.findMany
 	}
-	return q.find[q.class()]
+	return q.find[q.size()]
 }
 
 func matchesAfter(last match, g cluster.GroupID, part *wire.AuditMatches) []match {
@@ -123,23 +128,35 @@ func matchesAfter(last match, g cluster.GroupID, part *wire.AuditMatches) []matc
 	return matches
 }
 
+func needOfSearch(req *wire.AuditPart) route.Need {
+	return route.Need{Caller: req.Caller, ReplyBytes: int(req.RowBytes) + int(req.Limit)*recantpb.MaxKeyBytes, Buffers: req.RowBytes > 0}
+}
+
 func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditMatches, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
 	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
-	job := a.budget.Start(budget.Class(req.Class), req.Caller)
+	job := a.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
 	defer job.Pause()
 	matcher := filterOf(req.Query).Compile()
+	matcher.followed = &a.followed
 	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
+	meter, bareBytes := admit.MeterOf(ctx), 0
 	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
 		if err != nil {
 			return nil, err
 		}
 		if matcher.Matches(c) {
 			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, c.Key)
-			if req.RowBytes > 0 {
-				found.Rows = append(found.Rows, c.Proto(nil))
+			size := len(c.Key)
+			if bareBytes < int(req.RowBytes) {
+				row := c.Proto(nil)
+				size = row.SizeVT()
+				found.Rows, bareBytes = append(found.Rows, row), bareBytes+size
+			}
+			if err := meter.Take(size); err != nil {
+				return nil, err
 			}
 		}
 		seen++
@@ -152,7 +169,10 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 	if len(found.Rows) == 0 {
 		return found, nil
 	}
-	var err error
-	found.Rows, err = withValues(ctx, job, r.Store(), found.Rows, &wire.AuditWants{Before: req.Query.Before, Fields: req.Query.Fields, MaxBytes: req.RowBytes})
+	wants := &wire.AuditWants{
+		Versions: found.Versions[:len(found.Rows)], Before: req.Query.Before, Fields: req.Query.Fields, MaxBytes: req.RowBytes, Room: req.RowBytes,
+	}
+	rows, err := buildRows(ctx, job, r.Store(), sizeOf(req.Limit), wants, func(i int) (*recantpb.Change, error) { return found.Rows[i], nil })
+	found.Rows = rows.GetChanges()
 	return found, err
 }

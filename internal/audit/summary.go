@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -10,14 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -31,15 +35,21 @@ const (
 
 var dimensions = []string{ByActor, ByRun, ByHour, ByField}
 
-// A tally holds up to 20,000 names of 256 bytes, about 8 MB. With four tallies for each group that is
+// A tally holds up to 20,000 names of 256 bytes, about 8 MB, or 50,000 short ones. With four tallies for each group that is
 // being counted, and four for the total, a summary of the worst data takes under 300 MB in the whole cluster.
 const (
 	tallyCapacity  = recantpb.MaxPageRows
 	parallelCounts = 8
+	countBytes     = 400
+	mostTallyBytes = 2 * tallyCapacity * countBytes
 )
 
 // Summarize counts an audit's changes. Each group counts its own, a batch at a time.
 func (a *Audits) Summarize(ctx context.Context, by records.Author, req *recantpb.SummarizeRequest) (*recantpb.Summary, error) {
+	return route.Replan(func() (*recantpb.Summary, error) { return a.summarize(ctx, by, req) })
+}
+
+func (a *Audits) summarize(ctx context.Context, by records.Author, req *recantpb.SummarizeRequest) (*recantpb.Summary, error) {
 	wanted, err := wantedDimensions(req.By)
 	if err != nil {
 		return nil, err
@@ -56,14 +66,19 @@ func (a *Audits) Summarize(ctx context.Context, by records.Author, req *recantpb
 	for g, query := range q.queriesByGroup() {
 		counting.Go(func() error {
 			for covered := max(req.Audit.From, 1) - 1; covered < cut; {
-				part, err := a.count.Call(ctx, g, &wire.SummaryPart{Caller: by.Subject, Query: query, By: wanted, After: covered, UpTo: cut})
+				part, err := a.count.Call(ctx, g, &wire.SummaryPart{Caller: by.Caller(), Query: query, By: wanted, After: covered, UpTo: cut})
 				if err != nil {
 					return err
 				}
 				covered = part.AsOf
 				mu.Lock()
-				total.merge(part)
+				if err = by.Ticket.HoldRows(int64(total.bytes() + part.SizeVT())); err == nil {
+					total.merge(part)
+				}
 				mu.Unlock()
+				if err != nil {
+					return err
+				}
 			}
 			return nil
 		})
@@ -71,7 +86,7 @@ func (a *Audits) Summarize(ctx context.Context, by records.Author, req *recantpb
 	if err := counting.Wait(); err != nil {
 		return nil, err
 	}
-	return total.summary(position.AsOf, int(req.Audit.Limit)), nil
+	return total.summary(position.AsOf, int(req.Audit.Limit), recantpb.MaxPageBytes/len(wanted)), nil
 }
 
 func wantedDimensions(names []string) ([]string, error) {
@@ -83,6 +98,10 @@ func wantedDimensions(names []string) ([]string, error) {
 	return slices.DeleteFunc(slices.Clone(dimensions), func(d string) bool { return len(names) > 0 && !slices.Contains(names, d) }), nil
 }
 
+func needOfCount(req *wire.SummaryPart) route.Need {
+	return route.Need{Caller: req.Caller, ReplyBytes: len(req.By) * mostTallyBytes, Buffers: slices.Contains(req.By, ByField)}
+}
+
 // countGroup counts for about batchTime. The reply's AsOf says how far it came.
 func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.SummaryPart) (*recantpb.Summary, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
@@ -91,61 +110,170 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	}
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
-	matcher, counts, covered, began := filterOf(req.Query).Compile(), newCounter(req.By), span.UpTo, time.Now()
-	past := r.Store().Past()
-	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
-		if err == nil && matcher.Matches(c) {
-			err = counts.add(past, c)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if time.Since(began) > batchTime {
-			covered = c.Version
-			break
+	batch := countBatch{
+		counter: newCounter(req.By), matcher: filterOf(req.Query).Compile(), job: job, group: r.Store(), rest: span, began: time.Now(),
+	}
+	batch.buffers.Meter = admit.MeterOf(ctx)
+	if err := batch.run(ctx); err != nil {
+		return nil, err
+	}
+	return batch.part(batch.rest.After), nil
+}
+
+// manyMatches show that an actor, via, run or rollback is common, so that its changes are dearer to read
+// than the stored counts of everybody's.
+const manyMatches = 1 << 14
+
+// countBatch is one call's share of a group's counting.
+type countBatch struct {
+	*counter
+	matcher *Matcher
+	job     *budget.Job
+	group   *store.Group
+	// rest is what has not been counted.
+	rest  store.Range
+	began time.Time
+	// metered is the part of the counter's bytes that has been taken from the meter.
+	metered int
+}
+
+func (b *countBatch) run(ctx context.Context) error {
+	if b.matcher.byKey() || b.tallies[ByField] != nil { // the stored counts know of neither
+		return b.readChanges(ctx, math.MaxUint64)
+	}
+	if len(b.matcher.terms()) > 0 {
+		if err := b.readChanges(ctx, manyMatches); err != nil || b.changes < manyMatches {
+			return err
 		}
 	}
-	return counts.summary(covered, math.MaxInt), nil
+	return b.readCounts(ctx)
+}
+
+// readChanges counts matches one by one, up to a limit.
+func (b *countBatch) readChanges(ctx context.Context, limit uint64) error {
+	past := b.group.Past()
+	for c, err := range b.matcher.Candidates(ctx, b.job, b.group, b.rest) {
+		if err == nil && b.matcher.Matches(c) {
+			err = cmp.Or(b.add(b.job, past, c), b.meter())
+		}
+		if err != nil {
+			return err
+		}
+		if b.rest.After = c.Version; b.changes == limit || time.Since(b.began) > batchTime {
+			return nil
+		}
+	}
+	b.rest.After = b.rest.UpTo
+	return nil
+}
+
+// countsPerStep take some microseconds.
+const countsPerStep = 32
+
+// readCounts adds up the counts that the store keeps.
+func (b *countBatch) readCounts(ctx context.Context) error {
+	step, detail := func() error { return b.job.Step(ctx) }, index.HoursByAll
+	if m := b.matcher; len(m.actors) == 0 && m.Run == "" && m.Rollback == "" {
+		detail = index.HoursByVia
+	}
+	addAll := func(counts []index.Count, add func(*index.Count)) (err error) {
+		for i := 0; i < len(counts) && err == nil; i++ {
+			if c := &counts[i]; !c.System && b.matcher.matchesNames(c.Actor, c.Via, c.Run, c.Rollback) {
+				add(c)
+			}
+			if i%countsPerStep == countsPerStep-1 || i == len(counts)-1 {
+				err = cmp.Or(b.meter(), step())
+			}
+		}
+		return err
+	}
+	for piece, err := range b.group.Counts(b.rest, detail, step) {
+		if err == nil {
+			err = cmp.Or(addAll(piece.Counts, b.addNames), addAll(piece.Hours, b.addHour))
+		}
+		if b.rest.After = piece.UpTo; err != nil || time.Since(b.began) > batchTime {
+			return err
+		}
+	}
+	b.rest.After = b.rest.UpTo
+	return nil
+}
+
+func (b *countBatch) meter() error {
+	grown := b.bytes() - b.metered
+	if grown <= 0 {
+		return nil
+	}
+	b.metered += grown
+	return b.buffers.Meter.Take(grown)
 }
 
 // counter is a summary in the making.
 type counter struct {
 	changes uint64
 	tallies map[string]*tally
+	// These are among the tallies, or nil.
+	actors, runs, hours *tally
 	// hour is the name of the hour that ends at hourEnd.
 	hour    string
 	hourEnd hlc.Timestamp
+	buffers admit.Buffers
+}
+
+// bytes returns the memory that the tallies take.
+func (n *counter) bytes() (size int) {
+	for _, dimension := range dimensions {
+		if t := n.tallies[dimension]; t != nil {
+			size += t.bytes
+		}
+	}
+	return size
 }
 
 func newCounter(by []string) *counter {
 	n := &counter{tallies: map[string]*tally{}}
 	for _, dimension := range by {
 		n.tallies[dimension] = newTally(tallyCapacity)
+		n.tallies[dimension].roomBytes = mostTallyBytes
 	}
+	n.actors, n.runs, n.hours = n.tallies[ByActor], n.tallies[ByRun], n.tallies[ByHour]
 	return n
 }
 
+// addNames counts some changes in the total, and by actor and run.
+func (n *counter) addNames(c *index.Count) {
+	n.changes += c.Changes
+	if n.actors != nil {
+		n.actors.addMany(c.Actor, c.Changes, c.First, c.Last)
+	}
+	if n.runs != nil {
+		n.runs.addMany(c.Run, c.Changes, c.First, c.Last)
+	}
+}
+
+// addHour counts some changes by the one hour that they lie in. Hours must not fall from call to call.
+func (n *counter) addHour(c *index.Count) {
+	if n.hours == nil {
+		return
+	}
+	if c.First >= n.hourEnd {
+		start := c.First.Time().Truncate(time.Hour)
+		n.hour, n.hourEnd = start.Format(time.RFC3339), hlc.FromTime(start.Add(time.Hour))
+	}
+	n.hours.addMany(n.hour, c.Changes, c.First, c.Last)
+}
+
 // add counts a group's next change.
-func (n *counter) add(past *store.Past, c *change.Change) error {
-	n.changes++
-	if t := n.tallies[ByActor]; t != nil {
-		t.add(c.Actor, c.Version)
-	}
-	if t := n.tallies[ByRun]; t != nil {
-		t.add(c.Run, c.Version)
-	}
-	if t := n.tallies[ByHour]; t != nil {
-		if c.Version >= n.hourEnd {
-			start := c.Version.Time().Truncate(time.Hour)
-			n.hour, n.hourEnd = start.Format(time.RFC3339), hlc.FromTime(start.Add(time.Hour))
-		}
-		t.add(n.hour, c.Version)
-	}
+func (n *counter) add(job *budget.Job, past *store.Past, c *change.Change) error {
+	one := index.Count{Labels: index.Labels{Actor: c.Actor, Run: c.Run}, Changes: 1, First: c.Version, Last: c.Version}
+	n.addNames(&one)
+	n.addHour(&one)
 	if t := n.tallies[ByField]; t != nil {
 		before, after, err := valuesAround(past, c.Prev, c.Version)
-		if err != nil {
+		if err := cmp.Or(err, n.buffers.Fit(max(len(before), len(after)))); err != nil {
 			return err
 		}
+		job.Handled(len(before) + len(after))
 		for field := range jsondoc.EachField(before, after) {
 			name, whole := field.NameWithin(recantpb.MaxNameBytes)
 			if !whole {
@@ -164,12 +292,24 @@ func (n *counter) merge(part *recantpb.Summary) {
 	}
 }
 
-// summary ends the count, and returns at most limit names of each dimension.
-func (n *counter) summary(asOf hlc.Timestamp, limit int) *recantpb.Summary {
+// part ends the count, and returns all of it, for merge.
+func (n *counter) part(asOf hlc.Timestamp) *recantpb.Summary {
+	s := &recantpb.Summary{AsOf: uint64(asOf), Total: n.changes}
+	for dimension, t := range n.tallies {
+		s.Breakdowns = append(s.Breakdowns, t.all(dimension))
+	}
+	return s
+}
+
+// summary ends the count, and returns at most limit names of each dimension, in at most maxBytes.
+func (n *counter) summary(asOf hlc.Timestamp, limit, maxBytes int) *recantpb.Summary {
 	s := &recantpb.Summary{AsOf: uint64(asOf), Total: n.changes}
 	for _, dimension := range dimensions {
 		if t := n.tallies[dimension]; t != nil {
 			breakdown := t.largest(dimension, limit)
+			for breakdown.SizeVT() > maxBytes {
+				breakdown = t.largest(dimension, len(breakdown.Counts)*7/8)
+			}
 			if dimension == ByHour {
 				slices.SortFunc(breakdown.Counts, func(a, b *recantpb.Count) int { return strings.Compare(a.Name, b.Name) })
 			}

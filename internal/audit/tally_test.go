@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func TestMergedTalliesBoundEveryTrueCount(t *testing.T) {
@@ -59,7 +59,7 @@ func TestARowsFieldsAreBounded(t *testing.T) {
 		shown  int
 	}{{"short", maxRowFields}, {strings.Repeat("é", 10_000), 3}, {strings.Repeat("x", 500_000), 0}} {
 		doc := func(value int) []byte { return fmt.Appendf(nil, `{"%s":%s}`, test.parent, members(value)) }
-		if fields, omitted := changedFields(doc(1), doc(2)); len(fields) != test.shown || int(omitted) != 5000-test.shown {
+		if fields, omitted := changedFields(doc(1), doc(2), math.MaxInt); len(fields) != test.shown || int(omitted) != 5000-test.shown {
 			t.Errorf("under a name of %d bytes: %d fields, and %d omitted", len(test.parent), len(fields), omitted)
 		}
 	}

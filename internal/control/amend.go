@@ -1,19 +1,20 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -74,8 +75,10 @@ func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
 			return join(draft, change.Join)
 		case *wire.Amendment_SetState:
 			return setState(draft, change.SetState.Name, cluster.State(change.SetState.State))
-		case *wire.Amendment_ReplaceAfterNs:
-			draft.ReplaceAfter = time.Duration(change.ReplaceAfterNs)
+		case *wire.Amendment_Settings:
+			return configure(draft, change.Settings)
+		case *wire.Amendment_Finalize:
+			return finalize(draft, change.Finalize)
 		}
 		return nil
 	})
@@ -84,7 +87,7 @@ func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
 // join lets a node ask again, if it has the same key. Anyone else would take over a member's votes.
 func join(draft *cluster.Layout, text []byte) error {
 	var n cluster.Node
-	if err := json.Unmarshal(text, &n); err != nil {
+	if err := strict.JSON(text, &n); err != nil {
 		return err
 	}
 	if before, err := draft.Named(n.Name); err == nil && before.Key == n.Key && before.State != cluster.Removed {
@@ -183,8 +186,32 @@ func Progress(layout *cluster.Layout, n cluster.Node, held []cluster.GroupID) *r
 	return progress
 }
 
-// SetReplaceAfter sets how long a node may be silent before its replicas are rebuilt elsewhere.
-func (c *Control) SetReplaceAfter(ctx context.Context, request string, delay time.Duration) error {
-	_, err := c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_ReplaceAfterNs{ReplaceAfterNs: int64(delay)}, Request: requestID(request, delay)})
+// Configure changes the settings that are given, once for each request, and returns them all. marker goes with an archive.
+func (c *Control) Configure(ctx context.Context, request string, req *recantpb.ConfigureRequest, marker string) (*recantpb.Settings, error) {
+	s := &wire.Settings{
+		ReplaceAfterNs: int64(req.ReplaceAfterS) * int64(time.Second), KeepLocalNs: int64(req.KeepLocalS) * int64(time.Second), Archive: req.Archive, Marker: marker,
+		LeastGroups: req.LeastGroups,
+	}
+	layout, err := c.ask(ctx, &wire.Amendment{
+		Change: &wire.Amendment_Settings{Settings: s}, Request: requestID(request, s.ReplaceAfterNs, s.KeepLocalNs, s.Archive, s.LeastGroups),
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A repeat gets its first answer, even if a later request has changed the same settings.
+	asked := *layout
+	if err := configure(&asked, s); err != nil {
+		return nil, err
+	}
+	return asked.Settings(), nil
+}
+
+func configure(draft *cluster.Layout, s *wire.Settings) (err error) {
+	if s.LeastGroups > draft.Shards {
+		return recantpb.Invalidf("least_groups is %d, and there can be only one group for each of the %d shards", s.LeastGroups, draft.Shards)
+	}
+	draft.LeastGroups = cmp.Or(s.LeastGroups, draft.LeastGroups)
+	draft.ReplaceAfter = cmp.Or(time.Duration(s.ReplaceAfterNs), draft.ReplaceAfter)
+	draft.Archive, err = draft.Archive.With(s.Archive, s.Marker, time.Duration(s.KeepLocalNs))
 	return err
 }

@@ -12,12 +12,13 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 )
 
 // The rows of store.Control. There are none until the first layout is amended.
@@ -51,6 +52,8 @@ func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs 
 	host.Peers.OnJoin(c.admit)
 	host.OnLeadControl(c.steer)
 	host.OnLeadControl(c.record)
+	host.OnLeadControl(c.raiseFormat)
+	host.OnLead(c.raiseFormat)
 	return c
 }
 
@@ -94,11 +97,8 @@ func (c *Control) layoutIn(w *store.Writer) (*cluster.Layout, error) {
 		return nil, err
 	}
 	stored := &cluster.Layout{}
-	if err := json.Unmarshal(text, stored); err != nil {
+	if err := strict.JSON(text, stored); err != nil {
 		return nil, fmt.Errorf("the stored layout: %w", err)
 	}
-	if stored.Version < known.Version { // it has been deposed, or a vouch has lost writes
-		return known, nil
-	}
-	return stored, nil
+	return known.With(stored.Since(known.Version)) // it is no news if this leader has been deposed, or a vouch has lost writes
 }

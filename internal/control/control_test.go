@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 func oneNode(t testing.TB) *cluster.Identity {
@@ -22,10 +22,10 @@ func oneNode(t testing.TB) *cluster.Identity {
 
 func FuzzJoinToken(f *testing.F) {
 	id, now := oneNode(f), time.Now()
-	good := newJoinToken(id, now.Add(time.Hour))
+	good := newJoinToken(id, [10]byte{1}, now.Add(time.Hour))
 	f.Add(good.text())
-	f.Add(newJoinToken(id, now).text())
-	f.Add(newJoinToken(oneNode(f), now.Add(time.Hour)).text())
+	f.Add(newJoinToken(id, [10]byte{2}, now).text())
+	f.Add(newJoinToken(oneNode(f), [10]byte{3}, now.Add(time.Hour)).text())
 	f.Add(good.text()[:40])
 	f.Fuzz(func(t *testing.T, text string) {
 		if token, err := parseJoinToken(text); (err == nil && token.check(id, now) == nil) != (token == good) {
@@ -63,7 +63,7 @@ func TestALeakedIdentityMakesNoTokenForANewAuthority(t *testing.T) {
 	}
 	member := *leaked
 	member.Authority, member.AuthorityKey, leaked.Authority = next.Certificate, next.Key, next.Certificate
-	if newJoinToken(leaked, time.Now().Add(time.Hour)).check(&member, time.Now()) == nil {
+	if newJoinToken(leaked, [10]byte{1}, time.Now().Add(time.Hour)).check(&member, time.Now()) == nil {
 		t.Error("its token is accepted")
 	}
 }

@@ -13,14 +13,15 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/wait"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
 const (
-	// stepEvery is the pace of planning, and of pulses from a node that leads a moving group.
+	// stepEvery is the pace of planning, and of pulses from a node that leads a moving group or divides one.
 	stepEvery = 200 * time.Millisecond
 	// loadMemory is the time over which a group's load is averaged. A move copies the group's whole
 	// history, so a burst such as one rollback's trace must not cause one.
@@ -62,7 +63,7 @@ func (c *Control) sendPulses(ctx context.Context) {
 				c.CatchUpWith(ctx, others[i].ID)
 			}
 		}
-		if slices.ContainsFunc(pulse.Led, func(g *wire.LedGroup) bool { return g.Members != nil }) {
+		if c.divides(layout) || slices.ContainsFunc(pulse.Led, func(g *wire.LedGroup) bool { return g.Members != nil }) {
 			wait.Sleep(ctx, stepEvery)
 		} else {
 			c.rest(ctx, pulseEvery(layout), newer)
@@ -70,7 +71,14 @@ func (c *Control) sendPulses(ctx context.Context) {
 	}
 }
 
-// rest waits for the next pulse, which is due at once if a group that this node leads starts to move.
+// divides reports whether this node holds a group that is being split.
+func (c *Control) divides(layout *cluster.Layout) bool {
+	return slices.ContainsFunc(c.host.Replicas(), func(r *replica.Replica) bool {
+		return slices.Contains(layout.Dividing, r.ID()) || len(layout.PlannedFor(r.ID())) > 0
+	})
+}
+
+// rest waits for the next pulse, which is due at once if a group here is split, or one that this node leads starts to move.
 func (c *Control) rest(ctx context.Context, d time.Duration, newer <-chan struct{}) {
 	for due := time.After(d); ; {
 		select {
@@ -82,6 +90,9 @@ func (c *Control) rest(ctx context.Context, d time.Duration, newer <-chan struct
 		}
 		var layout *cluster.Layout
 		layout, newer = c.host.View.Watch()
+		if c.divides(layout) {
+			return
+		}
 		for g := range layout.Moves {
 			if r := c.host.Replica(g); r != nil && r.Leader() == c.host.Self {
 				return
@@ -91,18 +102,26 @@ func (c *Control) rest(ctx context.Context, d time.Duration, newer <-chan struct
 }
 
 func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*meter) *wire.Pulse {
-	pulse := &wire.Pulse{Node: uint32(c.host.Self)}
+	pulse := &wire.Pulse{Node: uint32(c.host.Self), Format: uint32(cluster.Supported.Newest)}
+	for _, g := range layout.Dividing {
+		if c.host.HasHeirs(layout, g) {
+			pulse.Divided = append(pulse.Divided, uint32(g))
+		}
+	}
 	_, pulse.DiskFull = c.host.DiskSpace()
 	before := maps.Clone(meters)
 	clear(meters)
 	for _, r := range c.host.Replicas() {
+		if r.Store().HeirsPrepared() {
+			pulse.Prepared = append(pulse.Prepared, uint32(r.ID()))
+		}
 		if r.Leader() != c.host.Self {
 			continue
 		}
 		meters[r] = cmp.Or(before[r], &meter{})
-		led := &wire.LedGroup{Group: uint32(r.ID()), Load: meters[r].load(r.Work())}
+		led := &wire.LedGroup{Group: uint32(r.ID()), Load: meters[r].load(r.Work()), Sound: r.Sound()}
 		if _, moving := layout.Moves[r.ID()]; moving {
-			led.Members = r.Members()
+			led.Members, led.Healing = r.Members(), !r.JoinersWhole()
 		}
 		pulse.Led = append(pulse.Led, led)
 	}
@@ -148,7 +167,7 @@ func (c *Control) CatchUpWith(ctx context.Context, from cluster.NodeID) {
 
 func (c *Control) adopt(reply *wire.LayoutChanges) error {
 	var changes cluster.Changes
-	if err := json.Unmarshal(reply.Json, &changes); err != nil {
+	if err := strict.JSON(reply.Json, &changes); err != nil {
 		return err
 	}
 	layout, err := c.host.Layout().With(&changes)

@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

@@ -11,10 +11,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/peer"
-	"github.com/harbor-mutual/recant/internal/wait"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -28,7 +29,8 @@ type joinRequest struct {
 	Token string       `json:"token"`
 	Node  cluster.Node `json:"node"`
 	// PublicKey is in PKIX form.
-	PublicKey []byte `json:"public_key"`
+	PublicKey []byte          `json:"public_key"`
+	Formats   cluster.Formats `json:"formats"`
 }
 
 type joinReply struct {
@@ -50,7 +52,7 @@ func (c *Control) admit(ctx context.Context, request []byte) []byte {
 
 func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Identity, error) {
 	var req joinRequest
-	if err := json.Unmarshal(request, &req); err != nil {
+	if err := strict.JSON(request, &req); err != nil {
 		return nil, recantpb.Invalidf("the request to join is malformed")
 	}
 	token, err := parseJoinToken(req.Token)
@@ -61,6 +63,9 @@ func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Ide
 		return nil, errors.New("this node has not yet learned the time from its peers")
 	}
 	if err := token.check(c.identity, c.host.Clock.Now().Time()); err != nil {
+		return nil, err
+	}
+	if err := c.host.Layout().CheckFit(req.Node.Name, req.Formats); err != nil {
 		return nil, err
 	}
 	key, err := x509.ParsePKIXPublicKey(req.PublicKey)
@@ -95,7 +100,7 @@ func Join(ctx context.Context, dial peer.DialFunc, addresses []string, tokenText
 	if err != nil {
 		return nil, err
 	}
-	request, err := json.Marshal(joinRequest{token.text(), self, public})
+	request, err := json.Marshal(joinRequest{token.text(), self, public, cluster.Supported})
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +122,7 @@ func askToJoin(ctx context.Context, dial peer.DialFunc, address string, token jo
 		return nil, err
 	}
 	var reply joinReply
-	if err := json.Unmarshal(text, &reply); err != nil {
+	if err := strict.JSON(text, &reply); err != nil {
 		return nil, fmt.Errorf("its reply: %w", err)
 	}
 	if reply.Identity == nil {
@@ -128,5 +133,5 @@ func askToJoin(ctx context.Context, dial peer.DialFunc, address string, token jo
 
 func refused(err error) bool {
 	code := recantpb.CodeOf(err)
-	return errors.Is(err, peer.ErrStranger) || code == recantpb.Code_CODE_INVALID || code == recantpb.Code_CODE_UNAUTHENTICATED
+	return errors.Is(err, peer.ErrStranger) || errors.Is(err, peer.ErrFormat1) || code == recantpb.Code_CODE_INVALID || code == recantpb.Code_CODE_UNAUTHENTICATED
 }

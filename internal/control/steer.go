@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/control/plan"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wait"
-	"github.com/harbor-mutual/recant/internal/wire"
 )
 
 // missedPulses make a node count as down, and unfit to receive a replica.
@@ -78,7 +78,10 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map[cluster.GroupID]int) plan.Facts {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	facts := plan.Facts{Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}}
+	facts := plan.Facts{
+		Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}, Healing: map[cluster.GroupID]bool{},
+		Sound: map[cluster.GroupID]bool{}, Prepared: map[cluster.GroupID][]cluster.NodeID{}, Divided: map[cluster.GroupID][]cluster.NodeID{},
+	}
 	downAfter := missedPulses * pulseEvery(layout)
 	for i, n := range layout.Nodes {
 		pulse := h.pulses[n.ID]
@@ -86,18 +89,30 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			Up:       time.Since(pulse.at) < downAfter,
 			Overdue:  min(time.Since(pulse.at), time.Since(watched[i])) > max(layout.ReplaceAfter, downAfter),
 			DiskFull: pulse.GetDiskFull(),
+			Format:   cluster.Format(pulse.GetFormat()),
+		}
+		for _, g := range pulse.GetPrepared() {
+			facts.Prepared[cluster.GroupID(g)] = append(facts.Prepared[cluster.GroupID(g)], n.ID)
+		}
+		for _, g := range pulse.GetDivided() {
+			facts.Divided[cluster.GroupID(g)] = append(facts.Divided[cluster.GroupID(g)], n.ID)
 		}
 		for _, led := range pulse.GetLed() {
-			if g := cluster.GroupID(led.Group); arrived(layout, g, led.Members) {
+			g := cluster.GroupID(led.Group)
+			if seated := arrived(layout, g, led.Members); seated && led.Healing {
+				facts.Healing[g] = true
+			} else if seated {
 				facts.Arrived[g] = true
+			}
+			if led.Sound && facts.Nodes[i].Up {
+				facts.Sound[g] = true
 			}
 		}
 	}
-	loads := make([]float64, len(layout.Groups))
-	for g := range loads {
-		var heard bool
-		if loads[g], heard = h.loads[cluster.GroupID(g)]; !heard {
-			loads[g] = math.NaN()
+	loads := slices.Repeat([]float64{math.NaN()}, len(layout.Groups))
+	for _, g := range layout.AllGroups() {
+		if load, heard := h.loads[g]; heard {
+			loads[g] = load
 		}
 	}
 	facts.Weights = plan.Reweigh(weights, loads)

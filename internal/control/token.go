@@ -2,7 +2,6 @@ package control
 
 import (
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -11,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,10 +24,9 @@ type joinToken struct {
 	MAC          [16]byte
 }
 
-func newJoinToken(id *cluster.Identity, expires time.Time) joinToken {
+func newJoinToken(id *cluster.Identity, tokenID [10]byte, expires time.Time) joinToken {
 	authority, _ := pem.Decode([]byte(id.Authority)) // a node does not start without one
-	t := joinToken{Authority: sha256.Sum256(authority.Bytes), ExpiresUnixS: expires.Unix()}
-	rand.Read(t.ID[:])
+	t := joinToken{Authority: sha256.Sum256(authority.Bytes), ID: tokenID, ExpiresUnixS: expires.Unix()}
 	t.MAC = t.sum(id)
 	return t
 }
@@ -72,9 +70,9 @@ func (t joinToken) check(id *cluster.Identity, now time.Time) error {
 	return nil
 }
 
-// JoinToken returns a new token, and the peer addresses of a few nodes to take it to.
-func (c *Control) JoinToken(life time.Duration) *recantpb.JoinToken {
-	layout, t := c.host.Layout(), newJoinToken(c.identity, c.host.Clock.Now().Time().Add(life))
+// JoinToken returns the token with an ID and an expiry, and the peer addresses of a few nodes to take it to.
+func (c *Control) JoinToken(id [10]byte, expires time.Time) *recantpb.JoinToken {
+	layout, t := c.host.Layout(), newJoinToken(c.identity, id, expires)
 	token := &recantpb.JoinToken{Token: t.text(), Id: t.id(), ExpiresUnixS: t.ExpiresUnixS}
 	for _, id := range append([]cluster.NodeID{c.host.Self}, cluster.Without(layout.Control, c.host.Self)...) {
 		token.Addresses = append(token.Addresses, layout.Node(id).Peer)

@@ -7,10 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -29,6 +30,30 @@ type Checkpoint struct {
 	Time    time.Time `json:"time"`
 	Shards  uint32    `json:"shards"`
 	Groups  []Chain   `json:"groups"`
+	// Ranges has each group's shards. It is left out if they are those of a new cluster.
+	Ranges cluster.Ranges `json:"ranges,omitzero"`
+}
+
+// GroupRanges returns the range of each of Groups.
+func (c *Checkpoint) GroupRanges() cluster.Ranges {
+	if c.Ranges != nil {
+		return c.Ranges
+	}
+	return cluster.EvenRanges(c.Shards, len(c.Groups))
+}
+
+// Ancestors returns, for each of some later ranges, the position in Groups of the one whose history it goes on from.
+// It reports false if some range has none, as after a restore into more groups.
+func (c *Checkpoint) Ancestors(later cluster.Ranges) (positions []int, ok bool) {
+	earlier := c.GroupRanges()
+	for _, r := range later {
+		i := slices.IndexFunc(earlier, func(e cluster.Range) bool { return e.Span().Covers(r.Span()) && e.Stored() == r.Stored() })
+		if i < 0 {
+			return nil, false
+		}
+		positions = append(positions, i)
+	}
+	return positions, true
 }
 
 // Chain is one group's history in spans, of which the last ends at the cut.
@@ -71,76 +96,117 @@ func OpenCheckpoint(text []byte, key string) (*Checkpoint, error) {
 	if len(c.Groups) == 0 || slices.ContainsFunc(c.Groups, malformed) {
 		return nil, recantpb.Invalidf("the checkpoint's spans do not rise to its cut")
 	}
+	if c.Ranges != nil && (len(c.Ranges) != len(c.Groups) || c.Ranges.Check(c.Shards, cluster.MaxGroups) != nil) {
+		return nil, recantpb.Invalidf("the checkpoint's ranges are not one for each group, with every shard once")
+	}
 	return c, nil
 }
 
-// openOwn is OpenCheckpoint for one that is to be held against this cluster's history.
-// It also returns, for each of the checkpoint's groups, those that hold its shards here.
-func (n *Notary) openOwn(ctx context.Context, text []byte, key string) (*Checkpoint, [][]cluster.GroupID, error) {
+// openOwn is OpenCheckpoint for one that is to be held against this cluster's history. Each group here has shards of only one of its groups.
+func (n *Notary) openOwn(ctx context.Context, text []byte, key string) (*Checkpoint, error) {
 	c, err := OpenCheckpoint(text, key)
-	if err != nil {
-		return nil, nil, err
-	}
-	layout := n.router.Layout()
-	heirs, ok := layout.Heirs(len(c.Groups))
-	if c.Shards != layout.Shards || !ok {
-		return nil, nil, recantpb.Invalidf("the checkpoint is of %d shards in %d groups, and this cluster has %d in %d",
-			c.Shards, len(c.Groups), layout.Shards, len(layout.Groups))
-	}
-	return c, heirs, n.router.Clock().Admit(ctx, hlc.Timestamp(c.Cut))
-}
-
-// CreateCheckpoint signs a checkpoint that covers every write acknowledged before the call. It hashes
-// the history that the previous one, if any, does not cover, and signs only if the result is the chain
-// that a majority of each group keeps.
-func (n *Notary) CreateCheckpoint(ctx context.Context, by records.Author, req *recantpb.CreateCheckpointRequest) (*recantpb.SignedCheckpoint, error) {
-	layout := n.router.Layout()
-	previous := &Checkpoint{Groups: make([]Chain, len(layout.Groups))}
-	if len(req.Previous) > 0 {
-		var err error
-		if previous, _, err = n.openOwn(ctx, req.Previous, n.signer.PublicKey()); err != nil {
-			return nil, err
-		}
-		if len(previous.Groups) != len(layout.Groups) {
-			return nil, recantpb.Invalidf("a checkpoint of fewer groups cannot be extended")
-		}
-	}
-	cut, err := n.router.Now(ctx, layout.AllGroups(), max(by.After, hlc.Timestamp(previous.Cut)))
 	if err != nil {
 		return nil, err
 	}
-	document, err := n.signChains(ctx, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
-		chain, err := n.extend(ctx, by.Subject, g, previous.Groups[g], cut)
-		if err != nil {
-			return nil, err
+	layout := n.router.Layout()
+	if _, ok := layout.Ranges.Heirs(c.GroupRanges()); c.Shards == layout.Shards && ok {
+		return c, n.router.Clock().Admit(ctx, hlc.Timestamp(c.Cut))
+	}
+	if c.Cluster == layout.ID {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has yet to hear of a split that the checkpoint knows")
+	}
+	return nil, recantpb.Invalidf("the checkpoint is of %d shards in %d groups, and this cluster has %d in %d",
+		c.Shards, len(c.Groups), layout.Shards, len(layout.Ranges))
+}
+
+// CreateCheckpoint signs a checkpoint that covers every write acknowledged before the call. It hashes
+// the history that the previous one does not cover, or without that the last one that the cluster signed. It
+// signs only if the result is the chain that a majority of each group keeps.
+func (n *Notary) CreateCheckpoint(ctx context.Context, by records.Author, req *recantpb.CreateCheckpointRequest) (*recantpb.SignedCheckpoint, error) {
+	return route.Replan(func() (*recantpb.SignedCheckpoint, error) { return n.createCheckpoint(ctx, by, req) })
+}
+
+func (n *Notary) createCheckpoint(ctx context.Context, by records.Author, req *recantpb.CreateCheckpointRequest) (*recantpb.SignedCheckpoint, error) {
+	layout := n.router.Layout()
+	previous, err := n.chainsToExtend(ctx, layout, req.Previous)
+	if err != nil {
+		return nil, err
+	}
+	after := by.After
+	for _, chain := range previous {
+		after = max(after, chain.End().Stamp)
+	}
+	cut, err := n.router.Now(ctx, layout.AllGroups(), after)
+	if err != nil {
+		return nil, err
+	}
+	document, err := n.signChains(ctx, layout, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+		chain, err := n.extendToKept(ctx, by.Subject, g, slices.Clone(previous[g]), cut)
+		if len(req.Previous) == 0 && len(previous[g]) > 0 && recantpb.CodeOf(err) == recantpb.Code_CODE_VERSION_MISMATCH {
+			n.watch.host.Log.Error("the history does not grow from the last signed checkpoint, and is hashed anew; run recant verify with that one", "shards", layout.Describe(g))
+			chain, err = n.extendToKept(ctx, by.Subject, g, nil, cut)
 		}
-		kept, err := n.watch.majorityChain(ctx, g, cut)
-		if err == nil && kept != chain.End().Chain {
-			err = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH,
-				"the history of %s does not lead to the hash chain that its replicas keep; run recant verify with the last checkpoint", layout.Describe(g))
+		if err == nil {
+			n.remember(ctx, g, chain)
 		}
 		return chain, err
 	})
 	return &recantpb.SignedCheckpoint{Document: document}, err
 }
 
+// chainsToExtend returns each group's chain in a checkpoint or, with none, the one that it remembers. An heir's is its parent's.
+func (n *Notary) chainsToExtend(ctx context.Context, layout *cluster.Layout, checkpoint []byte) (map[cluster.GroupID]Chain, error) {
+	if len(checkpoint) == 0 {
+		return n.recall(ctx, layout)
+	}
+	previous, err := n.openOwn(ctx, checkpoint, n.signer.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	ancestors, ok := previous.Ancestors(layout.Ranges)
+	if !ok {
+		return nil, recantpb.Invalidf("a checkpoint of other groups cannot be extended")
+	}
+	chains := map[cluster.GroupID]Chain{}
+	for i, r := range layout.Ranges {
+		chains[r.Group] = previous.Groups[ancestors[i]]
+	}
+	return chains, nil
+}
+
+// extendToKept is extend, but fails unless the result is the chain that a majority of the group keeps.
+func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.GroupID, chain Chain, cut hlc.Timestamp) (Chain, error) {
+	chain, err := n.extend(ctx, caller, g, chain, cut)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := n.watch.majorityChain(ctx, g, cut)
+	if err == nil && kept != chain.End().Chain {
+		err = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH,
+			"the history of %s does not lead to the hash chain that its replicas keep; run recant verify with the last checkpoint", n.router.Layout().Describe(g))
+	}
+	return chain, err
+}
+
 // SignCut signs a checkpoint of the chains that the replicas keep at a cut, without reading history.
 // It shows any later alteration, but cannot say where in a group that is.
-func (n *Notary) SignCut(ctx context.Context, cut hlc.Timestamp) ([]byte, error) {
-	return n.signChains(ctx, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp) ([]byte, error) {
+	return n.signChains(ctx, layout, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err
 	})
 }
 
-func (n *Notary) signChains(ctx context.Context, cut hlc.Timestamp, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
-	layout := n.router.Layout()
-	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Groups))}
+func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
+	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Ranges))}
+	if !layout.Ranges.Even() {
+		c.Ranges = layout.Ranges
+	}
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(parallelGroups)
-	for _, g := range layout.AllGroups() {
+	for i, g := range layout.AllGroups() {
 		work.Go(func() (err error) {
-			c.Groups[g], err = chainOf(ctx, g)
+			c.Groups[i], err = chainOf(ctx, g)
 			return err
 		})
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/harbor-mutual/recant/internal/apijson"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -29,18 +29,24 @@ type Manifest struct {
 	By      string         `json:"by"`
 	// Prefixes are those of the caller's token. Declared reads of keys outside them are left out.
 	Prefixes []string `json:"prefixes,omitempty"`
+	Form     Form     `json:",embed"`
 	Rows     uint64   `json:"rows"`
-	SHA256   Hash     `json:"sha256"`
+	// CellsCut counts the cells that were too long for a spreadsheet. Each says so at its end.
+	CellsCut uint64 `json:"cells_cut,omitzero"`
+	SHA256   Hash   `json:"sha256"`
 }
 
 // progress is an export's cursor. It carries the digest so far under the cluster's signature, so any
 // node can go on, and none has to remember the export or read it twice.
 type progress struct {
-	// Asker is a hash of the query and the caller, which no page may change.
-	Asker  Hash   `json:"asker"`
-	Audit  string `json:"audit"`
-	Rows   uint64 `json:"rows"`
-	Digest []byte `json:"digest"`
+	// Asker is a hash of the query, the form and the caller, which no page may change.
+	Asker    Hash   `json:"asker"`
+	Audit    string `json:"audit"`
+	Rows     uint64 `json:"rows"`
+	CellsCut uint64 `json:"cells_cut,omitzero"`
+	Digest   []byte `json:"digest"`
+	// Limit, unless it is zero, is how many rows' lines have been found to fit a page.
+	Limit uint32 `json:"limit,omitzero"`
 }
 
 // resumableHash is what sha256.New is documented to return.
@@ -61,30 +67,25 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	if err != nil {
 		return nil, err
 	}
-	p, digest, err := n.resume(req.Cursor, sha256.Sum256(fmt.Appendf(nil, "%q %q %s", subject, prefixes, query)))
+	form, err := newLineWriter(req)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := audit(&recantpb.AuditRequest{
-		Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
-		Limit: req.Limit, Cursor: p.Audit,
-	})
+	p, digest, err := n.resume(req.Cursor, sha256.Sum256(fmt.Appendf(nil, "%q %q %s %v", subject, prefixes, query, form.Form)))
 	if err != nil {
 		return nil, err
 	}
-	var lines bytes.Buffer
-	for _, change := range rows.Changes {
-		if err := apijson.Encode(&lines, change); err != nil {
-			return nil, err
-		}
+	rows, lines, err := p.nextLines(req, form, audit)
+	if err != nil {
+		return nil, err
 	}
-	page := &recantpb.ExportPage{Lines: lines.Bytes()}
+	page := &recantpb.ExportPage{Lines: lines}
 	_, _ = digest.Write(page.Lines) // a hash never fails
 	p.Audit, p.Rows = rows.Cursor, p.Rows+uint64(len(rows.Changes))
 	if p.Audit == "" {
 		page.Manifest, err = n.signer.sign(manifestKind, Manifest{
 			Cluster: n.signer.cluster, Query: query, Cut: Stamp(rows.AsOf), Time: hlc.Timestamp(rows.AsOf).Time(),
-			By: subject, Prefixes: prefixes, Rows: p.Rows, SHA256: Hash(digest.Sum(nil)),
+			By: subject, Prefixes: prefixes, Form: form.Form, Rows: p.Rows, CellsCut: p.CellsCut, SHA256: Hash(digest.Sum(nil)),
 		})
 		return page, err
 	}
@@ -94,6 +95,54 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	signed, err := n.signer.sign(progressKind, p)
 	page.Cursor = base64.RawURLEncoding.EncodeToString(signed)
 	return page, err
+}
+
+// lineOverheadBytes is about what a change's names, versions and time add to it as JSON.
+const lineOverheadBytes = 200
+
+// nextLines returns the next rows, and their lines. Lines are longer than rows, so if they overfill a
+// page it asks again for fewer, and goes on doing so until they come to much less than a page.
+func (p *progress) nextLines(req *recantpb.ExportRequest, form *lineWriter,
+	audit func(*recantpb.AuditRequest) (*recantpb.AuditResponse, error),
+) (*recantpb.AuditResponse, []byte, error) {
+	for {
+		limit := req.Limit
+		if p.Limit != 0 && p.Limit < cmp.Or(limit, recantpb.DefaultPageRows) && limit <= recantpb.MaxPageRows {
+			limit = p.Limit
+		}
+		rows, err := audit(&recantpb.AuditRequest{
+			Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
+			Limit: limit, Cursor: p.Audit, Before: form.Before, Fields: form.Fields,
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		// Doubling would leave several pages of garbage, for which no memory is reserved. The encoder wants a quarter spare.
+		var lines bytes.Buffer
+		lines.Grow(rows.SizeVT()*4/3 + len(rows.Changes)*lineOverheadBytes)
+		if err := form.begin(&lines, req.Cursor == ""); err != nil {
+			return nil, nil, err
+		}
+		fitting := 0
+		for _, change := range rows.Changes {
+			before := lines.Len()
+			if err := form.write(&lines, change); err != nil {
+				return nil, nil, err
+			}
+			if !recantpb.Fits(fitting, before, lines.Len()-before) {
+				break
+			}
+			fitting++
+		}
+		if fitting == len(rows.Changes) {
+			if lines.Len() < recantpb.MaxPageBytes/2 {
+				p.Limit = 0
+			}
+			p.CellsCut += form.cellsCut
+			return rows, lines.Bytes(), nil
+		}
+		p.Limit = uint32(fitting - fitting/8)
+	}
 }
 
 func (n *Notary) resume(cursor string, asker Hash) (*progress, resumableHash, error) {
@@ -115,22 +164,15 @@ func CheckExport(export io.Reader, manifest []byte, key string) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	digest, rows := sha256.New(), lineCount(0)
-	if _, err := io.Copy(io.MultiWriter(digest, &rows), export); err != nil {
+	digest, count := sha256.New(), &rowCount{csv: m.Form.Format == FormatCSV}
+	if _, err := io.Copy(io.MultiWriter(digest, count), export); err != nil {
 		return nil, err
 	}
-	switch found := Hash(digest.Sum(nil)); {
-	case uint64(rows) != m.Rows:
+	switch found, rows := Hash(digest.Sum(nil)), count.rows(); {
+	case rows != m.Rows:
 		return nil, fmt.Errorf("the export has been changed: it has %d rows, and %d were signed", rows, m.Rows)
 	case found != m.SHA256:
 		return nil, fmt.Errorf("the export has been changed: its SHA-256 is %s, and %s was signed", found, m.SHA256)
 	}
 	return m, nil
-}
-
-type lineCount uint64
-
-func (n *lineCount) Write(p []byte) (int, error) {
-	*n += lineCount(bytes.Count(p, []byte{'\n'}))
-	return len(p), nil
 }

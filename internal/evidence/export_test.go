@@ -3,7 +3,9 @@ package evidence_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/csv"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
@@ -57,5 +59,32 @@ func TestAnExportIsCheckedWithNoCluster(t *testing.T) {
 		if _, err := evidence.CheckExport(bytes.NewReader(c.export), c.manifest, key); err == nil {
 			t.Errorf("%s: the check passed", name)
 		}
+	}
+}
+
+func TestACSVExportSpansPagesAndCountsWhatItCut(t *testing.T) {
+	h := start(t)
+	h.fill(0, 50)
+	long := `"` + strings.Repeat("x", 40_000) + `"`
+	must(h.client.Service().Write(t.Context(), &recantpb.WriteRequest{Writes: []*recantpb.Write{
+		{Op: recantpb.Op_OP_PUT, Key: "policy/long", Value: []byte(long), Reason: "two\nlines, \"quoted\""},
+	}}))
+	key := must(h.client.Evidence().GetSigningKey(t.Context(), &recantpb.GetSigningKeyRequest{})).Key
+
+	var file bytes.Buffer
+	req := &recantpb.ExportRequest{Prefix: "policy/", Format: "csv", Limit: 7}
+	manifest := must(h.client.Export(t.Context(), req, &file))
+	m := must(evidence.CheckExport(bytes.NewReader(file.Bytes()), manifest, key))
+	rows := must(csv.NewReader(bytes.NewReader(file.Bytes())).ReadAll())
+	if m.Rows <= 50 || uint64(len(rows)) != m.Rows+1 || m.CellsCut == 0 || m.CellsCut != uint64(bytes.Count(file.Bytes(), []byte("(cut from"))) {
+		t.Errorf("the file has %d rows with its heading, and the manifest is %+v", len(rows), m)
+	}
+	if _, err := evidence.CheckExport(bytes.NewReader(bytes.Replace(file.Bytes(), []byte("xx"), []byte("xy"), 1)), manifest, key); err == nil {
+		t.Error("an altered file passed")
+	}
+	req.Cursor = must(h.client.Evidence().Export(t.Context(), req)).Cursor
+	req.Format = "jsonl"
+	if _, err := h.client.Evidence().Export(t.Context(), req); client.CodeOf(err) != client.CodeInvalid {
+		t.Errorf("a change of format between pages: %v", err)
 	}
 }

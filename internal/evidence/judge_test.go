@@ -3,7 +3,7 @@ package evidence
 import (
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -30,7 +30,7 @@ type stream struct {
 	reached  hlc.Timestamp
 }
 
-// digestMerged is digest for a group that has since been divided. Its heirs keep its changes byte for
+// digestMerged is digest for a group that a restore has since divided. Its heirs keep its changes byte for
 // byte, so their histories in version order are its history. Only this node sees them all, so it hashes.
 func (c *check) digestMerged(ctx context.Context, at store.Place, upTo hlc.Timestamp) (store.Place, tally, error) {
 	var found tally
@@ -61,6 +61,7 @@ func (c *check) digestMerged(ctx context.Context, at store.Place, upTo hlc.Times
 		}
 		slices.SortFunc(changes, func(a, b *store.Packed) int { return cmp.Compare(a.Version(), b.Version()) })
 		at = store.Place{Stamp: horizon, Chain: at.Chain.Extend(changes, found.count)}
+		c.changes += uint64(len(changes))
 	}
 	return at, found, nil
 }
@@ -73,12 +74,14 @@ func (c *check) readPage(ctx context.Context, s *stream, upTo hlc.Timestamp) err
 	if err == nil {
 		s.unhashed, s.reached, err = store.Unpack(page.Fragment, s.reached)
 	}
-	for _, change := range s.unhashed {
-		// The merged chain would pass, and no read would find the change.
-		if err == nil && layout.GroupOf(change.Key()) != s.group {
+	held := layout.RangeOf(s.group)
+	s.unhashed = slices.DeleteFunc(s.unhashed, func(change *store.Packed) bool {
+		shard := recantpb.ShardOf(change.Key(), layout.Shards)
+		if err == nil && !held.Stored().Has(shard) { // the merged chain would pass, and no read would find the change
 			err = fmt.Errorf("its change %s is to a key of another group", change.Version())
 		}
-	}
+		return !held.Span().Has(shard) // a sibling's, from before a split
+	})
 	if err != nil {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "it is checked together with %s on %s: %s",
 			layout.Describe(s.group), layout.Node(s.node).Name, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)

@@ -6,11 +6,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -32,6 +33,8 @@ type Notary struct {
 	digest  *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
 	history *route.Method[*evidencepb.HistoryRequest, *evidencepb.History]
 	change  *route.Method[*evidencepb.Place, *recantpb.Change]
+	// last reads a group's part of the last checkpoint, and keep replaces it.
+	last, keep *route.Method[*evidencepb.Spans, *evidencepb.Spans]
 }
 
 // NewNotary registers its methods with the watch's router.
@@ -40,6 +43,8 @@ func NewNotary(signer *Signer, watch *Watch) *Notary {
 	n.digest = route.Register(n.router, "evidence.Digest", route.AnyReplica, n.serveDigest)
 	n.history = route.Register(n.router, "evidence.History", route.AnyReplica, n.serveHistory)
 	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)
+	n.last = route.Register(n.router, "evidence.Last", route.Leader, serveLast)
+	n.keep = route.Register(n.router, "evidence.Keep", route.Writes, serveKeep)
 	return n
 }
 
@@ -57,6 +62,8 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	var seen tally
+	var within uint64
+	counted, shards := cluster.Span{First: req.FirstShard, Last: req.LastShard}, n.router.Layout().Shards
 	limit := cmp.Or(req.MaxChanges, math.MaxInt32)
 	for began := time.Now(); at.Stamp < upTo && seen.Changes < limit && time.Since(began) < digestTime; {
 		fragment, _, err := r.Store().History(store.Range{After: at.Stamp, UpTo: upTo},
@@ -64,11 +71,14 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 		if err != nil {
 			return nil, err
 		}
-		if at, err = at.Follow(fragment, seen.count); err != nil {
+		changes, reached, err := store.Unpack(fragment, at.Stamp)
+		if err != nil {
 			return nil, err
 		}
+		at, within = store.Place{Stamp: reached, Chain: at.Chain.Extend(changes, seen.count)}, within+store.CountWithin(changes, counted, shards)
 	}
-	return &evidencepb.Digest{End: placeProto(at), Changes: seen.Changes, Sum: uint64(seen.Sum), Moment: uint64(seen.Moment)}, nil
+	n.watch.hashed.Add(float64(seen.Changes))
+	return &evidencepb.Digest{End: placeProto(at), Changes: seen.Changes, Sum: uint64(seen.Sum), Moment: uint64(seen.Moment), Within: within}, nil
 }
 
 func (n *Notary) serveHistory(ctx context.Context, r *replica.Replica, req *evidencepb.HistoryRequest) (*evidencepb.History, error) {

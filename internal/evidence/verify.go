@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -35,16 +35,16 @@ type replicaID struct {
 // Verify hashes every replica's stored history, and compares the results with a checkpoint. A
 // replica that cannot answer is listed, and the history is then not called intact.
 func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.VerifyRequest) (*recantpb.Verification, error) {
-	checkpoint, heirs, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.PublicKey()))
+	checkpoint, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.PublicKey()))
 	if err != nil {
 		return nil, err
 	}
-	checks := make([][]*check, len(heirs))
+	checks := make([][]*check, len(checkpoint.Groups))
 	var groups errgroup.Group
 	groups.SetLimit(parallelGroups)
-	for g := range heirs {
+	for g, r := range checkpoint.GroupRanges() {
 		groups.Go(func() error {
-			checks[g] = n.checkGroup(ctx, by.Subject, heirs[g], checkpoint.Groups[g])
+			checks[g] = n.checkGroup(ctx, by.Subject, r.Span(), checkpoint.Groups[g])
 			return ctx.Err()
 		})
 	}
@@ -56,10 +56,12 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 
 // checkGroup checks one of a checkpoint's groups against the replicas of its heirs, and then any that
 // they have gained meanwhile. One that they have lost need not have answered.
-func (n *Notary) checkGroup(ctx context.Context, caller string, heirs []cluster.GroupID, chain Chain) (checks []*check) {
+func (n *Notary) checkGroup(ctx context.Context, caller string, shards cluster.Span, chain Chain) (checks []*check) {
 	for ctx.Err() == nil {
 		layout, covered := n.router.Layout(), map[replicaID]bool{}
-		lost := func(r replicaID) bool { return !slices.Contains(layout.Established(r.group), r.node) }
+		lost := func(r replicaID) bool {
+			return layout.Ended(r.group) || !slices.Contains(layout.Established(r.group), r.node)
+		}
 		checks = slices.DeleteFunc(checks, func(c *check) bool { return c.err != nil && c.first == nil && slices.ContainsFunc(c.replicas, lost) })
 		for _, c := range checks {
 			for _, r := range c.replicas {
@@ -68,16 +70,28 @@ func (n *Notary) checkGroup(ctx context.Context, caller string, heirs []cluster.
 		}
 		before := len(checks)
 		var running sync.WaitGroup
-		for replicas := pickReplicas(layout, heirs, covered); replicas != nil; replicas = pickReplicas(layout, heirs, covered) {
-			c := &check{notary: n, caller: caller, replicas: replicas}
-			checks = append(checks, c)
-			running.Go(func() { c.err = c.run(ctx, chain) })
+		for _, heirs := range copiesOf(layout, shards) {
+			for replicas := pickReplicas(layout, heirs, covered); replicas != nil; replicas = pickReplicas(layout, heirs, covered) {
+				c := &check{notary: n, caller: caller, shards: shards, replicas: replicas}
+				checks = append(checks, c)
+				running.Go(func() { c.err = c.run(ctx, chain) })
+			}
 		}
 		if running.Wait(); len(checks) == before {
 			break
 		}
 	}
 	return checks
+}
+
+// copiesOf returns the sets of groups that each hold all the history of an earlier group with some shards. After a split
+// each heir does by itself. After a restore into more groups, only all of them together do.
+func copiesOf(layout *cluster.Layout, shards cluster.Span) [][]cluster.GroupID {
+	heirs := layout.Ranges.Within(shards)
+	if heirs[0].Stored().Covers(shards) {
+		return slices.Collect(slices.Chunk(heirs.Groups(), 1))
+	}
+	return [][]cluster.GroupID{heirs.Groups()}
 }
 
 // pickReplicas returns a replica of each group, as many as it can of them not yet covered, and covers
@@ -125,13 +139,15 @@ func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check) *
 	return v
 }
 
-// check is the verification of one copy of a group's history: one replica or, if the group has been
-// divided since the checkpoint, one replica of each heir.
+// check is the verification of one copy of a group's history: one replica or, if a restore has
+// divided the group since the checkpoint, one replica of each heir.
 type check struct {
 	notary   *Notary
 	caller   string
+	shards   cluster.Span
 	replicas []replicaID
 
+	// changes leaves out those that the group shared with others, so that the groups' counts add up.
 	changes uint64
 	first   *recantpb.Alteration
 	err     error
@@ -145,7 +161,6 @@ func (c *check) run(ctx context.Context, chain Chain) error {
 		if err != nil {
 			return err
 		}
-		c.changes += found.Changes
 		switch {
 		case end == want.end():
 		case c.first == nil:
@@ -163,11 +178,13 @@ func (c *check) digest(ctx context.Context, at store.Place, upTo hlc.Timestamp) 
 	}
 	var found tally
 	for at.Stamp < upTo {
-		d, err := persist(ctx, c.notary.digest, c.replicas[0], &evidencepb.DigestRequest{Start: placeProto(at), UpTo: uint64(upTo), Caller: c.caller})
+		d, err := persist(ctx, c.notary.digest, c.replicas[0], &evidencepb.DigestRequest{
+			Start: placeProto(at), UpTo: uint64(upTo), Caller: c.caller, FirstShard: c.shards.First, LastShard: c.shards.Last,
+		})
 		if err != nil {
 			return at, found, err
 		}
-		at, found = placeOf(d.End), found.plus(tallyOf(d))
+		at, found, c.changes = placeOf(d.End), found.plus(tallyOf(d)), c.changes+d.Within
 	}
 	return at, found, nil
 }

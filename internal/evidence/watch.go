@@ -14,14 +14,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/route"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -82,6 +82,7 @@ type Watch struct {
 	keepIn   string
 	chain    *route.Method[*evidencepb.Place, *evidencepb.Place]
 	verdicts *prometheus.CounterVec
+	hashed   prometheus.Counter
 }
 
 // NewWatch returns a watch that keeps the files of diverged replicas under keepIn.
@@ -92,7 +93,10 @@ func NewWatch(rt *route.Router, host *replica.Host, keepIn string, metrics prome
 	for _, v := range []verdict{agreed, diverged, disputed, unanswered} {
 		w.verdicts.WithLabelValues(string(v))
 	}
-	metrics.MustRegister(w.verdicts)
+	w.hashed = prometheus.NewCounter(prometheus.CounterOpts{
+		Namespace: "recant", Name: "changes_hashed_total", Help: "Changes that were read from this node's history for checkpoints and their verification.",
+	})
+	metrics.MustRegister(w.verdicts, w.hashed)
 	w.chain = route.Register(rt, "evidence.Chain", route.AnyReplica, w.serveChain)
 	return w
 }
@@ -177,6 +181,9 @@ func (w *Watch) majorityChain(ctx context.Context, g cluster.GroupID, stamp hlc.
 		members := w.router.Layout().Established(g)
 		if chain, ok := majority(w.ask(ctx, g, members, stamp), len(members)); ok {
 			return chain, nil
+		}
+		if w.router.Layout().Ended(g) {
+			return store.Hash{}, route.ErrDivided
 		}
 		if !wait.Sleep(ctx, replicaPause) {
 			break

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
@@ -58,7 +58,7 @@ func TestTheAuthorityIsReplacedUnderLoad(t *testing.T) {
 	check(leaked.Trust(next))
 	config, err := leaked.TLS()
 	check(err)
-	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{"recant-call/1"}
+	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{"recant-call/2"}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
 	conn, err := tls.Dial("tcp", c.Layout.Nodes[0].Peer, config)
 	check(err)

@@ -11,10 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/auth"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/durable"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -28,6 +29,7 @@ const (
 	dataDir     = "data"
 	storeDir    = dataDir + "/store"
 	logDir      = dataDir + "/log"
+	vouchesFile = dataDir + "/vouches"
 	// damagedDir keeps a store with damaged rows until its replacement is whole.
 	damagedDir = dataDir + "/store.damaged"
 	// divergedDir keeps, until an operator deletes it, each history that differed from the other replicas'.
@@ -43,6 +45,8 @@ type InitOptions struct {
 	Dir                      string
 	Nodes                    []cluster.Node
 	Shards, Replicas, Groups int
+	// Ranges, if a restore gives them, has one for each group, in the order of their numbers.
+	Ranges cluster.Ranges
 }
 
 // InitFunc is Init, or something that stands in for it, as a restore does.
@@ -56,6 +60,9 @@ func StoreDir(dir string) string { return filepath.Join(dir, storeDir) }
 func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err error) {
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
+	}
+	if o.Ranges != nil {
+		layout.Ranges = o.Ranges
 	}
 	identities, err := cluster.NewIdentities(layout)
 	if err != nil {
@@ -115,7 +122,7 @@ func ReadIdentity(fs vfs.FS, dir string) (*cluster.Identity, error) {
 		return nil, fmt.Errorf("%s is not a node's folder, as `recant init` and `recant node --join` make them: %w", dir, err)
 	}
 	id := &cluster.Identity{}
-	if err := json.Unmarshal(text, id); err != nil {
+	if err := strict.JSON(text, id); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if id.Layout == nil || !id.Layout.Has(id.Self) {

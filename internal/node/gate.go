@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbor-mutual/recant/internal/admit"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
 )
 
 // guard puts the client ports behind one gate.
@@ -13,6 +13,8 @@ func (n *node) guard(ports *listeners) {
 	n.metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_connections", Help: "Open client connections."},
 			func() float64 { return float64(gate.Conns()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_replica_read_bytes_reserved", Help: "Memory reserved for what this node reads or relays, for any node's callers."},
+			func() float64 { return float64(n.router.ReservedBytes()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "recant_connections_shed_total", Help: "Connections closed because their caller held too much."},
 			func() float64 { return float64(gate.Shed()) }))
 }

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"runtime/pprof"
-	"syscall"
 )
 
 // DumpGoroutines writes this process's stacks to a file in dir, like ones once, and returns its path.
@@ -23,7 +21,7 @@ func DumpGoroutines(dir string) (path string, _ error) {
 // DumpOnSignal calls DumpGoroutines at each SIGUSR1, for the rest of the process's life.
 func DumpOnSignal(dir string, log *slog.Logger) {
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGUSR1)
+	notifyOfDumps(signals)
 	go func() {
 		for range signals {
 			if path, err := DumpGoroutines(dir); err != nil {

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"os"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/control"
-	"github.com/harbor-mutual/recant/internal/durable"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

@@ -11,8 +11,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/strict"
 )
 
 const (
@@ -29,7 +30,7 @@ func loadLayout(o Options, identity *cluster.Identity) *cluster.Layout {
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil || len(data) < layoutSumBytes || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[layoutSumBytes:]) ||
-		json.Unmarshal(data[layoutSumBytes:], saved) != nil:
+		strict.JSON(data[layoutSumBytes:], saved) != nil:
 		o.Log.Warn("the saved layout is unreadable, and will be learned again from the other nodes", "error", err)
 	case saved.ID == identity.Layout.ID && saved.Version > identity.Layout.Version:
 		return saved
@@ -55,7 +56,7 @@ func saveLayout(o Options, layout *cluster.Layout) error {
 	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, layoutFile), append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)), text...))
 }
 
-// keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has removed this node.
+// keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has no place for this node or its build.
 func (n *node) keepLayout(ctx context.Context, saved *cluster.Layout, removed func()) {
 	for running := true; ; {
 		layout, newer := n.view.Watch()
@@ -90,5 +91,5 @@ func checkMember(layout *cluster.Layout, self cluster.NodeID) error {
 	if n := layout.Node(self); n.State == cluster.Removed {
 		return fmt.Errorf("node %s has been removed from its cluster; delete its folder, which holds the cluster's keys", n.Name)
 	}
-	return nil
+	return layout.CheckFit(layout.Node(self).Name, cluster.Supported)
 }

@@ -35,10 +35,14 @@ func HeapLimit(nodes int, cacheBytes int64) (int64, error) {
 // tuneCollector lets garbage grow to about a quarter of the size of the caches, which lie outside the heap.
 // It has the collector work harder before the heap and the caches would fill the memory.
 func tuneCollector(cacheBytes int64) {
+	percent := min(max(100*cacheBytes/4/typicalHeap, leastGCPercent), mostGCPercent)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(min(max(100*cacheBytes/4/typicalHeap, leastGCPercent), mostGCPercent)))
+		debug.SetGCPercent(int(percent))
+		holdHeapSize(percent)
 	}
 	if limit, err := HeapLimit(1, cacheBytes); err == nil && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}
+	// A busy node never gives back the lower three quarters of its heap. Above them, each new huge page would stop a core for milliseconds.
+	useHugePages(min(debug.SetMemoryLimit(-1)/2, typicalHeap*(100+percent)/100*3/4))
 }

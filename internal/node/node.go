@@ -4,31 +4,30 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/access/signin"
+	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/archiver"
 	"github.com/harbor-mutual/recant/internal/audit"
-	"github.com/harbor-mutual/recant/internal/auth"
-	"github.com/harbor-mutual/recant/internal/backup/source"
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/backupsource"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/peer"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/rollback"
-	"github.com/harbor-mutual/recant/internal/route"
-	"github.com/harbor-mutual/recant/internal/service"
-	"github.com/harbor-mutual/recant/internal/signin"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wal"
-	"github.com/harbor-mutual/recant/internal/wire"
 )
 
 // A clean stop spends at most handoverTime on moving leaders, and drainTime on requests in flight.
@@ -49,7 +48,8 @@ type node struct {
 	tokens   *auth.Signer
 	signIn   *signin.Follower
 	watch    *evidence.Watch
-	backups  *source.Source
+	backups  *backupsource.Source
+	archiver *archiver.Archiver
 	metrics  *prometheus.Registry
 	// ended is closed when a stop has run out of patience with its callers.
 	ended chan struct{}
@@ -58,6 +58,9 @@ type node struct {
 // Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
 func Run(ctx context.Context, o Options) error {
 	o = o.withDefaults()
+	if err := o.prepareMarkDir(); err != nil {
+		return err
+	}
 	identity, err := ReadIdentity(o.FS, o.Dir)
 	if err != nil {
 		return err
@@ -67,6 +70,12 @@ func Run(ctx context.Context, o Options) error {
 	if err := checkMember(view.Layout(), identity.Self); err != nil {
 		return err
 	}
+	if err := leaveFormat1(ctx, o, identity, view.Layout()); errors.Is(err, errStopped) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
 	for {
 		err := runOnce(ctx, o, identity, view)
 		if !errors.Is(err, store.ErrDamaged) || identity.Layout.Replicas() == 1 {
@@ -80,66 +89,82 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *cluster.View) (err error) {
-	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().GroupsOn(identity.Self), o.Store)
+	background := budget.New(o.Cores)
+	o.Store.Archive = newArchive(o, view, background)
+	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().SeatsOn(identity.Self), o.Store)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
+	defer o.Store.Archive.Close()
 	ports, err := listen(o, identity.Layout.Node(identity.Self))
 	if err != nil {
 		return err
 	}
 	defer ports.close()
 	n := &node{Options: o, identity: identity, view: view, ended: make(chan struct{}), wall: &skewedClock{Options: o}}
-	if err := n.assemble(st); err != nil {
+	if err := n.assemble(st, background); err != nil {
 		return err
 	}
 	defer n.backups.Close()
 	return n.run(ctx, ports)
 }
 
-func (n *node) assemble(st *store.Store) error {
+func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	layout, self := n.identity.Layout, n.identity.Self
-	clock, background := hlc.NewClock(), budget.New(n.Cores)
+	clock := hlc.NewClock()
 	n.wall.reload()
-	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, Dial: n.Dial, Log: n.Log})
+	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, TrustWall: n.TrustClock, Dial: n.Dial, Log: n.Log})
 	if err != nil {
 		return err
 	}
 	n.host, err = replica.Open(replica.Config{
-		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log, RetainBytes: n.RetainBytes,
+		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log,
+		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows,
 		WAL: wal.Options{
 			FS: n.FS, Dir: n.FS.PathJoin(n.Dir, logDir), FileBytes: n.LogFileBytes,
-			MarkFS: n.MarkFS, MarkPath: n.MarkFS.PathJoin(n.MarkDir, fmt.Sprintf("recant-%s-%d.mark", layout.ID, self)),
+			MarkFS: n.MarkFS, MarkPath: n.markPath(), Boot: n.boot(),
 		},
 	})
 	if err != nil {
 		return err
 	}
 	n.router, n.metrics = route.New(n.host, n.DirectUpTo), newRegistry(n.host)
-	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, cpuTime: n.CPUTime})
+	n.archiver = archiver.New(n.router, n.host)
+	n.archiver.Register(n.metrics, n.Store.Archive)
+	wire.RegisterNodesServer(peers.Services(), nodesServer{
+		reporter{host: n.host, archiver: n.archiver, cpuTime: n.CPUTime},
+		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), now: func() time.Time { return n.host.Clock.Now().Time() }},
+	})
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {
 		return err
 	}
 	notary := evidence.NewNotary(signer, n.watch)
-	n.backups = source.New(n.router, n.host, notary)
+	n.backups = backupsource.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
-	background.Protect(func() uint64 { return recs.Calls() + n.host.EntriesApplied() })
+	recs.JudgeLoadBy(n.Cores, n.CPUTime)
 	n.tokens = auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
 	if n.signIn, err = signin.New(n.tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
 		return err
 	}
 	n.control = control.New(n.router, n.host, n.identity, recs)
+	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
+	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, InTouch: n.signIn.InTouch,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
-		Evidence: notary, Backups: n.backups,
-		Rollbacks: rollback.New(n.router, n.host, recs, background, n.Log),
-		Cluster:   overseer{n.host, n.control}, Membership: n.control, Ended: n.ended, Registry: n.metrics,
+		Evidence: notary, Backups: backups{n.backups, finished}, Rollbacks: rollbacks,
+		Cluster: overseer{n.host, n.control}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
 	})
 	return nil
+}
+
+// backups is the service's one view of them.
+type backups struct {
+	*backupsource.Source
+	*backupsource.Finished
 }
 
 // run keeps the replicas and the peers going until the last caller has been answered.
@@ -155,6 +180,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
+	tasks.Go(func() error { n.archiver.Run(inner); return nil })
 	tasks.Go(func() error { return n.tend(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
@@ -173,7 +199,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	return tasks.Wait()
 }
 
-// tend follows the clock-offset file, and deletes a damaged store once its replacement has caught up.
+// tend follows the clock-offset file, and deletes a damaged store once its replacement is whole.
 func (n *node) tend(ctx context.Context) error {
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
@@ -183,7 +209,7 @@ func (n *node) tend(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if !cleared && !slices.ContainsFunc(n.host.Replicas(), func(r *replica.Replica) bool { return r.Store().Durable().Index == 0 }) {
+		if !cleared && !slices.ContainsFunc(n.host.Replicas(), func(r *replica.Replica) bool { return r.Store().Durable().Index == 0 || !r.Store().Whole() }) {
 			if err := n.FS.RemoveAll(n.FS.PathJoin(n.Dir, damagedDir)); err != nil {
 				return err
 			}

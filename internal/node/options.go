@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/peer"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -25,20 +25,29 @@ type Options struct {
 	// ClockOffset makes the node's wall clock wrong, for drills. A file named clock-offset in Dir
 	// that holds a duration takes its place while the node runs.
 	ClockOffset time.Duration
+	// TrustClock lets the node's clock start the cluster's time alone. It is for a start with most nodes lost.
+	TrustClock bool
 	// Cores sizes the budget for batches and background work. Zero means all.
 	Cores      int
 	CacheBytes int64
+	// MarkDir is where the node notes that it has not rebooted. It must outlast the process, and never be copied or restored with Dir.
+	MarkDir string
+	// Interface is the IP address that the node's three ports are bound to, in place of the one that others call.
+	Interface string
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
-	Log    *slog.Logger
+	// UpgradeWithout names the members that a node need not hear from before it leaves format 1.
+	UpgradeWithout []string
+	Log            *slog.Logger
 
 	// The rest replace the machine and its sizes, for tests.
 	FS vfs.FS
-	// MarkFS and MarkDir must lose their files at a reboot, and keep them when a process ends.
-	MarkFS  vfs.FS
-	MarkDir string
-	Listen  func(address string) (net.Listener, error)
-	Dial    peer.DialFunc
+	// MarkFS must lose its files at a reboot, and keep them when a process ends.
+	MarkFS vfs.FS
+	Listen func(address string) (net.Listener, error)
+	Dial   peer.DialFunc
+	// OpenShelf opens an archive.
+	OpenShelf func(location string) (shelf.Shelf, error)
 	// Wall is the machine's wall clock.
 	Wall func() time.Time
 	// CPUTime is what the process has used so far.
@@ -48,26 +57,32 @@ type Options struct {
 	Store        store.Options
 	LogFileBytes int64
 	RetainBytes  int
+	KeptLogBytes int64
 	// DirectUpTo is the largest cluster in which reads of many groups use no relays.
 	DirectUpTo int
+	// SearchAllowance lets a trace search the indexes at up to that cost, where reading all history would be cheaper.
+	SearchAllowance int64
 }
 
 func (o Options) withDefaults() Options {
 	o.Log, o.Cores = cmp.Or(o.Log, slog.Default()), cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
-	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, "/dev/shm")
+	o.FS, o.MarkFS, o.MarkDir = cmp.Or(o.FS, vfs.Default), cmp.Or(o.MarkFS, vfs.Default), cmp.Or(o.MarkDir, defaultMarkDir)
 	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
-	o.DirectUpTo = cmp.Or(o.DirectUpTo, 64)
+	o.DirectUpTo, o.KeptLogBytes = cmp.Or(o.DirectUpTo, 64), cmp.Or(o.KeptLogBytes, math.MaxInt64)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
 	if o.Store.MemoryBytes == 0 {
 		o.Store.MemoryBytes, _ = memoryBytes() // without it, all reads go through the system's cache
 	}
 	if o.Listen == nil {
-		o.Listen = listenTCP
+		o.Listen = listenTCP(o.Interface)
 	}
 	if o.Dial == nil {
 		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
+	}
+	if o.OpenShelf == nil {
+		o.OpenShelf = openShelf
 	}
 	if o.Wall == nil {
 		o.Wall = time.Now
@@ -76,24 +91,6 @@ func (o Options) withDefaults() Options {
 		o.CPUTime = cpuTime
 	}
 	return o
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// listenTCP listens on every interface for a public name, which may not resolve to a local address.
-func listenTCP(address string) (net.Listener, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	if !cluster.Private(address) && net.ParseIP(host) == nil {
-		host = ""
-	}
-	return net.Listen("tcp", net.JoinHostPort(host, port))
 }
 
 // skewedClock is the wall clock with a drill's offset.

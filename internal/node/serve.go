@@ -11,39 +11,18 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/cork"
-	"github.com/harbor-mutual/recant/internal/grpcapi"
-	"github.com/harbor-mutual/recant/internal/httpapi"
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/api/grpcapi"
+	"github.com/harbor-mutual/recant/internal/api/httpapi"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cork"
+	"github.com/harbor-mutual/recant/internal/base/quickhttp"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 // clockPatience is how long a starting node keeps callers waiting while it learns the time, and what has been revoked.
 const clockPatience = 1500 * time.Millisecond
-
-type listeners struct{ http, grpc, peer net.Listener }
-
-func listen(o Options, self cluster.Node) (l listeners, err error) {
-	if l.peer, err = o.Listen(self.Peer); err == nil {
-		if l.grpc, err = o.Listen(self.GRPC); err == nil {
-			l.http, err = o.Listen(self.HTTP)
-		}
-	}
-	if err != nil {
-		l.close()
-	}
-	return l, err
-}
-
-func (l listeners) close() {
-	for _, listener := range []net.Listener{l.http, l.grpc, l.peer} {
-		if listener != nil {
-			listener.Close()
-		}
-	}
-}
 
 // serveCallers serves HTTP and gRPC until the node is asked to stop, or ctx ends because it has failed.
 func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports listeners) error {
@@ -53,21 +32,21 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 		return err
 	}
 	n.guard(&ports)
-	var options []grpc.ServerOption
+	var security credentials.TransportCredentials
 	if !cluster.Private(self.GRPC) {
-		options = append(options, grpc.Creds(cork.Credentials(config)))
+		security = cork.Credentials(config)
 	}
 	if !cluster.Private(self.HTTP) {
 		ports.http = tls.NewListener(ports.http, config)
 	}
-	grpcServer := grpcapi.NewServer(n.service, options...)
-	httpServer := &http.Server{
+	grpcServer := grpcapi.NewServer(n.service, security)
+	httpServer := quickhttp.New(&http.Server{
 		Handler:           httpapi.New(n.service, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{})),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 32 << 10,
-	}
+	}, httpapi.RecordsPath)
 	learning, giveUp := wait.WithPatience(ctx, clockPatience)
 	for (!n.host.Clock.Known() || !n.signIn.Informed()) && learning.Err() == nil {
 		time.Sleep(10 * time.Millisecond)

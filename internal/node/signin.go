@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/durable"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // policyFile holds a version, a newline and the sign-in policy. It lies beside the identity, so

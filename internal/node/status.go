@@ -9,10 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/archiver"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/control"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,14 +26,12 @@ const (
 	askedAtOnce = 64
 )
 
-const vouchRisk = "If this node's disk is not the one that it last ran on, or has lost writes, then any write that only " +
-	"the missing nodes still hold may now be lost, although it was acknowledged."
-
 // reporter answers for this node alone.
 type reporter struct {
 	wire.UnimplementedNodesServer
-	host    *replica.Host
-	cpuTime func() time.Duration
+	host     *replica.Host
+	archiver *archiver.Archiver
+	cpuTime  func() time.Duration
 }
 
 // Report implements wire.NodesServer.
@@ -41,9 +40,16 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	status := &recantpb.NodeStatus{
 		Up: true, ClockOffsetMs: h.Peers.WallOffset().Seconds() * 1000, StoredBytes: h.Store.StoredBytes(),
 		CpuS: s.cpuTime().Seconds(), Elections: h.Elections(),
-		Peers: uint32(h.Peers.Links()),
+		Peers:   uint32(h.Peers.Links()),
+		Release: cluster.Release(), OldestFormat: uint32(cluster.Supported.Oldest), NewestFormat: uint32(cluster.Supported.Newest),
 	}
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()
+	archived := s.archiver.Report()
+	status.ArchivedBytes, status.ArchiveProblem = uint64(archived.Bytes), archived.Problem
+	status.ClockDoubtMs = h.Clock.Doubt().Seconds() * 1000
+	if err := h.Clock.Ready(); err != nil {
+		status.WaitingForTime = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
+	}
 	report := &wire.NodeReport{Node: status, LayoutVersion: h.Layout().Version, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)
@@ -53,17 +59,6 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 		report.Replicas[uint32(r.ID())] = replicaStatus
 	}
 	return report, nil
-}
-
-// Vouch implements wire.NodesServer.
-func (s reporter) Vouch(ctx context.Context, _ *recantpb.VouchRequest) (*recantpb.VouchResponse, error) {
-	groups, err := s.host.Vouch(ctx)
-	resp := &recantpb.VouchResponse{Risk: vouchRisk}
-	for _, g := range groups {
-		s.host.Log.Warn("an operator vouched for this disk", "shards", s.host.Layout().Describe(g))
-		resp.Shards += s.host.Layout().ShardCount(g)
-	}
-	return resp, err
 }
 
 // overseer answers for the whole cluster.
@@ -125,8 +120,8 @@ func collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeRepor
 // combine makes one status from the reports, which are by node, and nil for those that are down.
 func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.StatusResponse {
 	status := &recantpb.StatusResponse{
-		Cluster: layout.ID, Shards: layout.Shards, LayoutVersion: layout.Version,
-		Settings: &recantpb.Settings{ReplaceAfterS: uint64(layout.ReplaceAfter / time.Second)},
+		Cluster: layout.ID, Shards: layout.Shards, LayoutVersion: layout.Version, Format: uint32(layout.ActiveFormat()),
+		Settings: layout.Settings(),
 	}
 	held, led := map[cluster.NodeID][]cluster.GroupID{}, map[string]uint32{}
 	for _, g := range layout.WithControl() {
@@ -149,12 +144,13 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		node.State, node.Dead, node.ShardsHeld = progress.State, progress.Dead, progress.ShardsHeld
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Advice = slices.Concat(advise(status), adviseOnHealing(status.Groups), adviseOnArchive(status.Nodes))
 	return status
 }
 
 func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.NodeReport) *recantpb.GroupStatus {
 	group := &recantpb.GroupStatus{SharesMachine: layout.Crowding(layout.Wanted(g)).SharesMachine()}
-	_, group.Moving = layout.Moves[g]
+	group.Moving = layout.Unsettled(g)
 	var leaderTerm uint64
 	for _, id := range layout.Holders(g) {
 		r := reports[id-1].GetReplicas()[uint32(g)]
@@ -166,25 +162,12 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 				r.State = "joining"
 			}
 		}
-		if r.State == "leader" && r.Term > leaderTerm {
+		if r.Leads && r.Term > leaderTerm {
 			leaderTerm, group.Leader = r.Term, r.Node
 		}
 		group.Replicas = append(group.Replicas, r)
 	}
 	return group
-}
-
-// Vouch has a node's doubtful replicas stop waiting.
-func (o overseer) Vouch(ctx context.Context, name string) (resp *recantpb.VouchResponse, err error) {
-	n, err := o.host.Layout().Named(name)
-	if err != nil {
-		return nil, err
-	}
-	err = o.ask(ctx, n.ID, func(ctx context.Context, nodes wire.NodesClient) error {
-		resp, err = nodes.Vouch(ctx, &recantpb.VouchRequest{})
-		return err
-	})
-	return resp, err
 }
 
 // handoverPatience is how long Ready waits for a leader. Every replica of a group is without one for
@@ -194,14 +177,14 @@ const handoverPatience = 750 * time.Millisecond
 
 // Ready returns nil if the node knows the time, and a leader for each of its groups.
 func (o overseer) Ready() error {
-	if !o.host.Clock.Known() {
-		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned the time from its peers")
+	if err := o.host.Clock.Ready(); err != nil {
+		return err
 	}
 	tooLong := time.After(handoverPatience)
 	layout := o.host.Layout()
 	for _, r := range o.host.Replicas() {
 		// Callers do without the control group, and without a replica that is on its way in or out.
-		if r.ID() == cluster.ControlGroup || !slices.Contains(cluster.Without(layout.Wanted(r.ID()), layout.Moves[r.ID()].Joining...), o.host.Self) {
+		if r.ID() == cluster.ControlGroup || layout.Ended(r.ID()) || !slices.Contains(cluster.Without(layout.Wanted(r.ID()), layout.Moves[r.ID()].Joining...), o.host.Self) {
 			continue
 		}
 		for changed := r.Changed(); !r.Following(); changed = r.Changed() {

@@ -6,9 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/wait"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
 func TestTheStatusOfAThousandNodesCallsOnlyTheSilentDown(t *testing.T) {

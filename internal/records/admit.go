@@ -3,13 +3,13 @@ package records
 import (
 	"context"
 
-	"github.com/harbor-mutual/recant/internal/budget"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 )
 
 // AdmitBatch refuses a call of that many items if it would take turns, and wait too long for them. It goes
 // by this node's queues, which hold the calls that other nodes pass on as well.
 func (s *Records) AdmitBatch(ctx context.Context, lane budget.Lane, items int) error {
-	if isBulk(ctx, items) || lane.Reads && s.appetites.greedy(lane.Caller) {
+	if isBulk(ctx, items) || lane.Reads && s.readSizes.greedy(lane.Caller) {
 		return s.budget.Admit(lane)
 	}
 	return nil

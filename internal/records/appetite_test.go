@@ -8,7 +8,7 @@ import (
 
 func TestOnlyAStreamOfLargeReadsIsGreedy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var a appetites
+		var a readSizes
 		for range 1000 {
 			time.Sleep(timePerMiB)
 			a.note("steady", 1<<20)

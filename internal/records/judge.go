@@ -2,16 +2,15 @@ package records
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/delta"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -27,8 +26,11 @@ type judge struct {
 	// term is the leader's.
 	term uint64
 
-	change       change.Change
-	delta, value []byte
+	change change.Change
+	// delta leads from the old value to the new one, if hasDelta is set.
+	delta    delta.Delta
+	hasDelta bool
+	value    []byte
 }
 
 var judges = sync.Pool{New: func() any { return new(judge) }}
@@ -52,55 +54,49 @@ func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *
 		write.IfVersion = j.previous
 	}
 	digest := digestOf(write, requestID)
-	head, err := j.writer.Record(write.Key, hlc.Max)
-	if err != nil {
+	var head hlc.Timestamp
+	var unfit *recantpb.Error
+	if err := j.writer.Look(write.Key, func(version hlc.Timestamp, value []byte) {
+		head, unfit = version, j.weigh(write, store.Record{Version: version, Value: value})
+	}); err != nil {
 		return 0, nil, err
 	}
-	if mayBeRepeat(write, digest, head.Version) {
+	if mayBeRepeat(write, digest, head) {
 		if version, rejection, err := j.firstResult(write, digest); version != 0 || rejection != nil || err != nil {
 			return version, rejection, err
-		}
-		if head, err = j.writer.Record(write.Key, hlc.Max); err != nil { // the search reused its bytes
-			return 0, nil, err
 		}
 	}
 	actor, via := actorAndVia(j.subject, write)
 	if rejection, err := j.checkSuspension(actor, via); rejection != nil || err != nil {
 		return 0, rejection, err
 	}
-	if write.IfChanged && j.leavesAsIs(write, head) {
-		return 0, recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version), nil
-	}
-	if write.Turn != 0 && !turn(write.Turn).isOf(j.term) {
-		return 0, errTurnLapsed, nil
-	}
-	if rejection := checkCondition(write, head); rejection != nil {
-		return 0, rejection, nil
-	}
-	content, err := j.content(write, head.Value)
-	if err != nil {
-		return 0, nil, err
-	}
-	if len(content.Value) > recantpb.MaxValueBytes {
-		return 0, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
-			"the patch would make %q %d bytes, and the limit is %d", write.Key, len(content.Value), recantpb.MaxValueBytes), nil
+	if unfit != nil {
+		return 0, unfit, nil
 	}
 
 	c := &j.change
 	*c = change.Change{
-		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Reads: c.Reads[:0],
+		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional, Reads: c.Reads[:0],
 		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
 	}
 	for _, read := range write.Reads {
 		c.Reads = append(c.Reads, change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)})
 	}
-	if err := j.writer.Append(c, content); err != nil {
+	c.Scans = scansOf(write)
+	if err := j.append(c, write); err != nil {
 		return 0, nil, err
 	}
 	if needsRetryRow(write, c) {
-		j.retries.add(c.Key, digest.ID, binary.BigEndian.AppendUint64(nil, uint64(c.Version)))
+		j.retries.addResult(c.Key, digest.ID, c.Version)
 	}
 	return c.Version, nil, nil
+}
+
+func scansOf(write *recantpb.Write) (scans []change.Scan) {
+	for _, scan := range write.Scans {
+		scans = append(scans, change.ScanOf(scan))
+	}
+	return scans
 }
 
 func (j *judge) checkSuspension(actor, via string) (*recantpb.Error, error) {
@@ -136,12 +132,40 @@ func Suspended(name string) *recantpb.Error {
 	return recantpb.Errorf(recantpb.Code_CODE_ACTOR_SUSPENDED, "%q is suspended; an operator can lift that with `recant actor resume`", name)
 }
 
+// weigh returns why a write does not suit its key's head, or else finds its delta. It keeps none of the head's value.
+func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error {
+	j.hasDelta = false
+	if write.IfChanged && j.leavesAsIs(write, head) {
+		return recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version)
+	}
+	if write.Turn != 0 && !turn(write.Turn).isOf(j.term) {
+		return errTurnLapsed
+	}
+	if rejection := checkCondition(write, head); rejection != nil {
+		return rejection
+	}
+	j.findDelta(write, head.Value)
+	size := len(write.Value)
+	if write.Op == recantpb.Op_OP_PATCH {
+		size = len(head.Value) + j.delta.Growth()
+	}
+	if size > recantpb.MaxValueBytes {
+		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+			"the patch would make %q %d bytes, and the limit is %d", write.Key, size, recantpb.MaxValueBytes)
+	}
+	return nil
+}
+
 func (j *judge) leavesAsIs(write *recantpb.Write, head store.Record) bool {
 	if write.Op != recantpb.Op_OP_PATCH || head.Value == nil {
 		return head.Version != 0 && bytes.Equal(write.Value, head.Value) // a delete has no value, nor has a deleted record
 	}
-	content, err := j.content(write, head.Value)
-	return err == nil && bytes.Equal(content.Value, head.Value)
+	if j.findDelta(write, head.Value); j.delta.Growth() != 0 {
+		return false
+	}
+	var err error
+	j.value, err = delta.Apply(j.value[:0], head.Value, j.delta)
+	return err == nil && bytes.Equal(j.value, head.Value)
 }
 
 func createsOnly(write *recantpb.Write) bool {
@@ -163,18 +187,26 @@ func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
 	return nil
 }
 
-// content returns the new value and, where there is an old one, the way from that to it.
-func (j *judge) content(write *recantpb.Write, old []byte) (c store.Content, err error) {
+// findDelta finds the way from the old value to the new one, if there are both.
+func (j *judge) findDelta(write *recantpb.Write, old []byte) {
+	switch {
+	case j.hasDelta || old == nil || write.Op == recantpb.Op_OP_DELETE:
+	case write.Op == recantpb.Op_OP_PATCH:
+		j.delta, j.hasDelta = jsondoc.Patch(j.delta, old, write.Value), true
+	default:
+		j.delta, j.hasDelta = jsondoc.Diff(j.delta, old, write.Value), true
+	}
+}
+
+// append adds a write that has been weighed.
+func (j *judge) append(c *change.Change, write *recantpb.Write) error {
 	switch {
 	case write.Op == recantpb.Op_OP_PATCH:
-		j.delta = jsondoc.Patch(j.delta, old, write.Value)
-		j.value, err = delta.Apply(j.value[:0], old, j.delta)
-		return store.Content{Value: j.value, Delta: j.delta}, err
+		return j.writer.AppendEdit(c, j.delta)
 	case write.Op == recantpb.Op_OP_DELETE:
-		return store.Content{}, nil
-	case old == nil:
-		return store.Content{Value: write.Value}, nil
+		return j.writer.Append(c, store.Content{})
+	case j.hasDelta:
+		return j.writer.Append(c, store.Content{Value: write.Value, Delta: j.delta})
 	}
-	j.delta = jsondoc.Diff(j.delta, old, write.Value)
-	return store.Content{Value: write.Value, Delta: j.delta}, nil
+	return j.writer.Append(c, store.Content{Value: write.Value})
 }

@@ -2,11 +2,12 @@ package records
 
 import (
 	"context"
+	"time"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -19,11 +20,11 @@ var (
 	errTurnTaken  = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "another editor has the turn; ask for this key alone to wait for it")
 )
 
-// offer is readFromGroup for an update.
+// offer reads keys for an update.
 func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads) (_ *recantpb.GetResponse, err error) {
 	var awaited ticket
 	if req.Alone {
-		if awaited, err = s.turns.take(ctx, req.Keys[0]); err != nil {
+		if awaited, err = s.turns.take(ctx, req.Keys[0], editorOf(req)); err != nil {
 			return nil, err
 		}
 	}
@@ -31,7 +32,7 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 	err = s.paced(ctx, req, func() error {
 		r.Store().Prefetch(req.Keys) // so that the lock is not held while the disk works
 		return r.Peek(ctx, func(w *store.Writer, term uint64) (err error) {
-			resp.Records, err = s.readKeys(req, min(int(req.MaxBytes), maxTransactionBytes), func(i int) (store.Record, error) {
+			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), func(i int) (store.Record, error) {
 				record, err := w.Record(req.Keys[i], hlc.Max)
 				if record.Value != nil {
 					record.Value = append(scratch.room(len(record.Value)), record.Value...)
@@ -51,8 +52,30 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 			return err
 		})
 	})
-	if err != nil && req.Alone {
+	if req.Alone && (err != nil || len(resp.Records) == 0) {
 		s.turns.end(req.Keys[0], awaited)
+	}
+	if s.mark != nil {
+		s.mark(r.ID(), resp.Records)
+	}
+	return resp, err
+}
+
+func editorOf(req *wire.Reads) editor {
+	return editor{lasts: time.Duration(req.TurnMs) * time.Millisecond, plain: !req.ForUpdate}
+}
+
+// readInTurn waits for a key's turn, and for the last editor's write to commit.
+func (s *Records) readInTurn(ctx context.Context, r *replica.Replica, req *wire.Reads) (resp *recantpb.GetResponse, _ error) {
+	t, err := s.turns.take(ctx, req.Keys[0], editorOf(req))
+	if err != nil {
+		return nil, err
+	}
+	if _, err = r.Settle(ctx); err == nil {
+		resp, err = s.readNewest(ctx, r, req, r.Store().Batch(req.Keys), 0)
+	}
+	if err != nil || len(resp.Records) == 0 {
+		s.turns.end(req.Keys[0], t)
 	}
 	return resp, err
 }

@@ -2,45 +2,58 @@ package records
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
+	"time"
 
-	"github.com/harbor-mutual/recant/internal/admit"
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// maxRoundBytes is what one round of a read may fetch, over all its groups, so that a request for
-// gigabytes is refused before they are in memory.
-const maxRoundBytes = 16 << 20
-
-// firstRoundKeyBytes is what a caller's read may fetch for each key before it has reserved memory for more.
-// Each group may fetch four keys' worth, so that one record of a few dozen kilobytes costs no second round.
-const firstRoundKeyBytes = 16 << 10
-
-// Get reads each key on its own: linearizably, as of a time, or for an update.
+// Get reads each key linearizably, as of a time, or for an update.
 func (s *Records) Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error) {
 	if req.AsOf != 0 {
 		if err := s.router.Clock().Admit(ctx, hlc.Timestamp(req.AsOf)); err != nil {
 			return nil, err
 		}
 	}
-	return &recantpb.GetResponse{Records: s.fetch(ctx, req, s.byGroup(req.Keys))}, nil
+	resp := new(recantpb.GetResponse)
+	if !isBulk(ctx, len(req.Keys)) {
+		resp.TakesWitnesses = !s.readLoad.note(len(req.Keys)) && req.Grouping != recantpb.Grouping_GROUPING_UNSPECIFIED
+	}
+	if req.Confirmation == recantpb.Confirmation_CONFIRMATION_TESTIFY {
+		resp.Records = s.testify(req.Keys)
+		return resp, nil
+	}
+	if leader := s.sharedLeader(ctx, req); leader != 0 {
+		resp.Records = []*recantpb.Record{s.readOne(ctx, req, leader)}
+		return resp, nil
+	}
+	read := s.fetch(ctx, req, s.splitKeys(req.Keys), anyKeys)
+	switch resp.Records = read.Records; {
+	case req.Grouping == recantpb.Grouping_GROUPING_PART:
+		resp.CompleteTo = slices.Min(append(read.CompleteTo, uint64(hlc.Max)))
+	case req.Grouping == recantpb.Grouping_GROUPING_UNSPECIFIED && len(req.Keys) > 1 && req.AsOf == 0 && !req.ForUpdate:
+		s.reconcile(ctx, req.Keys, read)
+	}
+	return resp, nil
 }
 
 // Read reads keys from one snapshot.
 func (s *Records) Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error) {
-	todo := s.byGroup(req.Keys)
-	asOf, err := s.snapshot(ctx, slices.Collect(maps.Keys(todo)), after, hlc.Timestamp(req.AsOf))
+	todo := s.splitKeys(req.Keys)
+	asOf, err := s.snapshot(ctx, groupsOf(todo), after, hlc.Timestamp(req.AsOf))
 	if err != nil {
 		return nil, err
 	}
-	records := s.fetch(ctx, &recantpb.GetRequest{Keys: req.Keys, AsOf: uint64(asOf)}, todo)
+	records := s.fetch(ctx, &recantpb.GetRequest{Keys: req.Keys, AsOf: uint64(asOf)}, todo, allKeys).Records
 	for _, record := range records {
 		if record.Error != nil {
 			return nil, record.Error
@@ -57,69 +70,97 @@ func (s *Records) snapshot(ctx context.Context, groups []cluster.GroupID, after,
 	return s.router.Now(ctx, groups, after)
 }
 
-// byGroup returns the positions of each group's keys.
-func (s *Records) byGroup(keys []string) map[cluster.GroupID][]int {
-	positions := map[cluster.GroupID][]int{}
-	for i, key := range keys {
-		g := s.router.Layout().GroupOf(key)
-		positions[g] = append(positions[g], i)
-	}
-	return positions
-}
+// need says which of its keys a read is of use with.
+type need uint8
 
-// fetch returns a record or an error for each key.
-func (s *Records) fetch(ctx context.Context, req *recantpb.GetRequest, todo map[cluster.GroupID][]int) []*recantpb.Record {
-	s.calls.Add(1)
+const (
+	anyKeys need = iota
+	// allKeys ends a read at its first failure. Its later rounds would only take turns and memory from reads that can succeed.
+	allKeys
+)
+
+// fetch returns a record or an error for each key, and the version up to which that is complete.
+func (s *Records) fetch(ctx context.Context, req *recantpb.GetRequest, todo []part, need need) recantpb.Reading {
+	s.budget.NoteTraffic()
 	keys, method := req.Keys, s.readNow
-	if req.AsOf != 0 {
+	if req.AsOf != 0 && req.KnownVersions == nil { // a leader has just read those keys
 		method = s.readPast
 	}
-	records := make([]*recantpb.Record, len(keys))
+	records, completeTo := make([]*recantpb.Record, len(keys)), slices.Repeat([]uint64{uint64(hlc.Max)}, len(keys))
 	ticket, bulk := admit.TicketOf(ctx), isBulk(ctx, len(keys))
-	// Finding out that a read is large costs a value from each group, so a caller who has been
-	// reading large values must first reserve the most that the read could take.
-	large := ticket != nil && len(keys) > 1 && !bulk && s.appetites.greedy(ticket.Caller())
-	for fetched, left := 0, len(keys); len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; large = true {
-		if ticket != nil && large {
-			if err := ticket.Hold(int64(min(fetched+left*recantpb.MaxValueBytes, recantpb.MaxBatchBytes))); err != nil {
-				for _, items := range todo {
-					failReads(records, keys, items, err)
-				}
-				break
+	room := readRoom{ticket: ticket, keys: len(keys)}
+	var began int64
+	if need == allKeys {
+		began = time.Now().UnixNano()
+	}
+	var fatal error
+	for round, fetched := 0, 0; len(todo) > 0 && fetched <= recantpb.MaxBatchBytes; round++ {
+		if fatal == nil {
+			fatal = room.divide(ctx, round, todo, fetched)
+		}
+		if fatal != nil {
+			for _, p := range todo {
+				failReads(records, keys, p.items, fatal)
+			}
+			break
+		}
+		calls := make([]route.Call[*wire.Reads, *recantpb.GetResponse], 0, len(todo))
+		for _, p := range todo {
+			if p.most != notAsked {
+				reads := s.readsOf(req, p)
+				reads.Bulk, reads.Caller, reads.CallBegan = bulk, ticket.Caller(), began
+				calls = append(calls, route.NewCall[*recantpb.GetResponse](p.group, reads))
 			}
 		}
-		reqs := make(map[cluster.GroupID]*wire.Reads, len(todo))
-		for g, items := range todo {
-			reqs[g] = &wire.Reads{
-				Keys: make([]string, len(items)), AsOf: req.AsOf, MaxBytes: uint32(maxRoundBytes / len(todo)), Bulk: bulk,
-				ForUpdate: req.ForUpdate, Alone: len(keys) == 1, DeclinedTurn: req.DeclinedTurn,
-			}
-			if ticket != nil {
-				if reqs[g].Caller = ticket.Caller(); !large && len(keys) > 1 {
-					reqs[g].MaxBytes, reqs[g].Strict = min(reqs[g].MaxBytes, uint32(max(len(items), 4)*firstRoundKeyBytes)), true
-				}
-			}
-			for n, i := range items {
-				reqs[g].Keys[n] = keys[i]
-			}
-		}
-		for g, result := range method.CallEach(ctx, reqs) {
-			items := todo[g]
-			if result.Err != nil {
-				failReads(records, keys, items, result.Err)
-				delete(todo, g)
+		method.Run(ctx, calls)
+		var heirs []part
+		for i, p := range todo {
+			if p.most == notAsked {
 				continue
 			}
-			for n, record := range result.Resp.Records {
-				records[items[n]], fetched, left = record, fetched+len(record.Value), left-1
+			resp, err := calls[0].Result()
+			if calls = calls[1:]; err != nil {
+				if errors.Is(err, route.ErrDivided) {
+					heirs = append(heirs, s.splitAgain(p, func(i int) string { return keys[i] })...)
+				} else {
+					failReads(records, keys, p.items, err)
+					if need == allKeys {
+						fatal = err
+					}
+				}
+				todo[i].items = nil
+				continue
 			}
-			if todo[g] = items[len(result.Resp.Records):]; len(todo[g]) == 0 {
-				delete(todo, g)
+			for n, record := range resp.Records {
+				records[p.items[n]], completeTo[p.items[n]], fetched = record, resp.CompleteTo, fetched+len(record.Value)
 			}
+			todo[i].items = p.items[len(resp.Records):]
 		}
+		todo = append(slices.DeleteFunc(todo, part.done), heirs...)
 	}
 	capSize(keys, records)
-	return records
+	return recantpb.Reading{Records: records, CompleteTo: completeTo}
+}
+
+// readsOf returns one group's part of a request.
+func (s *Records) readsOf(req *recantpb.GetRequest, p part) *wire.Reads {
+	return &wire.Reads{
+		Keys: pick(req.Keys, p.items), KnownVersions: pick(req.KnownVersions, p.items), AsOf: req.AsOf, MaxBytes: uint32(p.most),
+		ForUpdate: req.ForUpdate, Alone: len(req.Keys) == 1, DeclinedTurn: req.DeclinedTurn, TurnMs: req.TurnMs,
+		Testimony: s.testimony(p.group), CallerConfirms: req.Confirmation == recantpb.Confirmation_CONFIRMATION_BY_CALLER,
+	}
+}
+
+// pick returns a list's elements at ascending positions, or nil if there is no list.
+func pick[T any](all []T, positions []int) []T {
+	if all == nil || len(positions) == len(all) {
+		return all
+	}
+	picked := make([]T, len(positions))
+	for n, i := range positions {
+		picked[n] = all[i]
+	}
+	return picked
 }
 
 func failReads(records []*recantpb.Record, keys []string, items []int, err error) {
@@ -141,86 +182,138 @@ func capSize(keys []string, records []*recantpb.Record) {
 var errReplyTooLarge = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 	"the values come to more than %d MiB; read fewer keys at a time", recantpb.MaxBatchBytes>>20)
 
-// readFromGroup reads keys from the start of the list until their values pass the request's size.
-func (s *Records) readFromGroup(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
-	s.calls.Add(1)
-	if req.ForUpdate {
-		return s.offer(ctx, r, req)
-	}
-	asOf := hlc.Timestamp(req.AsOf)
-	var scratch *Scratch // not for a read of the past, whose slower attempt may outlast the call
-	var err error
-	prefetched := 0
+type readRest = route.Rest[*recantpb.GetResponse]
+
+// startRead begins to read a group's keys, from the start of the list and for as long as their values fit the request's size.
+func (s *Records) startRead(ctx context.Context, r *replica.Replica, req *wire.Reads) readRest {
+	s.budget.NoteTraffic()
 	switch {
-	case asOf != 0:
-		err = s.router.Reach(ctx, r, asOf)
+	case req.ForUpdate:
+		return readRest{Apart: true, Run: func() (*recantpb.GetResponse, error) { return s.offer(ctx, r, req) }}
+	case req.TurnMs != 0:
+		return readRest{Apart: true, Run: func() (*recantpb.GetResponse, error) { return s.readInTurn(ctx, r, req) }}
+	case req.KnownVersions != nil:
+		return readRest{Apart: uint64(r.Store().Applied().Stamp) < req.AsOf, Run: func() (*recantpb.GetResponse, error) { return s.readAgain(ctx, r, req) }}
+	case req.AsOf != 0:
+		return readRest{Apart: true, Run: func() (*recantpb.GetResponse, error) { return s.readAsOf(ctx, r, req) }}
 	case req.DeclinedTurn != 0:
-		err = s.decline(ctx, r, req.Keys[0], turn(req.DeclinedTurn))
-	case len(req.Keys) > 1 && !s.takesTurns(req): // people wait for the disk and the majority at once
-		prefetched = min(len(req.Keys), store.PrefetchBatch)
-		_, err = r.ConfirmDuring(ctx, func() { r.Store().Prefetch(req.Keys[:prefetched]) })
-	default:
-		_, err = r.Confirm(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if asOf == 0 {
-		asOf, scratch = hlc.Max, scratchOf(ctx)
-	}
-	resp := &recantpb.GetResponse{}
-	return resp, s.paced(ctx, req, func() (err error) {
-		resp.Records, err = s.readKeys(req, int(req.MaxBytes), func(i int) (store.Record, error) {
-			if rest := req.Keys[i:]; i >= prefetched && i%store.PrefetchBatch == 0 && len(rest) > 1 {
-				s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
+		return readRest{Apart: true, Run: func() (*recantpb.GetResponse, error) {
+			if err := s.decline(ctx, r, req.Keys[0], turn(req.DeclinedTurn)); err != nil {
+				return nil, err
 			}
-			return r.Store().RecordIn(scratch.room, req.Keys[i], asOf)
+			return s.readNewest(ctx, r, req, r.Store().Batch(req.Keys), 0)
+		}}
+	}
+	confirmation, lacks, err := s.askToConfirm(r, req)
+	if err != nil {
+		return route.Failed[*recantpb.GetResponse](err)
+	}
+	batch, inTurn, prefetched := r.Store().Batch(req.Keys), s.takesTurns(req), 0
+	var missing []string
+	if !inTurn { // people wait for the disk and the majority at once
+		missing, prefetched = batch.Missing(0), store.PrefetchBatch
+	}
+	return readRest{Apart: inTurn || missing != nil, Run: func() (*recantpb.GetResponse, error) {
+		s.prefetch(r.Store(), missing, false)
+		if err := confirmation.Wait(ctx); err != nil {
+			return nil, err
+		}
+		resp, err := s.readNewest(ctx, r, req, batch, prefetched)
+		for i := 0; lacks.Needed > 0 && i < len(resp.Records); i++ {
+			resp.Records[i].Testimonies, resp.Records[i].TestimoniesNeeded = lacks.Testimonies, uint32(lacks.Needed)
+		}
+		return resp, err
+	}}
+}
+
+// readNewest is for a leader that has been confirmed. The first keys have been prefetched.
+func (s *Records) readNewest(ctx context.Context, r *replica.Replica, req *wire.Reads, batch store.Batch, prefetched int) (*recantpb.GetResponse, error) {
+	resp, scratch := &recantpb.GetResponse{}, scratchOf(ctx)
+	return resp, s.paced(ctx, req, func() (err error) {
+		resp.CompleteTo = uint64(r.Store().Applied().Stamp) // before the keys, as entries may be applied among them
+		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), func(i int) (store.Record, error) {
+			if i >= prefetched && i%store.PrefetchBatch == 0 {
+				s.prefetch(r.Store(), batch.Missing(i), req.Bulk)
+			}
+			return batch.Newest(scratch.room, i)
 		})
-		if req.AsOf == 0 && s.mark != nil {
+		if s.mark != nil {
 			s.mark(r.ID(), resp.Records)
 		}
 		return err
 	})
 }
 
-func (s *Records) takesTurns(req *wire.Reads) bool { return req.Bulk || s.appetites.greedy(req.Caller) }
+// readAsOf puts no value in the call's scratch memory, as the slower of two attempts may outlast the call.
+func (s *Records) readAsOf(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
+	asOf, resp := hlc.Timestamp(req.AsOf), &recantpb.GetResponse{}
+	if err := s.router.Reach(ctx, r, asOf); err != nil {
+		return nil, err
+	}
+	return resp, s.paced(ctx, req, func() (err error) {
+		resp.CompleteTo = uint64(r.Store().Applied().Stamp)
+		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), func(i int) (store.Record, error) {
+			if rest := req.Keys[i:]; i%store.PrefetchBatch == 0 && len(rest) > 1 {
+				s.prefetch(r.Store(), rest[:min(len(rest), store.PrefetchBatch)], req.Bulk)
+			}
+			return r.Store().Record(req.Keys[i], asOf)
+		})
+		return err
+	})
+}
+
+func (s *Records) takesTurns(req *wire.Reads) bool { return req.Bulk || s.readSizes.greedy(req.Caller) }
 
 // paced runs a read at once if it is a person's, and otherwise when the budget allows.
 func (s *Records) paced(ctx context.Context, req *wire.Reads, read func() error) error {
-	if s.takesTurns(req) {
-		return s.budget.Bulk(budget.InLane(ctx, budget.Lane{Caller: req.Caller, Reads: true}), read)
-	}
-	return read()
+	return s.pacedIf(ctx, req, s.takesTurns(req), read)
 }
 
-// readKeys gets each key's record from recordAt, until their values pass maxBytes.
-func (s *Records) readKeys(req *wire.Reads, maxBytes int, recordAt func(i int) (store.Record, error)) ([]*recantpb.Record, error) {
+func (s *Records) pacedIf(ctx context.Context, req *wire.Reads, inTurn bool, read func() error) error {
+	if !inTurn {
+		return read()
+	}
+	if req.CallBegan != 0 {
+		ctx = budget.AsOneCall(ctx, time.Unix(0, req.CallBegan))
+	}
+	return s.budget.Bulk(budget.InLane(ctx, budget.Lane{Caller: req.Caller, Reads: true}), read)
+}
+
+// readKeys gets each key's record from recordAt, until their values pass maxBytes or would not fit the request.
+func (s *Records) readKeys(ctx context.Context, req *wire.Reads, maxBytes int, recordAt func(i int) (store.Record, error)) ([]*recantpb.Record, error) {
 	records := make([]recantpb.Record, len(req.Keys))
 	read := make([]*recantpb.Record, 0, len(records))
-	size := 0
+	meter, size := admit.MeterOf(ctx), 0
+	if !req.Bulk || req.KnownVersions != nil {
+		defer func() { s.readSizes.note(req.Caller, size) }()
+	}
 	for i := 0; i < len(records) && size <= maxBytes; i++ {
 		stored, err := recordAt(i)
 		if err != nil {
 			return nil, err
 		}
-		if size += len(stored.Value); req.Strict && size > int(req.MaxBytes) {
+		// A system record may be larger than a caller's, so room for the largest of those takes any one.
+		if size += len(stored.Value); size > int(req.MaxBytes) && (i > 0 || req.MaxBytes < recantpb.MaxValueBytes) {
 			break
+		}
+		if err := meter.Take(len(stored.Value)); err != nil {
+			return nil, err
 		}
 		s.router.Clock().Observe(stored.Version)
 		record := &records[i]
 		record.Key, record.Version, record.Actor, record.Value = req.Keys[i], uint64(stored.Version), stored.Actor, stored.Value
 		read = append(read, record)
 	}
-	if !req.Bulk {
-		s.appetites.note(req.Caller, size)
-	}
 	return read, nil
 }
 
 func (s *Records) prefetch(g *store.Group, keys []string, bulk bool) {
+	if len(keys) == 0 {
+		return
+	}
 	if uncached := g.Uncached(keys); bulk && len(uncached) > 0 {
-		s.budget.Aside(func() { g.PrefetchValues(uncached) })
+		s.budget.Aside(func() { g.PrefetchHeads(uncached) })
 	} else {
-		g.PrefetchValues(uncached)
+		g.PrefetchHeads(uncached)
 	}
 }

@@ -4,13 +4,15 @@ package records
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/route"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -22,7 +24,12 @@ type Author struct {
 	Actor          string
 	After          hlc.Timestamp
 	IdempotencyKey string
+	// Ticket gives a page its memory. It is nil for the node's own calls.
+	Ticket *admit.Ticket
 }
+
+// Caller returns whose share of a node the call's pages take.
+func (a Author) Caller() string { return budget.CallerFor(a.Subject, a.Actor) }
 
 type bulkKey struct{}
 
@@ -45,14 +52,14 @@ type Records struct {
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
-	appetites   appetites
-	turns       turns
-	mark        func(cluster.GroupID, []*recantpb.Record)
-	calls       atomic.Uint64
+	// readSizes is for reads, and rewrites for writes.
+	readSizes, rewrites readSizes
+	turns               turns
+	readLoad            readLoad
+	// shared has a *sharedReads for each node that single reads have been passed on to.
+	shared sync.Map
+	mark   func(cluster.GroupID, []*recantpb.Record)
 }
-
-// Calls rises with each read or write that this node takes or serves. Scans do not count.
-func (s *Records) Calls() uint64 { return s.calls.Load() }
 
 // MarkWith has mark add to the records of each linearizable read, on their group's leader. It must
 // be called before the node runs.
@@ -60,11 +67,16 @@ func (s *Records) MarkWith(mark func(cluster.GroupID, []*recantpb.Record)) { s.m
 
 // New registers the record methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Records {
-	s := &Records{router: rt, budget: b, sweptPeriod: make([]atomic.Uint32, len(rt.Layout().Groups))}
-	s.writeKeyed = route.Register(rt, "records.WriteKeyed", route.Leader|route.Writes, s.writeToGroup)
-	s.writeOnce = route.Register(rt, "records.WriteOnce", route.Leader|route.Once, s.writeToGroup)
-	s.readNow = route.Register(rt, "records.ReadNow", route.Leader, s.readFromGroup)
-	s.readPast = route.Register(rt, "records.ReadPast", route.AnyReplica, s.readFromGroup)
-	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup)
+	s := &Records{router: rt, budget: b, sweptPeriod: make([]atomic.Uint32, cluster.MaxGroups)}
+	s.writeKeyed = route.RegisterInSteps(rt, "records.WriteKeyed", route.Leader|route.Writes, s.startWrite).Brief(isBriefWrite)
+	s.writeOnce = route.RegisterInSteps(rt, "records.WriteOnce", route.Leader|route.Once, s.startWrite).Brief(isBriefWrite)
+	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead)
+	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads)
+	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
 	return s
 }
+
+func isBriefWrite(req *wire.Writes) bool { return !req.Bulk }
+
+// isBriefRead leaves out a read for an update, which must not take a turn once its caller has gone.
+func isBriefRead(req *wire.Reads) bool { return !req.Bulk && !req.ForUpdate && req.TurnMs == 0 }

@@ -4,23 +4,28 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // A repeated write is recognized from history where history can tell: a conditional write's first
 // result is the version after its if_version, and a creation's is its key's first version. Only
 // the other writes, which could have landed anywhere, need a row in a table.
+//
+// So does every keyed write of a system record. It stands for an operator's request, and each attempt
+// at that builds its own value on whichever version it finds.
 
 // retryPeriod is the least time for which a row is kept. A look-up tries this period and the last.
 const retryPeriod = 10 * time.Minute
@@ -68,23 +73,24 @@ func hashText(d *xxhash.Digest, text string) {
 }
 
 func mayBeRepeat(write *recantpb.Write, digest change.Digest, head hlc.Timestamp) bool {
-	return digest.ID != 0 && head > hlc.Timestamp(write.IfVersion)
+	return digest.ID != 0 && (head > hlc.Timestamp(write.IfVersion) || recantpb.IsSystemKey(write.Key))
 }
 
 func needsRetryRow(write *recantpb.Write, c *change.Change) bool {
-	return c.Request.ID != 0 && write.IfVersion == 0 && (c.Prev != 0 || !createsOnly(write))
+	return c.Request.ID != 0 && (write.IfVersion == 0 && (c.Prev != 0 || !createsOnly(write)) || recantpb.IsSystemKey(c.Key))
 }
 
 // firstResult returns the version that an earlier attempt made, or zero if there was none.
 func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (version hlc.Timestamp, rejection *recantpb.Error, err error) {
-	if write.IfVersion == 0 {
-		var row []byte
-		if row, err = j.retries.find(write.Key, digest.ID); row != nil {
-			version = hlc.Timestamp(binary.BigEndian.Uint64(row))
-		}
+	system := recantpb.IsSystemKey(write.Key)
+	if write.IfVersion == 0 || system {
+		version, _, err = j.retries.result(write.Key, digest.ID)
+	}
+	if system {
+		return version, nil, err
 	}
 	if err == nil && version == 0 && (write.IfVersion != 0 || createsOnly(write)) {
-		version, err = j.writer.Next(write.Key, hlc.Timestamp(write.IfVersion))
+		version, err = j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
 	}
 	if err != nil || version == 0 {
 		return 0, nil, err
@@ -95,8 +101,31 @@ func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (versio
 		return 0, nil, err
 	case first.Request.Body != digest.Body:
 		return 0, recantpb.Invalidf("this idempotency key was already used for a different write of %q, at version %s", write.Key, version), nil
+	case first.Run != write.Run:
+		return 0, recantpb.Invalidf("this idempotency key was already used to write %q in another run, at version %s", write.Key, version), nil
+	}
+	if first.Reads, err = j.writer.ReadsOf(version); err != nil {
+		return 0, nil, err
+	}
+	if !declaresSameReads(write, first) {
+		return 0, recantpb.Invalidf("this idempotency key was already used to write %q with other reads, at version %s", write.Key, version), nil
 	}
 	return version, nil, nil
+}
+
+// declaresSameReads ignores their order, and whether the version replaced is among them.
+func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
+	before, now := map[change.Ref]bool{}, map[change.Ref]bool{}
+	if prev := (change.Ref{Key: first.Key, Version: first.Prev}); first.ReadPrev() {
+		before[prev], now[prev] = true, true
+	}
+	for _, read := range first.Reads {
+		before[read] = true
+	}
+	for _, read := range write.Reads {
+		now[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] = true
+	}
+	return maps.Equal(before, now) && slices.Equal(first.Scans, scansOf(write)) // the service has sorted and joined those
 }
 
 // followedWrites returns the positions of the writes whose key comes again later.
@@ -120,7 +149,7 @@ func (j *judge) writeFollowed(write *recantpb.Write, requestID uint64) (hlc.Time
 	rejectionID := ^requestID
 	if row, err := j.retries.find(write.Key, rejectionID); row != nil || err != nil {
 		rejection := &recantpb.Error{}
-		return 0, rejection, cmp.Or(err, rejection.UnmarshalVT(row))
+		return 0, rejection, cmp.Or(err, strict.Unmarshal(row, rejection))
 	}
 	version, rejection, err := j.write(write, requestID)
 	if rejection != nil && err == nil {
@@ -176,6 +205,19 @@ func retryRowKey(period uint32, key string, requestID uint64) string {
 
 func (t retryTable) add(key string, requestID uint64, result []byte) {
 	t.writer.SetRow(store.Retries, retryRowKey(t.period, key, requestID), result)
+}
+
+func (t retryTable) addResult(key string, requestID uint64, version hlc.Timestamp) {
+	t.add(key, requestID, binary.BigEndian.AppendUint64(nil, uint64(version)))
+}
+
+// result returns the version at which a request left its key, if addResult has noted one.
+func (t retryTable) result(key string, requestID uint64) (version hlc.Timestamp, found bool, err error) {
+	row, err := t.find(key, requestID)
+	if row == nil {
+		return 0, false, err
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(row)), true, nil
 }
 
 func (t retryTable) find(key string, requestID uint64) ([]byte, error) {

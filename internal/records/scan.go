@@ -5,13 +5,16 @@ import (
 	"context"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/cursor"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
-	"github.com/harbor-mutual/recant/internal/route"
-	"github.com/harbor-mutual/recant/internal/wire"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -23,6 +26,10 @@ const scanBatch = 64
 
 // Scan returns a page of the records under a prefix, in key order, from one snapshot.
 func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
+	return route.Replan(func() (*recantpb.ScanResponse, error) { return s.scanPage(ctx, by, req) })
+}
+
+func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	query := []byte("scan " + req.Prefix)
 	position, start := cursor.Cursor{AsOf: hlc.Timestamp(req.AsOf)}, req.Prefix
 	if req.Cursor != "" {
@@ -45,18 +52,20 @@ func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest
 	records, more, err := route.Merge[*recantpb.Record]{
 		Compare: func(a, b *recantpb.Record) int { return strings.Compare(a.Key, b.Key) },
 		Size:    (*recantpb.Record).SizeVT,
+		Ticket:  by.Ticket,
 		Fetch: func(ctx context.Context, sources []*route.Source[*recantpb.Record]) error {
 			reqs := map[cluster.GroupID]*wire.ScanPart{}
 			for _, source := range sources {
 				reqs[source.Group] = &wire.ScanPart{
-					Caller: by.Subject, Class: uint32(budget.ClassOfPage(req.Limit)), AsOf: uint64(asOf), Prefix: req.Prefix,
-					From: cmp.Or(next[source.Group], start), Limit: uint32(source.WantRows), MaxBytes: uint32(source.WantBytes),
+					Caller: by.Caller(), Listing: uint64(budget.ListingOf(string(query), uint64(asOf))), AsOf: uint64(asOf), Prefix: req.Prefix,
+					From: cmp.Or(next[source.Group], start), Limit: uint32(source.WantRows), MaxBytes: uint32(source.WantBytes), Room: uint32(source.Room),
 				}
 			}
 			parts, err := s.scan.CallAll(ctx, reqs)
 			for _, source := range sources {
 				part := parts[source.Group]
 				source.Rows, source.Done, next[source.Group] = part.GetRecords(), part.GetNext() == "", part.GetNext()
+				source.NextBytes, source.Reached = int(part.GetNextBytes()), new(&recantpb.Record{Key: part.GetNext()})
 			}
 			return err
 		},
@@ -65,9 +74,13 @@ func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest
 		return nil, err
 	}
 	resp := &recantpb.ScanResponse{AsOf: uint64(asOf), Records: records}
+	// A page speaks for every key from the cursor that it was given to the one that it returns.
+	shown := &recantpb.ScanRange{Prefix: req.Prefix, After: position.Key, AsOf: uint64(asOf)}
 	if more {
-		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Key: records[len(records)-1].Key}, query)
+		shown.Through = records[len(records)-1].Key
+		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Key: shown.Through}, query)
 	}
+	resp.ReadSet = readset.OfScan(shown)
 	return resp, nil
 }
 
@@ -76,9 +89,11 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	if err := s.router.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
-	job := s.budget.Start(budget.Class(req.Class), req.Caller)
+	job := s.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
 	defer job.Pause()
-	rows, size, skipped := &wire.ScanRows{}, 0, 0
+	rows, meter, size, skipped := &wire.ScanRows{}, admit.MeterOf(ctx), 0, 0
+	var spill store.Spill
+	defer spill.Release()
 	for key, err := range r.Store().KeysToRead(req.Prefix, req.From, min(int(req.Limit)+1, scanBatch)) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err
@@ -87,7 +102,8 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 			rows.Next = key
 			break
 		}
-		stored, err := r.Store().Record(key, asOf)
+		spill.Over = int(req.Room) - size
+		stored, err := r.Store().RecordIn(spill.Room, key, asOf)
 		if err != nil {
 			return nil, err
 		}
@@ -95,8 +111,17 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 			skipped++
 			continue
 		}
-		rows.Records = append(rows.Records, &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value})
-		size += len(stored.Value)
+		record := &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value}
+		recordBytes := record.SizeVT()
+		job.Handled(recordBytes)
+		if size += recordBytes; size > int(req.Room) {
+			rows.Next, rows.NextBytes = key, uint32(recordBytes)
+			break
+		}
+		if err := meter.Take(recordBytes); err != nil {
+			return nil, err
+		}
+		rows.Records = append(rows.Records, record)
 	}
 	return rows, nil
 }

@@ -4,15 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// turnTime is how long an editor that has died, or is slow, holds up the next.
-	turnTime = 20 * time.Millisecond
-	// maxWaiting editors of one key wait for at most about 5 s.
+	// turnTime is how long an editor that has died, or is slow, holds up the next, unless it has asked for longer.
+	turnTime, longestTurn = 20 * time.Millisecond, 10 * time.Second
+	// maxWaiting editors of one key wait for at most about 5 s, with turns of the usual length.
 	maxWaiting = 256
 )
 
@@ -32,12 +33,23 @@ type turns struct {
 	mu    sync.Mutex
 	lines map[string]*line // of the keys whose turn somebody holds
 	last  ticket
+	// held is len(lines), for those who would rather not take the lock.
+	held atomic.Int64
 }
 
 type line struct {
 	holder  ticket
+	plain   bool
 	expiry  *time.Timer
-	waiting []chan ticket // each has room for its ticket
+	waiting []*editor
+}
+
+// editor is what somebody asks of a turn.
+type editor struct {
+	lasts time.Duration
+	// plain says that its write will carry no ticket.
+	plain   bool
+	granted chan ticket // has room for it
 }
 
 // tryTake reports false if somebody holds the key's turn.
@@ -47,16 +59,16 @@ func (ts *turns) tryTake(key string) (ticket, bool) {
 	if ts.lines[key] != nil {
 		return 0, false
 	}
-	return ts.open(key), true
+	return ts.open(key, new(editor)), true
 }
 
 // take waits for the key's turn.
-func (ts *turns) take(ctx context.Context, key string) (ticket, error) {
+func (ts *turns) take(ctx context.Context, key string, e editor) (ticket, error) {
 	ts.mu.Lock()
 	l := ts.lines[key]
 	if l == nil {
 		defer ts.mu.Unlock()
-		return ts.open(key), nil
+		return ts.open(key, &e), nil
 	}
 	if len(l.waiting) == maxWaiting {
 		ts.mu.Unlock()
@@ -64,19 +76,19 @@ func (ts *turns) take(ctx context.Context, key string) (ticket, error) {
 		err.RetryAfterMs = 100
 		return 0, err
 	}
-	granted := make(chan ticket, 1)
-	l.waiting = append(l.waiting, granted)
+	e.granted = make(chan ticket, 1)
+	l.waiting = append(l.waiting, &e)
 	ts.mu.Unlock()
 	select {
-	case t := <-granted:
+	case t := <-e.granted:
 		return t, nil
 	case <-ctx.Done():
 	}
 	ts.mu.Lock()
-	l.waiting = slices.DeleteFunc(l.waiting, func(c chan ticket) bool { return c == granted })
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *editor) bool { return other == &e })
 	ts.mu.Unlock()
-	if len(granted) > 0 {
-		ts.end(key, <-granted)
+	if len(e.granted) > 0 {
+		ts.end(key, <-e.granted)
 	}
 	return 0, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the call ended before its turn to update %q", key)
 }
@@ -86,31 +98,52 @@ func (ts *turns) take(ctx context.Context, key string) (ticket, error) {
 func (ts *turns) end(key string, t ticket) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	l := ts.lines[key]
-	if l == nil || l.holder != t {
-		return
+	if l := ts.lines[key]; l != nil && l.holder == t {
+		ts.pass(key, l)
 	}
+}
+
+// noteWrite is for a write with no ticket that has been applied. That ends a plain turn, whoever made it,
+// as its holder can no longer save. It reports whether the write has spoiled any other turn.
+func (ts *turns) noteWrite(key string) (outOfTurn bool) {
+	if ts.held.Load() == 0 {
+		return false
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	l := ts.lines[key]
+	if l == nil || !l.plain {
+		return l != nil
+	}
+	ts.pass(key, l)
+	return false
+}
+
+func (ts *turns) pass(key string, l *line) {
 	l.expiry.Stop()
 	if len(l.waiting) == 0 {
 		delete(ts.lines, key)
+		ts.held.Add(-1)
 		return
 	}
-	l.waiting[0] <- ts.begin(key, l)
+	l.waiting[0].granted <- ts.begin(key, l, l.waiting[0])
 	l.waiting = l.waiting[1:]
 }
 
-func (ts *turns) open(key string) ticket {
+func (ts *turns) open(key string, e *editor) ticket {
 	if ts.lines == nil {
 		ts.lines = map[string]*line{}
 	}
 	l := new(line)
 	ts.lines[key] = l
-	return ts.begin(key, l)
+	ts.held.Add(1)
+	return ts.begin(key, l, e)
 }
 
-func (ts *turns) begin(key string, l *line) ticket {
+func (ts *turns) begin(key string, l *line, e *editor) ticket {
 	ts.last++
 	t := ts.last
-	l.holder, l.expiry = t, time.AfterFunc(turnTime, func() { ts.end(key, t) })
+	l.holder, l.plain = t, e.plain
+	l.expiry = time.AfterFunc(min(max(e.lasts, turnTime), longestTurn), func() { ts.end(key, t) })
 	return t
 }

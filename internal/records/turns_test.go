@@ -15,7 +15,7 @@ func queue(ctx context.Context, ts *turns, n int) (editors []chan ticket) {
 		granted := make(chan ticket, 1)
 		go func() {
 			defer close(granted)
-			if t, err := ts.take(ctx, "k"); err == nil {
+			if t, err := ts.take(ctx, "k", editor{}); err == nil {
 				granted <- t
 			}
 		}()
@@ -50,6 +50,21 @@ func TestTurnsGoInOrderAndOneAtATime(t *testing.T) {
 	})
 }
 
+func TestATurnLastsAsAskedAndAPlainOneEndsAtAnyWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ts turns
+		began := time.Now()
+		_, _ = ts.take(t.Context(), "k", editor{lasts: time.Hour})
+		if !ts.noteWrite("k") || ts.noteWrite("other") {
+			t.Error("only a write to the key is out of turn")
+		}
+		_, _ = ts.take(t.Context(), "k", editor{lasts: time.Second, plain: true})
+		if outOfTurn := ts.noteWrite("k"); outOfTurn || time.Since(began) != longestTurn || ts.held.Load() != 0 {
+			t.Errorf("after %v, %d turns are held, and the write was out of turn: %v", time.Since(began), ts.held.Load(), outOfTurn)
+		}
+	})
+}
+
 func TestALineIsBoundedAndLosesThoseWhoLeave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ts turns
@@ -57,7 +72,7 @@ func TestALineIsBoundedAndLosesThoseWhoLeave(t *testing.T) {
 		holder, _ := ts.tryTake("k")
 		queue(ctx, &ts, maxWaiting-1)
 		last, began := queue(t.Context(), &ts, 1)[0], time.Now()
-		if _, err := ts.take(ctx, "k"); recantpb.CodeOf(err) != recantpb.Code_CODE_OVERLOADED {
+		if _, err := ts.take(ctx, "k", editor{}); recantpb.CodeOf(err) != recantpb.Code_CODE_OVERLOADED {
 			t.Errorf("joining a full line gave %v", err)
 		}
 		leave()

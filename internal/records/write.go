@@ -3,22 +3,28 @@ package records
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// A transaction holds its group's write lock, so it ends after about a millisecond's work.
+	// A transaction holds its group's write lock, so it ends after about a millisecond's work. These
+	// bound what a leader is sent. It may do fewer, as only it knows the size of the records.
 	maxTransactionWrites = 256
 	maxTransactionBytes  = 1 << 20
+
+	// largeRecordBytes is the size from which edits count in their caller's readSize.
+	largeRecordBytes = 64 << 10
 )
 
 // ErrPreviousFailed rejects a write with if_previous.
@@ -27,52 +33,91 @@ var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "th
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
 // A write with if_previous must come just after another of its key.
 func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
-	s.calls.Add(1)
 	results := make([]*recantpb.WriteResult, len(writes))
-	todo := map[cluster.GroupID][]int{}
 	method := s.writeKeyed
-	for i, w := range writes {
-		if w == nil {
-			continue
-		}
-		g := s.router.Layout().GroupOf(w.Key)
-		todo[g] = append(todo[g], i)
-		if by.IdempotencyKey == "" && len(w.IdempotencyKey) == 0 {
+	todo := s.split(len(writes), func(i int) (string, bool) {
+		if writes[i] != nil && by.IdempotencyKey == "" && len(writes[i].IdempotencyKey) == 0 {
 			method = s.writeOnce
 		}
-	}
-	followed := followedWrites(writes)
+		return writes[i].GetKey(), writes[i] != nil
+	})
+	batch := writeBatch{by, writes, results, method, followedWrites(writes), isBulk(ctx, len(writes))}
 	ctx = context.WithValue(ctx, calledHereKey{}, true)
-	for len(todo) > 0 {
-		reqs := make(map[cluster.GroupID]*wire.Writes, len(todo))
-		for g, items := range todo {
-			reqs[g] = nextWrites(by, writes, followed, items)
-			reqs[g].Bulk = isBulk(ctx, len(writes))
-			if writes[items[0]].IfPrevious {
-				reqs[g].Previous = results[items[0]-1].Version
-			}
-		}
-		for g, result := range method.CallEach(ctx, reqs) {
-			items := todo[g]
-			if result.Err != nil {
-				failAll(results, items, len(reqs[g].Writes), result.Err)
-				delete(todo, g)
-				continue
-			}
-			for n, r := range result.Resp.Results {
-				results[items[n]] = r
-			}
-			if todo[g] = items[len(result.Resp.Results):]; len(todo[g]) == 0 {
-				delete(todo, g)
-			}
-		}
+	if len(todo) > 1 && slices.ContainsFunc(todo, func(p part) bool { return len(p.items) > maxTransactionWrites }) {
+		s.writeApart(ctx, batch, todo)
+	} else {
+		s.writeParts(ctx, &batch, todo)
 	}
 	return results
 }
 
+// writeBatch is one call of Write. Each part fills in its own results.
+type writeBatch struct {
+	by       Author
+	writes   []*recantpb.Write
+	results  []*recantpb.WriteResult
+	method   *route.Method[*wire.Writes, *recantpb.WriteResponse]
+	followed map[int]bool
+	bulk     bool
+}
+
+// writeApart lets each part that needs several rounds go at its own pace, so a stalled group holds up no other's.
+func (s *Records) writeApart(ctx context.Context, batch writeBatch, todo []part) {
+	var long sync.WaitGroup
+	var short []part
+	for _, p := range todo {
+		if len(p.items) > maxTransactionWrites {
+			long.Go(func() { s.writeParts(ctx, &batch, []part{p}) })
+		} else {
+			short = append(short, p)
+		}
+	}
+	s.writeParts(ctx, &batch, short)
+	long.Wait()
+}
+
+// writeParts goes in rounds, each of one transaction for each group and one message for each node.
+func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
+	writes, results := b.writes, b.results
+	for len(todo) > 0 {
+		calls := make([]route.Call[*wire.Writes, *recantpb.WriteResponse], len(todo))
+		for i, p := range todo {
+			// most is set once the group has done fewer than it was sent.
+			req := nextWrites(b.by, writes, b.followed, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
+			if req.Bulk = b.bulk; writes[p.items[0]].IfPrevious {
+				req.Previous = results[p.items[0]-1].Version
+			}
+			calls[i] = route.NewCall[*recantpb.WriteResponse](p.group, req)
+		}
+		b.method.Run(ctx, calls)
+		var heirs []part
+		for i := range todo {
+			p, sent := &todo[i], len(calls[i].Request().Writes)
+			resp, err := calls[i].Result()
+			if err != nil {
+				if errors.Is(err, route.ErrDivided) {
+					heirs = append(heirs, s.splitAgain(*p, func(i int) string { return writes[i].Key })...)
+				} else {
+					failAll(results, p.items, sent, err)
+				}
+				p.items = nil
+				continue
+			}
+			for n, r := range resp.Results {
+				results[p.items[n]] = r
+			}
+			done := len(resp.Results)
+			if p.items = p.items[done:]; done < sent || p.most != 0 {
+				p.most = min(2*done, maxTransactionWrites)
+			}
+		}
+		todo = append(slices.DeleteFunc(todo, part.done), heirs...)
+	}
+}
+
 // nextWrites takes one transaction's worth from the start of items.
 func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, items []int) *wire.Writes {
-	n := min(len(items), maxTransactionWrites)
+	n := len(items)
 	req := &wire.Writes{
 		Subject: by.Subject, After: uint64(by.After),
 		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
@@ -102,28 +147,44 @@ func failAll(results []*recantpb.WriteResult, items []int, sent int, err error) 
 	}
 }
 
-// writeToGroup judges as many of the writes as fit one transaction. A rejection, too, is reported
+type writeRest = route.Rest[*recantpb.WriteResponse]
+
+// startWrite begins to judge as many of the writes as fit one transaction. A rejection, too, is reported
 // only once the transaction commits: until then, what it was judged against is not certain.
-func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wire.Writes) (*recantpb.WriteResponse, error) {
-	s.calls.Add(1)
-	keys := make([]string, len(req.Writes))
+func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.Writes) writeRest {
+	keys, actor := make([]string, len(req.Writes)), ""
 	for i, write := range req.Writes {
-		keys[i] = write.Key
+		keys[i], actor = write.Key, write.Actor
 	}
-	// A person's edit waits for the disk before it takes the lock. A batch's work must wait for its turn.
-	priority := replica.Foreground
-	if req.Bulk {
-		priority, ctx = replica.Bulk, budget.InLane(ctx, budget.Lane{Caller: req.Subject})
-	} else {
-		r.Store().Prefetch(keys)
-		r.Store().PrefetchLinks(keys)
+	batch := r.Store().Batch(keys)
+	// Each path reads ahead, so that the lock is not held while the disk works.
+	if req.Bulk || s.rewrites.greedy(req.Subject) {
+		ctx := budget.InLane(ctx, budget.Lane{Caller: budget.CallerFor(req.Subject, actor)})
+		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
+			return s.propose(ctx, r, req, batch, replica.Bulk, func() {
+				if cold := batch.ColdToWrite(); cold != nil {
+					s.budget.Aside(cold)
+				}
+			}).Run()
+		}}
 	}
+	prefetch := func(missing []string) {
+		s.prefetch(r.Store(), missing, false)
+		r.Store().PrefetchRevisions(keys)
+	}
+	if missing := batch.Missing(0); missing != nil {
+		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
+			return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(missing) }).Run()
+		}}
+	}
+	return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(nil) })
+}
+
+// propose judges the writes and proposes their effects. What is left is the wait for the commit.
+func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Writes, batch store.Batch, priority replica.Priority, prefetch func()) writeRest {
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
-	proposal, err := r.Propose(ctx, priority, func(w *store.Writer) error {
-		if req.Bulk {
-			r.Store().Prefetch(keys)
-		}
+	proposal, err := r.ProposeAfter(ctx, priority, prefetch, func(w *store.Writer) error {
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
 		defer j.release()
@@ -131,7 +192,8 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 			return err
 		}
 		j.previous, j.term = req.Previous, r.LeadTerm()
-		for i := 0; i < len(results) && w.Size() < maxTransactionBytes; i++ {
+		for i := 0; i < len(results) && w.HasTimeAfter(i); i++ {
+			batch.FetchValue(i + 1)
 			judge := j.write
 			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
 				judge = j.writeFollowed
@@ -146,18 +208,31 @@ func (s *Records) writeToGroup(ctx context.Context, r *replica.Replica, req *wir
 			results[i].Version, results[i].Error, j.previous = uint64(version), rejection, uint64(version)
 			resp.Results = append(resp.Results, &results[i])
 		}
+		if !req.Bulk && w.Work() > len(resp.Results)*largeRecordBytes {
+			s.rewrites.note(req.Subject, w.Work())
+		}
 		return nil
 	})
 	// The next editor of a key builds on this proposal, and need not wait for its commit.
-	for _, write := range req.Writes {
+	for i, write := range req.Writes {
 		if write.Turn != 0 {
 			s.turns.end(write.Key, turn(write.Turn).ticket())
+		} else if !req.Bulk && err == nil && results[i].Version != 0 && !write.IfPrevious {
+			results[i].OutOfTurn = s.turns.noteWrite(write.Key)
 		}
 	}
-	if err != nil {
-		return nil, err
+	if fetch := store.Unfetched(err); fetch != nil && ctx.Err() == nil { // a repeat's first result may be older than what is kept here
+		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
+			if err := fetch(); err != nil {
+				return nil, err
+			}
+			return s.propose(ctx, r, req, batch, priority, func() {}).Run()
+		}}
 	}
-	return resp, proposal.Wait(ctx)
+	if err != nil {
+		return route.Failed[*recantpb.WriteResponse](err)
+	}
+	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}
 }
 
 // rejectAfterFailure is not remembered, as the caller may send the write again on its own.

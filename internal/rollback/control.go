@@ -2,29 +2,30 @@ package rollback
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/apijson"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 type states = []recantpb.RollbackState
 
-// transition is what an action does. In one of the already states it does nothing and succeeds,
-// which makes every action safe to repeat.
+// transition is what an action does. In one of the already states it does nothing and succeeds.
 type transition struct {
 	from, already states
 	to            recantpb.RollbackState
 }
 
 var transitions = map[recantpb.RollbackAction]transition{
-	recantpb.RollbackAction_ROLLBACK_ACTION_START:  {from: states{planning, planned}, to: running, already: states{running, complete}},
-	recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE:  {from: states{running}, to: paused, already: states{paused}},
-	recantpb.RollbackAction_ROLLBACK_ACTION_RESUME: {from: states{paused}, to: running, already: states{running, complete}},
-	recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL: {from: states{planning, planned, running, paused}, to: cancelled, already: states{cancelled}},
+	recantpb.RollbackAction_ROLLBACK_ACTION_START:  {from: states{record.Planning, record.Planned}, to: record.Running, already: states{record.Running, record.Complete}},
+	recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE:  {from: states{record.Running}, to: record.Paused, already: states{record.Paused}},
+	recantpb.RollbackAction_ROLLBACK_ACTION_RESUME: {from: states{record.Paused}, to: record.Running, already: states{record.Running, record.Complete}},
+	recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL: {from: states{record.Planning, record.Planned, record.Running, record.Paused}, to: record.Cancelled, already: states{record.Cancelled}},
 }
 
 // ControlRollback starts, pauses, resumes or cancels a rollback. Once a pause or a cancel has
@@ -34,39 +35,55 @@ func (s *Rollbacks) ControlRollback(ctx context.Context, by records.Author, req 
 	if !ok {
 		return nil, recantpb.Invalidf("the action must be start, pause, resume or cancel")
 	}
-	author := authorOf(by)
-	for {
-		rec, err := s.load(ctx, req.GetId())
-		if err != nil {
-			return nil, err
-		}
-		if slices.Contains(t.already, rec.state) {
-			return s.statusAfter(ctx, rec)
-		}
-		if !slices.Contains(t.from, rec.state) {
-			return nil, refusal(rec, req.GetAction(), t.from)
-		}
-		if req.GetAction() == recantpb.RollbackAction_ROLLBACK_ACTION_START {
-			if err := s.checkSecondOperator(ctx, by, rec); err != nil {
-				return nil, err
-			}
-			rec.StartedBy, rec.Via = author.GetActor(), author.GetVia()
-		}
-		rec.Totals = totals{Targets: rec.Totals.Targets} // all that a plan knows for certain of the real pass
-		rec, err = s.moveTo(ctx, *rec, t.to, author)
-		if err == nil {
-			return s.statusAfter(ctx, rec)
-		}
-		if !errors.Is(err, errRaced) {
-			return nil, err
-		}
+	id, action := req.GetId(), req.GetAction()
+	if err := recantpb.CheckText("rollback", id, recantpb.MaxNameBytes); err != nil {
+		return nil, err
 	}
+	var newest *record.Record
+	stored, err := s.system.Amend(ctx, by, record.Prefix+id, by.Request(action.String()), func(stored *recantpb.Record) (_ system.Amendment, err error) {
+		if newest, err = record.Of(id, stored); err != nil || slices.Contains(t.already, newest.State) {
+			return system.Amendment{}, err
+		}
+		if !slices.Contains(t.from, newest.State) {
+			return system.Amendment{}, refusal(newest, action, t.from)
+		}
+		next, err := s.acted(ctx, by, *newest, t.to)
+		if err != nil {
+			return system.Amendment{}, err
+		}
+		return system.Amendment{Doc: next.In(t.to).Document, Reason: next.Reason}, nil
+	})
+	// A repeat reports the rollback as it is now, and not as its first attempt left it.
+	if err == nil && (newest == nil || hlc.Timestamp(stored.GetVersion()) > newest.Version) {
+		newest, err = record.Of(id, stored)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.statusAfter(ctx, newest)
 }
 
-func refusal(rec *record, action recantpb.RollbackAction, from states) error {
+// acted returns rec with what else changes when an operator moves it to a state.
+func (s *Rollbacks) acted(ctx context.Context, by records.Author, rec record.Record, to recantpb.RollbackState) (record.Record, error) {
+	rec.Totals = record.Totals{Targets: rec.Totals.Targets} // all that a plan knows for certain of the real pass
+	switch {
+	case !rec.Pass().GetDry():
+	case to == record.Cancelled:
+		rec.Abandoned, rec.StartedBy, rec.Via = true, "", ""
+	default:
+		if err := s.checkSecondOperator(ctx, by, &rec); err != nil {
+			return rec, err
+		}
+		author := system.AuthorOf(by)
+		rec.StartedBy, rec.Via = author.GetActor(), author.GetVia()
+	}
+	return rec, nil
+}
+
+func refusal(rec *record.Record, action recantpb.RollbackAction, from states) error {
 	names := make([]string, len(from))
 	for i, state := range from {
 		names[i] = apijson.Name(state)
 	}
-	return recantpb.Invalidf("rollback %s is %s, and %s is for one that is %s", rec.ID, rec.State, apijson.Name(action), strings.Join(names, " or "))
+	return recantpb.Invalidf("rollback %s is %s, and %s is for one that is %s", rec.ID, rec.StateName, apijson.Name(action), strings.Join(names, " or "))
 }

@@ -101,7 +101,10 @@ func TestResumesAfterCrashes(t *testing.T) {
 		name    string
 		victims []int // counted from the driver's node
 	}{{"driver", []int{0}}, {"worker", []int{1}}, {"majority", []int{1, 2}}, {"all", []int{0, 1, 2}}} {
-		d := h.badDay(crash.name, crashRecords)
+		if testing.Short() && crash.victims[0] != 0 {
+			continue
+		}
+		d := h.badDay(crash.name, scaled(crashRecords))
 		stopRacing := h.race(d)
 		id, _ := h.halfDone(d)
 		driver := h.driverOf(id)
@@ -127,7 +130,7 @@ func TestResumesAfterCrashes(t *testing.T) {
 func TestPauseAndCancelStopEveryGroup(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	d := h.badDay("job", crashRecords)
+	d := h.badDay("job", scaled(crashRecords))
 	id, stopped := h.halfDone(d)
 	reverted := stopped.GetCounts().GetReverted()
 	var keys, nextShard uint64
@@ -140,7 +143,7 @@ func TestPauseAndCancelStopEveryGroup(t *testing.T) {
 		t.Errorf("the groups do not cover the shards in order and add up to the counts: %v", stopped)
 	}
 	h.Kill(h.driverOf(id))
-	h.eventually("the trace has counted the targets", func() bool { return h.status(id).GetCounts().GetTargets() == crashRecords })
+	h.eventually("the trace has counted the targets", func() bool { return h.status(id).GetCounts().GetTargets() == uint64(d.n) })
 	if status := h.status(id); status.GetState() != paused || status.GetCounts().GetReverted() != reverted {
 		t.Errorf("paused with %d reverted, and now %v", reverted, status)
 	}

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -39,8 +42,20 @@ type harness struct {
 	turn  int
 }
 
-func newHarness(t testing.TB) *harness {
-	h := &harness{Cluster: nodetest.Start(t, 3), t: t}
+// scaled returns a size, or under -short a quarter of it. There are then a quarter of the groups too, so each has as much to do.
+func scaled(n int) int {
+	if testing.Short() {
+		return n / 4
+	}
+	return n
+}
+
+func newHarness(t testing.TB, tune ...func(*node.Options)) *harness {
+	create := func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		o.Groups = scaled(o.Groups)
+		return node.Init(fs, o)
+	}
+	h := &harness{Cluster: nodetest.StartWith(t, 3, create, tune...), t: t}
 	h.ctx = metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+h.Token)
 	for _, n := range h.Layout.Nodes {
 		conn, err := grpc.NewClient(n.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),

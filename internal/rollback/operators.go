@@ -2,12 +2,13 @@ package rollback
 
 import (
 	"context"
-	"errors"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -21,35 +22,39 @@ type secondOperator struct {
 
 // GetSecondOperator returns the setting, which is off until someone sets it.
 func (s *Rollbacks) GetSecondOperator(ctx context.Context, _ records.Author, _ *recantpb.GetSecondOperatorRequest) (*recantpb.SecondOperator, error) {
-	stored, err := s.read(ctx, secondOperatorKey)
-	var doc secondOperator
-	if err == nil && stored.GetVersion() != 0 {
-		err = json.Unmarshal(stored.GetValue(), &doc)
-	}
+	stored, err := s.system.Read(ctx, secondOperatorKey, 0)
 	if err != nil {
-		return nil, beforeWriting(err)
+		return nil, system.BeforeWriting(err)
 	}
-	return &recantpb.SecondOperator{Required: doc.Required, Reason: doc.Reason, By: stored.GetActor(), Version: stored.GetVersion()}, nil
+	return parseSecondOperator(stored)
+}
+
+func parseSecondOperator(stored *recantpb.Record) (_ *recantpb.SecondOperator, err error) {
+	var doc secondOperator
+	if stored.GetVersion() != 0 {
+		err = json.Unmarshal(stored.GetValue(), &doc, json.RejectUnknownMembers(true))
+	}
+	return &recantpb.SecondOperator{Required: doc.Required, Reason: doc.Reason, By: stored.GetActor(), Version: stored.GetVersion()}, err
 }
 
 // SetSecondOperator records the setting, unless that is what the record already says.
 func (s *Rollbacks) SetSecondOperator(ctx context.Context, by records.Author, req *recantpb.SetSecondOperatorRequest) (*recantpb.SecondOperator, error) {
-	doc, author := secondOperator{req.GetRequired(), req.GetReason()}, authorOf(by)
-	for {
-		old, err := s.GetSecondOperator(ctx, by, nil)
-		if err != nil || doc == (secondOperator{old.GetRequired(), old.GetReason()}) {
-			return old, err
+	doc := secondOperator{req.GetRequired(), req.GetReason()}
+	stored, err := s.system.Amend(ctx, by, secondOperatorKey, by.Request(strconv.FormatBool(doc.Required)), func(stored *recantpb.Record) (system.Amendment, error) {
+		if old, err := parseSecondOperator(stored); err != nil || doc == (secondOperator{old.GetRequired(), old.GetReason()}) {
+			return system.Amendment{}, err
 		}
-		version, err := s.write(ctx, secondOperatorKey, hlc.Timestamp(old.GetVersion()), doc, author, doc.Reason)
-		if !errors.Is(err, errRaced) {
-			return &recantpb.SecondOperator{Required: doc.Required, Reason: doc.Reason, By: author.GetActor(), Version: uint64(version)}, err
-		}
+		return system.Amendment{Doc: doc, Reason: doc.Reason}, nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return parseSecondOperator(stored)
 }
 
 // checkSecondOperator is for someone who would start a plan or, given nil, a rollback with no plan.
 // A delegate counts as involved too, or it could supply both names.
-func (s *Rollbacks) checkSecondOperator(ctx context.Context, by records.Author, plan *record) error {
+func (s *Rollbacks) checkSecondOperator(ctx context.Context, by records.Author, plan *record.Record) error {
 	setting, err := s.GetSecondOperator(ctx, by, nil)
 	if err != nil || !setting.GetRequired() {
 		return err

@@ -173,7 +173,7 @@ func TestResolutionResumesAfterCrashes(t *testing.T) {
 	t.Parallel()
 	h, interrupted := newHarness(t), 0
 	for name, victims := range [][]int{{0}, {1}, {1, 2}, {0, 1, 2}} { // counted from the rollback's node
-		d := h.tangle(fmt.Sprint("job", name), resolvedRecords)
+		d := h.tangle(fmt.Sprint("job", name), scaled(resolvedRecords))
 		stopRacing := h.load(func(rng *rand.Rand) string { return d.key(rng.IntN(d.n)) }, 5, 5*time.Millisecond)
 		driver, job := h.driverOf(d.id), h.startMerge(d)
 		h.awaitProgress(job)
@@ -205,7 +205,7 @@ func TestResolutionResumesAfterCrashes(t *testing.T) {
 func TestCancelStopsAResolutionInEveryGroup(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	d := h.tangle("job", resolvedRecords)
+	d := h.tangle("job", scaled(resolvedRecords))
 	// A suspension holds the job wherever it has got to, so that the cancel cannot come too late.
 	job, suspension := h.startMerge(d), &recantpb.SetSuspensionRequest{Actor: "admin", Suspended: true}
 	call(h, api.SetSuspension, suspension)
@@ -216,7 +216,7 @@ func TestCancelStopsAResolutionInEveryGroup(t *testing.T) {
 
 	rest := h.awaitEnd(h.startMerge(d)).GetCounts()
 	written := uint64(len(h.audit(&recantpb.AuditRequest{Run: job.GetId()})))
-	if job.GetState() != cancelled || written != job.GetCounts().GetResolved() || rest.GetMatched() != resolvedRecords-written || rest.GetSkipped() != 0 {
+	if job.GetState() != cancelled || written != job.GetCounts().GetResolved() || rest.GetMatched() != uint64(d.n)-written || rest.GetSkipped() != 0 {
 		t.Errorf("cancelled as %v; history has %d of its resolves, and a second job counts %v", job, written, rest)
 	}
 }

@@ -1,153 +1,76 @@
-// Package rollback undoes a chosen set of changes while traffic goes on, lists what was built on
-// them, resolves those conflicts, and suspends actors.
+// Package rollback undoes a chosen set of changes while traffic goes on.
 //
-// A rollback is a system record. The leader of that record's group, its home, drives it and keeps
-// nothing that it cannot read back. Each group decides its own keys in small chunks. The trace runs
-// at the home and never holds up a write. A courier copies its conflicts to a docket in each key's
-// own group, where they are filtered, counted and resolved in bulk.
+// This package takes an operator's requests: it creates a rollback, changes its state, and reports
+// its status and outcomes. A request only writes the rollback's system record. The leader of that
+// record's group, the driver, does the rest: each group decides its own keys in small chunks, while
+// the trace finds what was built on the targets and lists it as conflicts.
 //
-// The packages below this one hold the rules, and know nothing of other nodes: target (what is aimed
-// at, and a key's outcome), decide (a group's reverts), trace (taint), review (a conflict's actors,
-// fields and merge), marks (the warning on reads) and table (the stored rows). This one has the calls:
+// Of the packages below, each imports only those after it. Package node puts them together.
 //
-//	Requests     create, control, status, operators, suspend
-//	Records      record, system
-//	Driving      home, drive
-//	Tracing      tracer, events
-//	Lists        list, conflicts, outcomes, path
-//	Dockets      courier, docket
-//	Reviewing    survey, preview, examine
-//	Resolving    resolve (one key), resolution (a job), settle (a group's part of it)
+//	drive             takes a rollback from its record to its end
+//	plan              previews, and the findings behind warnings
+//	undone            which rollbacks have undone another's reverts
+//	conflict/resolve  settles conflicts, singly and in bulk
+//	conflict/list     pages, counts, details and paths of conflicts
+//	tracer            runs the trace on the cluster, and serves its results
+//	conflict/index    each group's part of the list, for its own keys
+//	conflict/review   a conflict's actors, fields and merge
+//	conflict/marks    the warning on reads
+//	decide            a group's reverts and outcomes
+//	lookup            small questions about history
+//	record            the system record
+//	trace             the rules of taint, and the steps of a trace
+//	target            what is aimed at, and a key's outcome
+//	table             the stored rows
+//	names             bounded counts
 package rollback
 
 import (
-	"cmp"
 	"log/slog"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replica"
-	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/route"
-	"github.com/harbor-mutual/recant/recantpb"
+	"github.com/harbor-mutual/recant/internal/conflict/list"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	"github.com/harbor-mutual/recant/internal/rollback/plan"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/rollback/tracer"
+	"github.com/harbor-mutual/recant/internal/rollback/undone"
+	"github.com/harbor-mutual/recant/internal/suspension"
+	"github.com/harbor-mutual/recant/internal/system"
 )
 
-// Rollbacks is one node's part in every rollback. Its callers have already been authorized.
+// Deps are what Rollbacks is built on.
+type Deps struct {
+	Router      *route.Router
+	Log         *slog.Logger
+	System      *system.Records
+	Rollbacks   *record.Store
+	Suspensions *suspension.Suspensions
+	Lookup      *lookup.Lookup
+	Decider     *decide.Decider
+	Trace       *tracer.Tracer
+	Lists       *list.Lists
+	Planner     *plan.Planner
+	Undone      *undone.Registry
+}
+
+// Rollbacks answers requests about rollbacks. It has no state, and its callers have already been authorized.
 type Rollbacks struct {
-	rt      *route.Router
-	records *records.Records
-	budget  *budget.Budget
-	log     *slog.Logger
-
-	// Calls to a rollback's or a suspension's home.
-	put       *route.Method[*pb.PutRequest, *pb.Stamp]
-	progress  *route.Method[*pb.TraceRequest, *pb.TraceResponse]
-	conflicts *route.Method[*pb.ConflictsRequest, *pb.ConflictsResponse]
-	conflict  *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
-	outcomes  *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
-	// Calls to any group's leader.
-	decide  *route.Method[*pb.DecideRequest, *pb.Tally]
-	tally   *route.Method[*pb.TallyRequest, *pb.Tally]
-	suspend *route.Method[*recantpb.Suspension, *pb.Stamp]
-	// Leaders serve pull, since they are spread evenly. But the node that sweeps has the most to do,
-	// so for its own groups it asks a follower.
-	pull, pullElsewhere *route.Method[*pb.PullRequest, *pb.PullResponse]
-	// Calls that read history on any replica.
-	firstTarget *route.Method[*pb.Targets, *pb.Stamp]
-	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
-	missing     *route.Method[*pb.Refs, *pb.Refs]
-	expand      *route.Method[*pb.ExpandRequest, *pb.ExpandResponse]
-	resolving
-
-	homes sync.Map // cluster.GroupID to *home, for the groups that this node leads
-	// warnings has a *rate.Sometimes for each piece of work that has ever been delayed here.
-	warnings sync.Map
-	// followTurn is held by the one complete rollback on this node that is being followed.
-	followTurn chan struct{}
-	// tracedKeys is how many keys all the node's traces hold in memory.
-	tracedKeys atomic.Int64
-	// decidedAt is when this node last took up deciding some rollback's keys, in Unix nanoseconds.
-	decidedAt atomic.Int64
+	rt          *route.Router
+	log         *slog.Logger
+	system      *system.Records
+	rollbacks   *record.Store
+	suspensions *suspension.Suspensions
+	lookup      *lookup.Lookup
+	decider     *decide.Decider
+	trace       *tracer.Tracer
+	lists       *list.Lists
+	planner     *plan.Planner
+	undone      *undone.Registry
 }
 
-// New registers the node's handlers, and drives the rollbacks of the groups that it comes to lead.
-func New(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.Budget, log *slog.Logger) *Rollbacks {
-	s := &Rollbacks{rt: rt, records: recs, budget: b, log: log, followTurn: make(chan struct{}, 1)}
-	s.put = route.Register(rt, "rollback.put", route.Leader|route.Writes, s.handlePut)
-	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
-	s.conflicts = route.Register(rt, "rollback.conflicts", route.Leader, s.handleConflicts)
-	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict)
-	s.decide = route.Register(rt, "rollback.decide", route.Leader, s.handleDecide)
-	s.tally = route.Register(rt, "rollback.tally", route.Leader, s.handleTally)
-	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
-	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
-	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
-	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
-	s.pull = route.Register(rt, "rollback.pull", route.Leader, s.handlePull)
-	s.pullElsewhere = route.Register(rt, "rollback.pullElsewhere", route.OtherReplica, s.handlePull)
-	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
-	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand)
-	s.registerResolving()
-	recs.MarkWith(s.markConflicts)
-	host.OnLead(s.lead)
-	return s
-}
-
-// resolving is the calls behind reviews and resolves.
-type resolving struct {
-	// Calls to a rollback's home.
-	filed *route.Method[*pb.TraceRequest, *pb.TraceResponse]
-	taint *route.Method[*pb.TaintRequest, *pb.TaintResponse]
-	// Calls to any group's leader.
-	file    *route.Method[*pb.FileRequest, *pb.Stamp]
-	survey  *route.Method[*pb.SurveyRequest, *pb.SurveyResponse]
-	sample  *route.Method[*pb.SampleRequest, *pb.SampleResponse]
-	resolve *route.Method[*pb.ResolveOneRequest, *pb.Stamp]
-	settle  *route.Method[*pb.SettleRequest, *pb.Settled]
-	settled *route.Method[*pb.SettledRequest, *pb.Settled]
-	skips   *route.Method[*pb.SkipsRequest, *pb.SkipsResponse]
-	// Calls that read history on any replica.
-	examine *route.Method[*pb.ExamineRequest, *recantpb.ConflictDetail]
-	retrace *route.Method[*pb.RetraceRequest, *pb.RetraceResponse]
-}
-
-func (s *Rollbacks) registerResolving() {
-	s.filed = route.Register(s.rt, "rollback.filed", route.Leader, s.handleFiled)
-	s.taint = route.Register(s.rt, "rollback.taint", route.Leader, s.handleTaint)
-	s.file = route.Register(s.rt, "rollback.file", route.Leader, s.handleFile)
-	s.survey = route.Register(s.rt, "rollback.survey", route.Leader, s.handleSurvey)
-	s.sample = route.Register(s.rt, "rollback.sample", route.Leader, s.handleSample)
-	s.resolve = route.Register(s.rt, "rollback.resolve", route.Leader|route.Writes, s.handleResolve)
-	s.settle = route.Register(s.rt, "rollback.settle", route.Leader, s.handleSettle)
-	s.settled = route.Register(s.rt, "rollback.settled", route.Leader, handleSettled)
-	s.skips = route.Register(s.rt, "rollback.skips", route.Leader, s.handleSkips)
-	s.examine = route.Register(s.rt, "rollback.examine", route.AnyReplica, s.handleExamine)
-	s.retrace = route.Register(s.rt, "rollback.retrace", route.AnyReplica, s.handleRetrace)
-}
-
-// callWork is how long a handler works or waits before it replies with how far it got. Its caller
-// then calls again, so no call is long enough to be mistaken for a dead node.
-const callWork = 500 * time.Millisecond
-
-// toEach addresses one request to several groups.
-func toEach[Req any](groups []cluster.GroupID, req Req) map[cluster.GroupID]Req {
-	reqs := make(map[cluster.GroupID]Req, len(groups))
-	for _, g := range groups {
-		reqs[g] = req
-	}
-	return reqs
-}
-
-func pageRows(limit uint32) uint32 {
-	return min(cmp.Or(limit, recantpb.DefaultPageRows), recantpb.MaxPageRows)
-}
-
-// unfinished is for a failure after something was recorded, which "unavailable" would deny.
-func unfinished(err error, done string) error {
-	cause := recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN)
-	return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "%s, but %s; it is safe to ask again", done, cause.GetMessage())
+// New returns a node's Rollbacks.
+func New(d Deps) *Rollbacks {
+	return &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone}
 }

@@ -17,7 +17,7 @@ func TestHotKeyDoesNotStarveItsChunk(t *testing.T) {
 	h := newHarness(t)
 	d := h.badDay("job", 1000)
 	hot := d.key(0)
-	edits := h.write(20_000, func(int) *recantpb.Write { return patch("clerk", hot) })
+	edits := h.write(scaled(20_000), func(int) *recantpb.Write { return patch("clerk", hot) })
 	ctx, stop := context.WithCancel(h.ctx)
 	var writers sync.WaitGroup
 	for _, node := range h.nodes {
@@ -46,7 +46,7 @@ func TestHotKeyDoesNotStarveItsChunk(t *testing.T) {
 func TestKeyWithTargetsFarApart(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	const keys = 6000
+	keys := scaled(6000)
 	for range 2 {
 		h.write(keys, func(i int) *recantpb.Write {
 			return &recantpb.Write{
@@ -55,7 +55,7 @@ func TestKeyWithTargetsFarApart(t *testing.T) {
 		})
 	}
 	id := h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}})
-	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * keys, Keys: keys, Reverted: keys}
+	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys)}
 	if reverts := h.audit(&recantpb.AuditRequest{Rollback: id}); got.String() != want.String() || len(reverts) != keys {
 		t.Errorf("got %v and %d reverts, want %v", got, len(reverts), want)
 	}
@@ -184,10 +184,11 @@ func BenchmarkUndo(b *testing.B) {
 // A key's second target comes long after its first, and must not have the key decided again, even
 // by a worker that has had to read back which keys were met.
 func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
-	const n = 12_000
+	t.Parallel()
 	h := newHarness(t)
-	d := h.badDay("job", n)
-	h.write(n, func(i int) *recantpb.Write { return patch(d.job, d.key(n-1-i)) })
+	d := h.badDay("job", scaled(12_000))
+	n := uint64(d.n)
+	h.write(d.n, func(i int) *recantpb.Write { return patch(d.job, d.key(d.n-1-i)) })
 	plan := d.request()
 	plan.DryRun = true
 	id := h.create(plan)
@@ -195,7 +196,7 @@ func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
 	check := func(status *recantpb.Rollback) {
 		t.Helper()
 		outcomes := h.outcomes(id)
-		if status.GetCounts().String() != want.String() || len(outcomes) != n {
+		if status.GetCounts().String() != want.String() || len(outcomes) != d.n {
 			t.Fatalf("%v with %d outcomes and the counts %v, want %v", status.GetState(), len(outcomes), status.GetCounts(), want)
 		}
 		for i, got := range outcomes {
@@ -219,7 +220,7 @@ func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
 func TestNoKeyCountsAsDerivedOnItsWayToBeingEdited(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	d := h.badDay("job", 10_000)
+	d := h.badDay("job", scaled(10_000))
 	id := h.create(d.request())
 	for status := h.status(id); status.GetState() != complete; status = h.status(id) {
 		if got := status.GetCounts(); got.GetDerived() > uint64(d.n/10) {

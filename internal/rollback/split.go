@@ -5,10 +5,14 @@ import (
 	"math/bits"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
 // Splitter shares a group's rows of store.Rollbacks among its heirs, the groups that its keys are
@@ -32,10 +36,15 @@ func (s *Splitter) Split(row store.Row) error {
 	id, _, _ := strings.Cut(row.Key, "/")
 	under := func(prefix string) bool { return strings.HasPrefix(row.Key, prefix) }
 	switch {
-	case under(table.SuspensionRow("")), under(table.DocketIndex), row.Key == table.FenceRow(id):
+	case under(term.RosterRows), under(system.DatedRows): // each heir makes its own
+		return nil
+	case under(table.SuspensionRow("")), under(table.IndexList), row.Key == table.FenceRow(id), under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):
 		for heir := range s.heirs {
 			s.give(heir, row)
 		}
+		return nil
+	case under(table.UndoerRows(id)):
+		s.give(s.heirOf(record.Prefix+id), row)
 		return nil
 	case row.Key == table.SettledRow(id):
 		return s.splitSettled(row)
@@ -44,12 +53,12 @@ func (s *Splitter) Split(row store.Row) error {
 	}
 	switch p := (&pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true}))}); {
 	case under(table.TraceRows(p)), row.Key == table.FiledRow(p):
-		s.give(s.heirOf(recordPrefix+id), row)
+		s.give(s.heirOf(record.Prefix+id), row)
 		return nil
-	case under(table.DocketRows(p)):
-		docket := table.DocketRows(p)
-		return trace.EachKey(store.Row{Key: row.Key[len(docket):], Value: row.Value}, func(key string, spans store.Row) {
-			s.give(s.heirOf(key), store.Row{Key: docket + spans.Key, Value: spans.Value})
+	case under(table.IndexRows(p)):
+		prefix := table.IndexRows(p)
+		return trace.Divide(store.Row{Key: row.Key[len(prefix):], Value: row.Value}, s.heirs, s.heirOf, func(heir int, part store.Row) {
+			s.give(heir, store.Row{Key: prefix + part.Key, Value: part.Value})
 		})
 	case under(table.DecisionRows(p)):
 		return s.splitDecisions(row)
@@ -75,7 +84,7 @@ func partOf[T any](parts map[int]*T, heir int) *T {
 
 func (s *Splitter) splitDecisions(row store.Row) error {
 	whole, parts := &pb.Decisions{}, map[int]*pb.Decisions{}
-	if err := whole.UnmarshalVT(row.Value); err != nil {
+	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
 	listsOf := func(d *pb.Decisions) [4]*[]string {
@@ -83,8 +92,8 @@ func (s *Splitter) splitDecisions(row store.Row) error {
 	}
 	for i, keys := range listsOf(whole) {
 		for _, key := range *keys {
-			list := listsOf(partOf(parts, s.heirOf(key)))[i]
-			*list = append(*list, key)
+			into := listsOf(partOf(parts, s.heirOf(key)))[i]
+			*into = append(*into, key)
 		}
 	}
 	for heir, part := range parts {
@@ -101,7 +110,7 @@ func (s *Splitter) splitDecisions(row store.Row) error {
 // targets are shared in proportion to the keys. Their sum stays exact.
 func (s *Splitter) splitTally(row store.Row) error {
 	whole := &pb.Tally{}
-	if err := whole.UnmarshalVT(row.Value); err != nil {
+	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
 	defer clear(s.decided)
@@ -109,6 +118,7 @@ func (s *Splitter) splitTally(row store.Row) error {
 	for heir := range s.heirs {
 		part := partOf(s.decided, heir)
 		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
+		part.Listed = whole.GetListed()
 		if keys := keysIn(part); keys > keysLeft {
 			return fmt.Errorf("the rollback row %q counts fewer keys than were decided", row.Key)
 		} else if keys > 0 {
@@ -129,7 +139,7 @@ func keysIn(t *pb.Tally) uint64 { return t.GetReverted() + t.GetConflict() + t.G
 // splitSettled leaves the counts with the first heir, as only their sums over all groups are ever read.
 func (s *Splitter) splitSettled(row store.Row) error {
 	whole := &pb.Settled{}
-	if err := whole.UnmarshalVT(row.Value); err != nil {
+	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
 	s.give(0, row)
@@ -141,7 +151,7 @@ func (s *Splitter) splitSettled(row store.Row) error {
 
 func (s *Splitter) splitSkips(job string, row store.Row) error {
 	whole, parts := &pb.Skips{}, map[int]*pb.Skips{}
-	if err := whole.UnmarshalVT(row.Value); err != nil {
+	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
 	for _, skip := range whole.GetKeys() {

@@ -2,15 +2,18 @@ package rollback
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/tracer"
+	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -21,14 +24,14 @@ const statusPatience = 5 * time.Second
 // GetRollback returns a rollback's status. If the rollback is at rest, it first brings the trace up
 // to date, so that the counts agree with the conflict list.
 func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *recantpb.GetRollbackRequest) (*recantpb.Rollback, error) {
-	rec, err := s.load(ctx, req.GetId())
+	rec, err := s.rollbacks.Load(ctx, req.GetId())
 	if err != nil {
 		return nil, err
 	}
-	if rec.state != planning && rec.state != running {
+	if rec.State != record.Planning && rec.State != record.Running && !rec.Abandoned {
 		brief, cancel := context.WithTimeout(ctx, statusPatience)
 		defer cancel()
-		if _, err := s.traceToNow(brief, rec, by.After); err != nil {
+		if err := s.trace.Glance(brief, rec, by.After); err != nil {
 			s.log.Debug("reporting a rollback with its trace behind", "rollback", rec.ID, "error", err)
 		}
 	}
@@ -37,7 +40,7 @@ func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *rec
 
 // ListRollbacks returns a page of statuses, newest first, with each trace as it stands.
 func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
-	page, next, err := newestFirst(ctx, s.records, by, recordPrefix, req, parseRecord)
+	page, next, err := system.NewestFirst(ctx, s.system, by, record.Prefix, req, record.Parse)
 	if err != nil {
 		return nil, err
 	}
@@ -58,52 +61,51 @@ func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *r
 }
 
 // statusAfter is status for a request that has taken effect.
-func (s *Rollbacks) statusAfter(ctx context.Context, rec *record) (*recantpb.Rollback, error) {
+func (s *Rollbacks) statusAfter(ctx context.Context, rec *record.Record) (*recantpb.Rollback, error) {
 	status, err := s.status(ctx, rec)
 	if err != nil {
-		return nil, unfinished(err, "rollback "+rec.ID+" is recorded as "+rec.State)
+		return nil, system.Unfinished(err, "rollback "+rec.ID+" is recorded as "+rec.StateName)
 	}
 	return status, nil
 }
 
-func (s *Rollbacks) status(ctx context.Context, rec *record) (*recantpb.Rollback, error) {
-	sum, groups, err := s.sumTallies(ctx, rec)
+func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.Rollback, error) {
+	sum, err := s.decider.SumTallies(ctx, rec)
 	if err != nil {
 		return nil, err
 	}
-	traced, err := s.progress.Call(ctx, s.homeGroup(rec.pass()), &pb.TraceRequest{Pass: rec.pass()})
+	if rec.Abandoned {
+		return s.describe(rec, record.Totals{}, s.rt.Layout().Shards, nil), nil
+	}
+	traced, err := s.trace.Progress(ctx, rec.Pass())
 	if err != nil {
 		return nil, err
 	}
 	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
-	status := s.describe(rec, sum, s.shardsDone(groups), traced)
-	status.Groups = groups
+	status := s.describe(rec, sum.Totals, s.shardsDone(sum.Groups), traced)
+	status.Groups, status.Deciding = sum.Groups, decidingOf(rec, sum, traced, s.rt.Clock().Now())
+	if rec.Started() && sum.Reverted > 0 {
+		undone, err := s.undone.By(ctx, rec.ID)
+		if err != nil {
+			return nil, err
+		}
+		status.UndoneBy = undone.Sorted()
+	}
+	status.Warnings = warningsOf(status)
 	return status, nil
 }
 
-// sumTallies adds up the groups' progress. For a paused or cancelled rollback it also makes sure
-// that every group has stopped, so nobody is told so while a revert can still happen.
-func (s *Rollbacks) sumTallies(ctx context.Context, rec *record) (sum totals, groups []*recantpb.GroupProgress, err error) {
-	layout := s.rt.Layout()
-	if rec.state == planned || rec.state == complete {
-		return rec.Totals, nil, nil
+// decidingOf returns what the groups have left to do, or nil if that is nothing or is not known.
+func decidingOf(rec *record.Record, sum decide.Progress, traced *pb.TraceResponse, now hlc.Timestamp) *recantpb.DecidingProgress {
+	total := rec.Totals.Targets // a plan's
+	if hlc.Timestamp(traced.GetThrough()) >= rec.Cut {
+		total = traced.GetCounts().GetTargets()
 	}
-	req := &pb.TallyRequest{Pass: rec.pass()}
-	if rec.state == paused || rec.state == cancelled {
-		req.Fence = uint64(rec.version)
+	if rec.State != record.Planning && rec.State != record.Running || total <= sum.Targets {
+		return nil
 	}
-	tallies, err := s.tally.CallAll(ctx, toEach(s.targetGroups(rec.targets()), req))
-	for _, g := range slices.Sorted(maps.Keys(tallies)) {
-		tally := tallies[g]
-		sum.add(tally)
-		s.rt.Clock().Observe(hlc.Timestamp(tally.GetDecidedAt()))
-		first, last := layout.ShardRange(g)
-		groups = append(groups, &recantpb.GroupProgress{
-			FirstShard: first, LastShard: last, Done: tally.GetDone(), Targets: tally.GetTargets(),
-			Keys: tally.GetReverted() + tally.GetConflict() + tally.GetAlreadyUndone(),
-		})
-	}
-	return sum, groups, err
+	left := total - sum.Targets
+	return &recantpb.DecidingProgress{TargetsLeft: left, SecondsLeft: tracer.SecondsLeft(int64(sum.Lately), int64(left), now.Time().Sub(rec.Version.Time()))}
 }
 
 // shardsDone counts the shards that no group is still working on.
@@ -117,16 +119,19 @@ func (s *Rollbacks) shardsDone(groups []*recantpb.GroupProgress) uint32 {
 	return done
 }
 
-func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {
+func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone uint32, traced *pb.TraceResponse) *recantpb.Rollback {
 	met := traced.GetCounts()
 	derived := met.GetDerived()
-	if rec.state == planning || rec.state == running {
+	if rec.State == record.Planning || rec.State == record.Running {
 		// The groups are ahead of the trace, so a key that it takes for undecided may be in Conflict already.
 		derived -= traced.GetUndecided()
 	}
 	return &recantpb.Rollback{
-		Id: rec.ID, State: rec.state, Select: rec.selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.cut), Reason: rec.Reason,
-		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(),
+		Id: rec.ID, State: rec.State, Select: rec.Selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.Cut), Reason: rec.Reason,
+		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(), Tracing: traced.GetTracing(),
+		UnconditionalActors: names.Counts(traced.GetUnconditional()).Sorted(), SuspendActor: rec.SuspendActor,
+		MatchedNothing: (rec.State == record.Planned || rec.State == record.Complete) && rec.Totals.Targets == 0,
+		BeforeFrom:     rec.Findings.EarlierCounts(), ResolvesLeft: rec.Findings.ResolvesLeft, BringsBack: rec.Findings.BringsBack.Sorted(),
 		Counts: &recantpb.RollbackCounts{
 			// The groups, the trace and an earlier plan each count the targets as they come to them.
 			Targets:  max(sum.Targets, met.GetTargets(), rec.Totals.Targets),
@@ -136,4 +141,21 @@ func (s *Rollbacks) describe(rec *record, sum totals, shardsDone uint32, traced 
 			Derived: derived, Open: met.GetOpen(), Resolved: met.GetResolved(),
 		},
 	}
+}
+
+// PreviewRollback describes what a rollback is aimed at and who else is involved. It is meant for
+// a plan, and works in any state on the keys decided so far.
+func (s *Rollbacks) PreviewRollback(ctx context.Context, by records.Author, req *recantpb.PreviewRollbackRequest) (*recantpb.Preview, error) {
+	l, err := s.lists.OpenTraced(ctx, by.After, req.GetId(), nil, "", 0)
+	if err != nil {
+		return nil, err
+	}
+	p := &recantpb.Preview{AsOf: uint64(l.At.AsOf)}
+	if p.Rollback, err = s.status(ctx, l.Record); err != nil || l.IsEmpty() {
+		return p, err
+	}
+	if err := s.planner.Preview(ctx, by, l, p); err != nil {
+		return nil, err
+	}
+	return p, nil
 }

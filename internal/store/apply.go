@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // applier is the state that only Apply uses.
@@ -42,6 +43,10 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 		return err
 	}
 	steps, stamp, err := parseEntry(g.steps[:0], entry, g.applied.Stamp)
+	var lent *lenders
+	if err == nil {
+		lent, err = lendersIn(steps)
+	}
 	if err != nil {
 		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
 	}
@@ -52,11 +57,11 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 			continue
 		}
 		g.hashes = append(g.hashes, g.headSeeds.hash(viewString(steps[i].key)))
-		if err := g.appendChange(&steps[i]); err != nil {
+		if err := g.appendChange(&steps[i], lent); err != nil {
 			return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
 		}
 	}
-	g.publish(steps, Position{index, term, stamp})
+	g.publish(steps, Position{index, term, stamp}, formatOf(entry))
 	clear(steps)
 	clear(g.terms)
 	g.steps, g.chainRows, g.terms = steps, g.chainRows[:0], g.terms[:0]
@@ -85,14 +90,17 @@ func (g *Group) checkNext(index uint64) error {
 }
 
 // appendChange adds a change to the columns and the hash chain, and derives its index rows.
-func (g *Group) appendChange(s *step) error {
+func (g *Group) appendChange(s *step, lent *lenders) error {
+	whole, err := lent.whole(s)
+	if err != nil {
+		return err
+	}
 	// The meta column comes last, so whoever finds a record can find those that it implies.
 	var block hlc.Timestamp
 	for i := columnCount - 1; i >= 0; i-- {
 		if i == copyColumn && len(s.records[i]) == 0 {
 			continue
 		}
-		var err error
 		if block, err = g.columns[i].Append(s.version, s.records[i]); err != nil {
 			return err
 		}
@@ -100,7 +108,7 @@ func (g *Group) appendChange(s *step) error {
 	if block == s.version {
 		g.chainRows = append(g.chainRows, chainRow{block, g.chain.sum})
 	}
-	g.chain.extend(s.version, &s.records)
+	g.chain.extend(s.version, &whole)
 
 	if block != g.block {
 		g.block, g.lastNames = block, [fieldCount]string{}
@@ -114,7 +122,7 @@ func (g *Group) appendChange(s *step) error {
 }
 
 // publish shows an entry to readers, all at once.
-func (g *Group) publish(steps []step, at Position) {
+func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 	hashes := g.hashes
 	g.store.heads.preload(hashes)
 	g.mu.Lock()
@@ -151,7 +159,7 @@ func (g *Group) publish(steps []step, at Position) {
 	if at.Term != g.applied.Term {
 		g.trusted = 0
 	}
-	g.applied = at
+	g.applied, g.format = at, max(g.format, format)
 }
 
 // setHead puts only a new key in order, for Keys. Look-ups go to the cache, so later heads need

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )

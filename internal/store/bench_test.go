@@ -7,12 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/delta"
-	"github.com/harbor-mutual/recant/internal/drill/policy"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/internal/tools/drill/policy"
 )
 
 const (
@@ -40,7 +40,11 @@ type mix struct {
 
 // newMix loads the keys, and then makes some changes for each.
 func newMix(b *testing.B, opts Options, changesPerKey int) *mix {
-	s := must(Open(vfs.Default, b.TempDir(), testGroups, opts))(b)
+	return newMixOn(b, vfs.Default, opts, changesPerKey)
+}
+
+func newMixOn(b *testing.B, fs vfs.FS, opts Options, changesPerKey int) *mix {
+	s := must(Open(fs, b.TempDir(), testGroups, opts))(b)
 	b.Cleanup(func() { check(b, s.Close()) })
 	m := &mix{b: b, dice: newDice(1), group: s.Group(testGroups[0]), now: 1_800_000_000e9}
 	m.writer = m.group.NewWriter()

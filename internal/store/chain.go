@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
@@ -34,6 +34,13 @@ func (h *hashChain) extend(version hlc.Timestamp, records *[columnCount][]byte) 
 // starts from the value kept for the nearest block.
 func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
 	upTo = min(upTo, g.Applied().Stamp)
+	if g.LocalFrom() != 0 { // at the end of a block the kept value will do, and that block may be in the archive
+		if row, err := g.get(chainPrefix + versionText(upTo+1)); err != nil || len(row) == len(Hash{}) {
+			var sum Hash
+			copy(sum[:], row)
+			return sum, err
+		}
+	}
 	block, err := g.columns[metaColumn].BlockOf(upTo)
 	if err != nil || block == 0 || block > upTo {
 		return Hash{}, g.notice(err)
@@ -51,9 +58,10 @@ func noStep() error { return nil }
 func anyHash(hlc.Timestamp, Hash) error { return nil }
 
 func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
+	lacking := g.checkOldRows(block)
 	row, err := g.get(chainPrefix + versionText(block))
 	if err == nil && copy(sum[:], row) != len(sum) {
-		err = codec.Damaged("no hash is kept for the block at %v", block)
+		err = cmp.Or(lacking, g.checkOldRows(block), codec.Damaged("no hash is kept for the block at %v", block))
 	}
 	return sum, err
 }
@@ -77,14 +85,14 @@ func (g *Group) replay(start Hash, span Range, pace func() error, atBlock func(b
 }
 
 // walk visits the stored changes in an applied range, each with its meta block, until visit
-// declines or fails. A step lasts until the next.
+// declines or fails. A step has its records whole, and lasts until the next.
 func (g *Group) walk(span Range, visit func(s *step, block hlc.Timestamp) (more bool, err error)) error {
 	var cursors [columnCount]*column.Cursor
 	for i, col := range g.columns {
 		cursors[i] = col.Scan(span.After + 1)
 	}
 	var s step
-	meta := cursors[metaColumn]
+	meta, lent := cursors[metaColumn], lenders{from: g}
 	advance := func(i int) error {
 		if cur := cursors[i]; !cur.Next() || cur.Version() != s.version {
 			return cmp.Or(cur.Err(), codec.Damaged("%v has no %s record", s.version, columnNames[i]))
@@ -94,10 +102,15 @@ func (g *Group) walk(span Range, visit func(s *step, block hlc.Timestamp) (more 
 	}
 	for meta.Next() && meta.Version() <= span.UpTo {
 		s = step{kind: stepChange, version: meta.Version(), records: [columnCount][]byte{metaColumn: meta.Record()}}
+		s.describe() // a malformed record is passed on as it is, for the hash chain to judge
+		var err error
+		if s.records, err = lent.whole(&s); err != nil {
+			return err
+		}
 		if err := advance(dataColumn); err != nil {
 			return err
 		}
-		l, err := decodeLink(s.version, s.records[dataColumn])
+		l, err := decodeRevision(s.version, s.records[dataColumn])
 		if err == nil && l.form == formCopy {
 			err = advance(copyColumn)
 		}

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"iter"
 
-	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
@@ -50,13 +50,17 @@ func (g *Group) Skim(span Range) iter.Seq2[*change.Change, error] { return g.cha
 
 func (g *Group) changes(span Range, anyOf []Term, lasting bool) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
-		scan := changeScan{span: span, yield: yield, lasting: lasting}
+		scan := changeScan{span: span, yield: yield, lasting: lasting, lenders: lenders{from: g}}
 		scan.span.UpTo = min(span.UpTo, g.Applied().Stamp)
 		if scan.span.After >= scan.span.UpTo {
 			return
 		}
 		scan.meta = g.columns[metaColumn].Scan(span.After + 1)
 		var err error
+		if scan.share, err = g.share(); err != nil {
+			yield(nil, err)
+			return
+		}
 		if len(anyOf) == 0 {
 			for scan.nextBlock() {
 				if next := scan.meta.Following(); next > scan.span.UpTo {
@@ -75,12 +79,14 @@ func (g *Group) changes(span Range, anyOf []Term, lasting bool) iter.Seq2[*chang
 // changeScan is one run of Changes.
 type changeScan struct {
 	span    Range
+	share   share
 	terms   map[Term]bool // nil to match everything
 	fields  [fieldCount]bool
 	meta    *column.Cursor
 	yield   func(*change.Change, error) bool
 	lasting bool // each change gets its own copy of its strings
 	change  change.Change
+	lenders lenders
 	err     error
 }
 
@@ -93,14 +99,14 @@ func (s *changeScan) nextBlock() bool {
 		if s.meta.Version() > s.span.UpTo {
 			return false
 		}
-		if !s.matches(s.meta.Record()) {
+		if !s.matches(s.meta.Record()) || s.share.hides(s.meta.Version(), s.meta.Record()) {
 			continue
 		}
 		record := s.meta.Record()
 		if s.lasting {
 			record = bytes.Clone(record)
 		}
-		s.err = decodeMeta(&s.change, s.meta.Version(), record)
+		s.err = decodeMeta(&s.change, s.meta.Version(), record, &s.lenders)
 		if s.err != nil || !s.yield(&s.change, nil) {
 			return false
 		}

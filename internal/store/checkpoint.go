@@ -2,50 +2,68 @@ package store
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
-// formatVersion starts the state row, fragments, manifests and copies.
-const formatVersion = 1
+// formatVersion starts manifests, copies, and the fragments of backups. A log's fragments start with the
+// cluster's active format, and the state row with the highest of those that the group has applied.
+const formatVersion = byte(cluster.FirstRolling)
 
 func checkFormat(what string, version byte) error {
-	if version != formatVersion {
-		return fmt.Errorf("%s has format version %d, and this build reads only version %d", what, version, formatVersion)
-	}
-	return nil
+	return cluster.CheckReadable(what, cluster.Format(version))
 }
 
 // groupState is what a checkpoint keeps of a group, beside its rows and files.
 type groupState struct {
+	format   cluster.Format
 	position Position
 	chain    Hash
 	columns  [columnCount]column.State
 	members  []byte
+	lack     *lack // nil in a whole replica
+}
+
+func (st *groupState) catalogued() bool {
+	return st.lack != nil || slices.ContainsFunc(st.columns[:], func(col column.State) bool { return col.Listed > 0 })
 }
 
 func (st *groupState) encode() []byte {
 	at := st.position
-	out := codec.AppendUvarints([]byte{formatVersion}, at.Index, at.Term, uint64(at.Stamp))
+	out := codec.AppendUvarints([]byte{byte(st.format)}, at.Index, at.Term, uint64(at.Stamp))
 	out = append(out, st.chain[:]...)
 	for _, col := range st.columns {
 		out = col.Append(out)
 	}
-	return codec.AppendBytes(out, st.members)
+	out = codec.AppendBytes(out, st.members)
+	if st.catalogued() {
+		for _, col := range st.columns {
+			out = col.Extent.Append(out)
+		}
+	}
+	if st.lack != nil {
+		for _, col := range st.columns {
+			out = col.AppendMissing(out)
+		}
+		out = st.lack.append(out)
+	}
+	return out
 }
 
 // decodeState decodes a state row. No row is an empty group.
 func decodeState(data []byte) (groupState, error) {
-	var st groupState
+	st := groupState{format: cluster.FirstRolling}
 	if len(data) == 0 {
 		return st, nil
 	}
 	r := codec.NewReader(data)
-	if err := checkFormat("the group's state", r.Byte()); err != nil {
+	st.format = cluster.Format(r.Byte())
+	if err := cluster.CheckReadable("the group's state", st.format); err != nil {
 		return st, err
 	}
 	st.position = Position{Index: r.Uvarint(), Term: r.Uvarint(), Stamp: hlc.Timestamp(r.Uvarint())}
@@ -53,10 +71,54 @@ func decodeState(data []byte) (groupState, error) {
 	for i := range st.columns {
 		st.columns[i] = column.ReadState(&r)
 	}
-	if st.members = r.Bytes(); !r.Done() {
+	if st.members = r.Bytes(); r.More() {
+		for i := range st.columns {
+			st.columns[i].ReadExtent(&r)
+		}
+	}
+	if r.More() {
+		for i := range st.columns {
+			st.columns[i].ReadMissing(&r)
+		}
+		st.lack = readLack(&r)
+	}
+	if !r.Done() {
 		return st, codec.Damaged("the group's state is malformed")
 	}
 	return st, nil
+}
+
+// storedState returns the state at the last checkpoint.
+func (g *Group) storedState() (groupState, error) {
+	row, err := g.storedRow(stateKey)
+	if err != nil {
+		return groupState{}, err
+	}
+	return decodeState([]byte(row))
+}
+
+// tidy looks through the groups' folders, which Open leaves for later where they may be large.
+func (s *Store) tidy() {
+	for _, g := range s.Groups() {
+		select {
+		case <-s.closing:
+			return
+		default:
+		}
+		if !g.untidy {
+			continue
+		}
+		err := g.live.files.RemoveStrays()
+		for _, col := range g.columns {
+			err = errors.Join(err, col.Tidy())
+		}
+		if err != nil && !g.dropped.Load() {
+			s.opts.Log.Warn("could not look through a group's folder", "group", g.id, "error", err)
+		}
+		g.applyMu.Lock() // or a copy could mend the columns in between, and the group be marked after its repair
+		g.noticeColumns()
+		g.applyMu.Unlock()
+	}
 }
 
 // frozenGroup is a group at the moment of a checkpoint.
@@ -75,7 +137,7 @@ func (s *Store) Checkpoint() error {
 		return err
 	}
 	s.heads.nextPhase()
-	if err := s.storeChangedGroups(); err != nil {
+	if err := s.storeChanged(s.Groups()); err != nil {
 		return s.fail(err)
 	}
 	s.heads.nextPhase()
@@ -83,10 +145,11 @@ func (s *Store) Checkpoint() error {
 	return nil
 }
 
-func (s *Store) storeChangedGroups() error {
+// storeChanged needs syncMu.
+func (s *Store) storeChanged(groups []*Group) error {
 	var frozen []*frozenGroup
-	for _, g := range s.Groups() {
-		if g.Applied() != g.Durable() {
+	for _, g := range groups {
+		if g.Applied() != g.Durable() || g.evicting() || g.lack.Load() != g.durableLack.Load() {
 			frozen = append(frozen, g.freeze())
 		}
 	}
@@ -104,6 +167,7 @@ func (s *Store) storeChangedGroups() error {
 		f.group.mu.Lock()
 		f.group.frozen, f.group.frozenIndex, f.group.durable = nil, nil, f.state.position
 		f.group.mu.Unlock()
+		f.group.durableLack.Store(f.state.lack)
 	}
 	return s.writeReceipt()
 }
@@ -112,7 +176,8 @@ func (s *Store) storeChangedGroups() error {
 func (g *Group) freeze() *frozenGroup {
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
-	f := &frozenGroup{group: g, state: groupState{position: g.applied, chain: g.chain.sum, members: g.members}, rows: g.dirty}
+	f := &frozenGroup{group: g, state: groupState{format: g.format, position: g.applied, chain: g.chain.sum, members: g.members}, rows: g.dirty}
+	f.state.lack = g.lack.Load() // before the columns, which run ahead of it
 	for i, col := range g.columns {
 		f.state.columns[i] = col.State()
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // crashRecorder keeps what a power loss would leave before each write to a disk.
@@ -50,7 +50,11 @@ func (c *crashRecorder) during(do func()) []*vfs.MemFS {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.on = false
-	return append(c.crashes, c.disk.CrashClone(vfs.CrashCloneCfg{}))
+	var kept []*vfs.MemFS
+	for some := range slices.Chunk(c.crashes, orShort(1, 5)) {
+		kept = append(kept, some[0])
+	}
+	return append(kept, c.disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
 // checkRecovery requires each crash to leave the groups all at the old index or all at the end of

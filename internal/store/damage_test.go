@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -11,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {
@@ -82,6 +83,7 @@ func checkRightOrDamaged(t *testing.T, g *Group, m model) {
 }
 
 func TestABadSegmentIsNeverServedAndImportRepairsIt(t *testing.T) {
+	t.Parallel()
 	for name, harm := range harms {
 		for _, when := range []string{"open", "closed"} {
 			t.Run(name+" while "+when, func(t *testing.T) {
@@ -145,6 +147,7 @@ func TestACopyLeavesOutWhatTheReceiverHolds(t *testing.T) {
 }
 
 func TestBadRowsAreNeverServedAndWipeCuresThem(t *testing.T) {
+	t.Parallel()
 	for name, harm := range harms {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -158,7 +161,7 @@ func TestBadRowsAreNeverServedAndWipeCuresThem(t *testing.T) {
 			check(t, g.store.Close())
 
 			found := 0
-			for _, path := range slices.Repeat(filesIn(t, sound, sound.PathJoin(testDir, rowsDir)), 40) {
+			for _, path := range slices.Repeat(filesIn(t, sound, sound.PathJoin(testDir, rowsDir)), orShort(40, 6)) {
 				disk := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.Rand})
 				harm(t, d, disk, path)
 				s, err := Open(disk, testDir, testGroups, tiny)
@@ -241,8 +244,8 @@ func TestUnknownFormatVersionsAreRefused(t *testing.T) {
 	_, err := Open(disk, testDir, testGroups, tiny)
 	for i, err := range append(errs, err) {
 		// Damage would invite the caller to wipe a newer build's data.
-		if err == nil || !strings.Contains(err.Error(), "format version 2") || errors.Is(err, ErrDamaged) {
-			t.Errorf("case %d: got %v, want a refusal of format version 2", i, err)
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", future[0])) || errors.Is(err, ErrDamaged) {
+			t.Errorf("case %d: got %v, want a refusal of format version %d", i, err, future[0])
 		}
 	}
 }

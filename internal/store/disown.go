@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -14,10 +14,16 @@ const disownedFile = "disowned"
 
 var errDisowned = codec.Damaged("this replica's history differs from the other replicas'")
 
+// SetDisputed has Disowned return an error while nobody knows whose history is right. Unlike Disown, it starts no repair.
+func (g *Group) SetDisputed(disputed bool) { g.disputed.Store(disputed) }
+
+// Disputed returns what SetDisputed was last given.
+func (g *Group) Disputed() bool { return g.disputed.Load() }
+
 // Disowned returns an error that wraps ErrDamaged from Disown until the next Import. Meanwhile reads
 // succeed, but what they return must not be served.
 func (g *Group) Disowned() error {
-	if g.disowned.Load() {
+	if g.disowned.Load() || g.disputed.Load() {
 		return errDisowned
 	}
 	return nil
@@ -33,7 +39,9 @@ func (g *Group) Disown(keepIn, reason string) error {
 	if g.disowned.Swap(true) {
 		return nil
 	}
-	err := errors.Join(g.keepEvidence(keepIn, reason), durable.Write(g.store.fs, g.store.fs.PathJoin(g.dir, disownedFile), []byte(reason)))
+	err := errors.Join(g.keepEvidence(keepIn, reason), g.inFolder(func() error {
+		return durable.Write(g.store.fs, g.store.fs.PathJoin(g.dir, disownedFile), []byte(reason))
+	}))
 	_ = g.notice(errDisowned) // only now, because the repair deletes the files
 	return err
 }

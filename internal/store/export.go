@@ -2,101 +2,99 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
-	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
+	"github.com/harbor-mutual/recant/internal/store/live"
 )
-
-// rowChunkBytes is how many bytes of rows are gathered into one chunk of a copy.
-const rowChunkBytes = 256 << 10
-
-// manifest lists, for each column, the segments that a replica holds intact, in order.
-type manifest [columnCount][]column.Segment
-
-func (g *Group) manifest() (m manifest) {
-	for i, col := range g.columns {
-		if !g.disowned.Load() {
-			m[i] = col.Intact()
-		}
-		m[i] = g.withArrivals(i, m[i])
-	}
-	return m
-}
-
-// find returns the listed segment that has the same bytes as want.
-func (m *manifest) find(col int, want column.Segment) (column.Segment, bool) {
-	i, ok := slices.BinarySearchFunc(m[col], want, func(a, b column.Segment) int { return cmp.Compare(a.First, b.First) })
-	if !ok || !m[col][i].SameBytes(want) {
-		return column.Segment{}, false
-	}
-	return m[col][i], true
-}
-
-// Manifest describes the history that this replica holds intact or has received, for another's Export.
-func (g *Group) Manifest() []byte {
-	out := []byte{formatVersion}
-	for _, segments := range g.manifest() {
-		out = column.State{Segments: segments}.Append(out)
-	}
-	return out
-}
-
-// decodeManifest decodes Manifest's result. An empty one lists nothing.
-func decodeManifest(data []byte) (m manifest, err error) {
-	if len(data) == 0 {
-		return m, nil
-	}
-	r := codec.NewReader(data)
-	if err := checkFormat("the manifest", r.Byte()); err != nil {
-		return m, err
-	}
-	for i := range m {
-		m[i] = column.ReadState(&r).Segments
-	}
-	if !r.Done() {
-		return m, errors.New("the manifest is malformed")
-	}
-	return m, nil
-}
 
 // Export takes a checkpoint, and writes a copy of the group as of it for Import. It leaves out the
 // segments that the receiver's manifest lists. Apply and reads go on meanwhile.
 func (g *Group) Export(w io.Writer, manifest []byte) error {
-	held, err := decodeManifest(manifest)
+	req, err := decodeManifest(manifest)
 	if err := cmp.Or(err, g.Disowned()); err != nil {
 		return err
 	}
 	if err := g.store.Checkpoint(); err != nil {
 		return err
 	}
-	// The state is a row too, so one cursor gives a state and the rows that go with it.
-	rows, err := g.cursor()
+	rows, state, err := g.stateAndRows()
 	if err != nil {
-		return err
+		return g.notice(err)
 	}
 	defer rows.Close()
-	if !rows.Seek(stateKey) {
-		return g.notice(cmp.Or(rows.Err(), fmt.Errorf("group %d has nothing to copy", g.id)))
-	}
-	state, err := decodeState([]byte(rows.Value))
-	if err != nil {
+	var filter rowFilter
+	var follows uint64 // the receiver's last entry, if this is a sequel
+	if rest, ok := g.sequelTo(req.sequel, state); ok {
+		state, filter, follows = rest, req.sequel.skip, req.sequel.index
+	} else if filter, err = g.shorten(&state, req.short); err != nil {
 		return g.notice(err)
 	}
 	out := &chunkWriter{w: w}
-	header := binary.AppendUvarint([]byte{formatVersion}, uint64(g.id))
-	if err := out.write(append(header, rows.Value...)); err != nil {
+	header := codec.AppendUvarints([]byte{formatVersion}, uint64(g.id), follows)
+	if err := out.write(append(header, state.encode()...)); err != nil {
 		return err
 	}
-	if err := g.exportSegments(out, &state, &held); err != nil {
+	if err := g.exportSegments(out, &state, &req.held); err != nil {
 		return g.notice(err)
 	}
-	return g.notice(exportRows(out, rows))
+	if err := exportRows(out, rows, filter); err != nil {
+		return g.notice(err)
+	}
+	if follows != 0 {
+		return live.SendNothing(out.write)
+	}
+	return g.exportLive(out)
+}
+
+// stateAndRows returns the last checkpoint. The state is a row too, so one cursor gives both. It stands on that row.
+func (g *Group) stateAndRows() (*kv.Cursor, groupState, error) {
+	rows, err := g.cursor()
+	if err != nil {
+		return nil, groupState{}, err
+	}
+	var state groupState
+	if rows.Seek(stateKey) {
+		state, err = decodeState([]byte(rows.Value))
+	} else {
+		err = cmp.Or(rows.Err(), fmt.Errorf("group %d has nothing to copy", g.id))
+	}
+	if err != nil {
+		rows.Close()
+		return nil, state, err
+	}
+	return rows, state, nil
+}
+
+// shorten makes a checkpoint's state the one that a full or a short copy carries. A copy that would leave out no segment is not short.
+func (g *Group) shorten(state *groupState, short *spared) (_ rowFilter, err error) {
+	var from hlc.Timestamp // the receiver needs the chain's rows and all segments from then on
+	if short == nil {
+		if short = new(spared); state.lack != nil {
+			return nil, ErrMissing
+		}
+	} else if from, err = g.leaveLimit(state.position.Stamp); err != nil {
+		return nil, err
+	}
+	lacks := state.lack != nil
+	for i, col := range g.columns {
+		if state.columns[i].HeldFrom > short[i] {
+			return nil, ErrMissing
+		}
+		if state.columns[i], err = col.Expand(state.columns[i], min(from, short[i])); err != nil {
+			return nil, err
+		}
+		lacks = lacks || from != 0 && state.columns[i].Listed > 0
+	}
+	if !lacks {
+		return allRows, nil
+	}
+	state.lack = &lack{copied: Place{state.position.Stamp, state.chain}}
+	return shortRows(from), nil
 }
 
 // The one-byte chunk that stands for each segment in a copy.
@@ -107,12 +105,12 @@ const (
 
 func (g *Group) exportSegments(out *chunkWriter, state *groupState, held *manifest) error {
 	for i, col := range g.columns {
-		for number, segment := range state.columns[i].Segments {
+		for place, segment := range state.columns[i].Segments {
 			var err error
 			if _, ok := held.find(i, segment); ok {
 				err = out.write([]byte(segmentHeld))
 			} else if err = out.write([]byte(segmentFollows)); err == nil {
-				err = col.Send(number, segment, out.write)
+				err = col.Send(state.columns[i].Listed+place, segment, out.write)
 			}
 			if err != nil {
 				return err
@@ -122,20 +120,49 @@ func (g *Group) exportSegments(out *chunkWriter, state *groupState, held *manife
 	return nil
 }
 
-// exportRows writes the rows after the current one, and then the empty chunk that ends a copy.
-func exportRows(out *chunkWriter, rows *kv.Cursor) error {
-	var chunk []byte
+// rowFilter returns "" for a row that a copy carries. For any other it returns the key at which the next such row may be,
+// or the row's own if it does not know.
+type rowFilter func(key, value string) (skipTo string)
+
+// each visits the rows that pass, after the current one.
+func (filter rowFilter) each(rows *kv.Cursor, visit func(key, value string) error) error {
 	for more := rows.Next(); more; {
-		chunk = codec.AppendBytes(codec.AppendBytes(chunk, rows.Key), rows.Value)
-		if more = rows.Next(); !more || len(chunk) >= rowChunkBytes {
-			if err := out.write(chunk); err != nil {
+		switch skipTo := filter(rows.Key, rows.Value); skipTo {
+		case "":
+			if err := visit(rows.Key, rows.Value); err != nil {
 				return err
 			}
-			chunk = chunk[:0]
+			more = rows.Next()
+		case rows.Key:
+			more = rows.Next()
+		default:
+			more = rows.Seek(skipTo)
 		}
 	}
-	if err := rows.Err(); err != nil {
+	return rows.Err()
+}
+
+func allRows(_, _ string) string { return "" }
+
+// shortRows leaves out the index's rows, and the chain's before a time.
+func shortRows(chainFrom hlc.Timestamp) rowFilter {
+	firstChainRow := chainPrefix + versionText(chainFrom)
+	return func(key, _ string) string {
+		switch {
+		case key >= chainPrefix && key < firstChainRow:
+			return firstChainRow
+		case strings.HasPrefix(key, indexPrefix):
+			return afterIndexRows
+		}
+		return ""
+	}
+}
+
+// exportRows writes the rows after the current one.
+func exportRows(out *chunkWriter, rows *kv.Cursor, filter rowFilter) error {
+	w := rowWriter{out: out}
+	if err := filter.each(rows, w.add); err != nil {
 		return err
 	}
-	return out.write(nil)
+	return w.end()
 }

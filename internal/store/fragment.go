@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -27,6 +28,7 @@ type step struct {
 	version hlc.Timestamp
 	records [columnCount][]byte
 	first   bool // of its key; not encoded
+	borrows bool // reads from another change; not encoded
 
 	table Table
 	key   []byte // of the change or the row, or the bound of the drop; not encoded for a change
@@ -72,6 +74,15 @@ func finishFragment(fragment []byte, stamp hlc.Timestamp) {
 	binary.LittleEndian.PutUint32(fragment[9:], uint32(len(fragment)-fragmentHeaderBytes))
 }
 
+// formatOf returns the highest format among an entry's fragments.
+func formatOf(entry []byte) (format cluster.Format) {
+	start := 0
+	for _, end := range fragmentEnds(entry) {
+		format, start = max(format, cluster.Format(entry[start])), end
+	}
+	return format
+}
+
 var errMalformedFragment = errors.New("a fragment is malformed")
 
 // parseEntry appends the steps of all an entry's fragments, and returns the last one's stamp. It
@@ -92,8 +103,7 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 		for body.More() {
 			s := readStep(&body)
 			if s.kind == stepChange {
-				var ok bool
-				if s.key, s.first, ok = metaKey(s.records[metaColumn]); !ok {
+				if !s.describe() {
 					return nil, 0, errMalformedFragment
 				}
 				if s.version <= after || s.version > stamp {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -72,6 +72,7 @@ func FuzzImport(f *testing.F) {
 func FuzzManifest(f *testing.F) {
 	g, _ := newDice(1).lead(f, newDisk(f), 30)
 	f.Add(g.Manifest())
+	f.Add(g.ShortManifest())
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		_, malformed := decodeManifest(manifest)
 		same(t, "Export fails just for a malformed manifest", g.Export(io.Discard, manifest) != nil, malformed != nil)
@@ -81,21 +82,29 @@ func FuzzManifest(f *testing.F) {
 func FuzzRecords(f *testing.F) {
 	const version = 1 << 40
 	f.Add(appendMeta(nil, &change.Change{Key: "k", Version: version, Prev: 5, Op: change.Revert, Actor: "a",
-		Reads: []change.Ref{{Key: "r", Version: 9}}, Restores: 3, Request: change.Digest{ID: 1, Body: 2}}))
-	f.Add((&link{version: version, ordinal: 6, prev: 9, skip: 7, base: 4, form: formDelta, depth: 2, payload: []byte("x")}).append(nil))
+		Reads: []change.Ref{{Key: "r", Version: 9}}, Scans: []change.Scan{{Prefix: "p", After: "p1", AsOf: 7}},
+		Restores: 3, Request: change.Digest{ID: 1, Body: 2}}))
+	f.Add((&revision{version: version, ordinal: 6, prev: 9, skip: 7, base: 4, form: formDelta, depth: 2, payload: []byte("x")}).append(nil))
+	var sharer readSharer
+	shared := change.Change{Key: "k", Version: version - 1, Reads: []change.Ref{{Key: "a", Version: 1}, {Key: "b"}, {Key: "c", Version: 3}, {Key: "d", Version: 4}}}
+	lender, _ := sharer.appendMeta(nil, &shared)
+	shared.Version, shared.Reads = version, append(shared.Reads, change.Ref{Key: "own", Version: 5})
+	borrower, _ := sharer.appendMeta(nil, &shared)
+	f.Add(borrower)
 	f.Fuzz(func(t *testing.T, record []byte) {
 		var c, again change.Change
-		if decodeMeta(&c, version, record) == nil {
-			check(t, decodeMeta(&again, version, appendMeta(nil, &c)))
+		if decodeMeta(&c, version, record, &lenders{from: entrySteps{{version: version - 1, records: [columnCount][]byte{lender}}}}) == nil {
+			check(t, decodeMeta(&again, version, appendMeta(nil, &c), nil))
 			same(t, "the change, encoded again", again, c)
-			key, first, _ := metaKey(record)
-			same(t, "metaKey's first", first, c.Prev == 0)
-			same(t, "metaKey", string(key), c.Key)
+			s := step{records: [columnCount][]byte{record}}
+			same(t, "the step is well formed", s.describe(), true)
+			same(t, "the step's first", s.first, c.Prev == 0)
+			same(t, "the step's key", string(s.key), c.Key)
 		}
-		if l, err := decodeLink(version, record); err == nil {
+		if l, err := decodeRevision(version, record); err == nil {
 			encoded := l.append(nil)
-			again := must(decodeLink(version, encoded))(t)
-			same(t, "the link, encoded again", again.append(nil), encoded)
+			again := must(decodeRevision(version, encoded))(t)
+			same(t, "the revision, encoded again", again.append(nil), encoded)
 			same(t, "pointers lead back", max(l.prev, l.skip, l.base) < version, true)
 		}
 	})

@@ -7,18 +7,19 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
 // The columns of a group's history. Every change has a record in the first two.
 const (
 	metaColumn = iota // the change record
-	dataColumn        // a link
-	copyColumn        // the whole value, compressed by the leader, where the link says so
+	dataColumn        // a revision
+	copyColumn        // the whole value, compressed by the leader, where the revision says so
 	columnCount
 )
 
@@ -38,15 +39,27 @@ type Group struct {
 	id      cluster.GroupID
 	dir     string
 	columns [columnCount]*column.Column
+	index   *index.Index
 	damaged atomic.Bool
 	// disowned says that the history is well formed, but is not the group's.
-	disowned atomic.Bool
-	dropped  atomic.Bool
-	arrived  atomic.Pointer[arrivals]
+	disowned, disputed atomic.Bool
+	dropped            atomic.Bool
+	arrived            atomic.Pointer[arrivals]
+	// lack is nil unless the replica is healing, and durableLack is the last checkpoint's.
+	lack, durableLack atomic.Pointer[lack]
+	// untidy says that the folder may have been large when it was opened, and so was left to Store.tidy.
+	untidy bool
 	// unwritten counts the bytes applied since the last writeback began.
 	unwritten atomic.Int64
 	// headMisses counts the heads looked up in the rows since the last Writer was made.
 	headMisses atomic.Int64
+	live       liveState
+	// preparation is set once most of the rows of its heirs have been written.
+	preparation atomic.Pointer[preparation]
+	// knownShare is nil until the share's row has been read. Only a copy changes that row.
+	knownShare atomic.Pointer[share]
+	// folderMu is held by inFolder, and by Drop as it deletes the folder.
+	folderMu sync.Mutex
 
 	// applyMu makes its holder the columns' appender. It is taken before mu.
 	applyMu sync.Mutex
@@ -57,6 +70,7 @@ type Group struct {
 	// changed with both locks held, except the frozen ones and durable, which need syncMu and mu.
 	mu                      sync.RWMutex
 	applied, durable        Position
+	format                  cluster.Format
 	members                 []byte
 	dirty                   *kv.Layer    // rows since the last freeze
 	frozen                  *kv.Layer    // rows that a running checkpoint is writing, or nil
@@ -96,10 +110,13 @@ func (g *Group) open(reached uint64) error {
 	if err := g.loadArrivals(); err != nil {
 		return err
 	}
+	g.untidy = state.catalogued()
 	for i := range g.columns {
 		opts := column.Options{
 			Dir: g.dir, Name: columnNames[i], BlockBytes: s.opts.BlockBytes, SegmentBytes: s.opts.SegmentBytes,
 			Compress: i != copyColumn, Cache: s.blockCache, Files: s.files,
+			RecentSegments: s.opts.RecentSegments, TidyLater: g.untidy,
+			Archived: func(version hlc.Timestamp) (column.Entry, column.Remote, error) { return g.findArchived(i, version) },
 			Arrivals: func() map[int]column.Segment { return g.arrived.Load()[i] },
 		}
 		if i == metaColumn {
@@ -115,12 +132,19 @@ func (g *Group) open(reached uint64) error {
 		return err
 	}
 	g.noticeColumns()
-	return g.recallDisowned()
+	if err := g.recallDisowned(); err != nil {
+		return err
+	}
+	return g.openLive()
 }
 
 // adopt makes the memory match a state that is in the DB.
 func (g *Group) adopt(state *groupState) error {
 	g.applied, g.durable, g.members = state.position, state.position, state.members
+	g.format = state.format
+	g.durableLack.Store(state.lack)
+	g.lack.Store(state.lack)
+	g.knownShare.Store(nil)
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.dirtyIndex, g.frozenIndex, g.trusted = newRecentIndex(), nil, 0
@@ -147,6 +171,13 @@ func (g *Group) Applied() Position {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return g.applied
+}
+
+// Format returns the highest format among the entries applied. It is the same on every replica at the same entry.
+func (g *Group) Format() cluster.Format {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.format
 }
 
 // Members returns what the last ApplyMembers was given, or nil in an empty group.

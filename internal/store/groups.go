@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
@@ -32,7 +32,13 @@ func search(groups []*Group, id cluster.GroupID) (int, bool) {
 }
 
 func (s *Store) newGroup(id cluster.GroupID) *Group {
-	return &Group{store: s, id: id, dir: s.fs.PathJoin(s.dir, historyDir, fmt.Sprint(id))}
+	g := &Group{store: s, id: id, dir: s.groupDir(id)}
+	g.index = g.newIndex()
+	return g
+}
+
+func (s *Store) groupDir(id cluster.GroupID) string {
+	return s.fs.PathJoin(s.dir, historyDir, fmt.Sprint(id))
 }
 
 // findGroups lists the groups that are named or have a folder.
@@ -57,10 +63,15 @@ func (s *Store) findGroups(named []cluster.GroupID) error {
 	return err
 }
 
-// Add returns a group, which is empty if the store did not hold it. It must not run beside Drop or another Add.
+// Add returns a group, which is empty if the store did not hold it. It must not run beside Drop or another Add of that group.
 func (s *Store) Add(id cluster.GroupID) (*Group, error) {
 	if g := s.Group(id); g != nil {
 		return g, nil
+	}
+	if _, err := s.fs.Stat(s.groupDir(id) + unbornSuffix); err == nil {
+		if err := s.abandon(id); err != nil {
+			return nil, err
+		}
 	}
 	g := s.newGroup(id)
 	if err := errors.Join(g.open(0), durable.SyncDir(s.fs, s.fs.PathJoin(s.dir, historyDir))); err != nil {
@@ -76,10 +87,26 @@ func (s *Store) Add(id cluster.GroupID) (*Group, error) {
 // Drop deletes a group. Reads may run meanwhile, and give the right answer or an error; Apply and
 // Import may not. After a crash the group is whole, empty or gone.
 func (s *Store) Drop(g *Group) error {
+	g.closeLive()
+	if err := g.abandonPreparation(); err != nil {
+		return s.fail(err)
+	}
 	if err := s.forget(g); err != nil {
 		return s.fail(err)
 	}
-	return s.fs.RemoveAll(g.dir)
+	g.folderMu.Lock()
+	defer g.folderMu.Unlock()
+	return errors.Join(s.fs.RemoveAll(g.indexDir()), s.fs.RemoveAll(g.dir))
+}
+
+// inFolder runs a write to the group's folder by work that Drop does not wait for, unless the group is dropped.
+func (g *Group) inFolder(write func() error) error {
+	g.folderMu.Lock()
+	defer g.folderMu.Unlock()
+	if g.dropped.Load() {
+		return errDropped
+	}
+	return write()
 }
 
 func (s *Store) forget(g *Group) error {
@@ -98,6 +125,7 @@ func (s *Store) forget(g *Group) error {
 }
 
 func (g *Group) closeColumns() (err error) {
+	g.index.Close()
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
 	for _, col := range g.columns {

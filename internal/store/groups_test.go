@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func TestMembersTravelWithCheckpointsAndCopies(t *testing.T) {
@@ -24,6 +24,7 @@ func TestMembersTravelWithCheckpointsAndCopies(t *testing.T) {
 }
 
 func TestABrokenCopyResumesAfterACrash(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		d, disk := newDice(seed), newDisk(t)
 		from, log := d.lead(t, newDisk(t), 150)
@@ -42,6 +43,7 @@ func TestABrokenCopyResumesAfterACrash(t *testing.T) {
 }
 
 func TestADroppedGroupFailsItsReadersAndComesBackEmpty(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		d, disk := newDice(seed), newDisk(t)
 		old, log := d.lead(t, disk, 40)

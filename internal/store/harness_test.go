@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 const testDir = "node/data"
@@ -16,6 +16,14 @@ var testGroups = []cluster.GroupID{3, 7}
 
 // tiny makes a few hundred changes span many blocks and segments, and overflow every cache and the memory.
 var tiny = Options{CacheBytes: 16 << 10, MemoryBytes: 32 << 10, BlockBytes: 256, SegmentBytes: 4 << 10, OpenSegments: 3}
+
+// orShort returns a size, or a smaller one under -short, which is how the race detector runs.
+func orShort[T any](full, short T) T {
+	if testing.Short() {
+		return short
+	}
+	return full
+}
 
 func openStore(t testing.TB, fs vfs.FS, opts Options) *Store {
 	t.Helper()

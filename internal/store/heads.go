@@ -8,10 +8,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/arena"
 )
 
@@ -105,7 +104,8 @@ func (s headSeeds) hashVersion(version hlc.Timestamp) keyHash {
 // headCache maps keys to their newest versions. It is the only index of the heads that no checkpoint
 // has stored yet, so it forgets none of those: they spill from a full set into a map.
 type headCache struct {
-	sets   []headSet
+	sets   []headSet // of table
+	table  *arena.Table[headSet]
 	shards [headShards]headShard
 }
 
@@ -154,7 +154,8 @@ type spilledHead struct {
 
 func newHeadCache(bytes int64) *headCache {
 	c := new(headCache)
-	c.sets = arena.Make[headSet](c, max(int(bytes)/int(unsafe.Sizeof(headSet{})), 1))
+	c.table = arena.NewTable[headSet](max(int(bytes)/int(unsafe.Sizeof(headSet{})), 1))
+	c.sets = c.table.Items
 	for i := range c.shards {
 		c.shards[i].number, c.shards[i].spilled = i, map[keyHash]spilledHead{}
 	}
@@ -170,8 +171,7 @@ func (c *headCache) setOf(hash keyHash) (*headSet, *headShard) {
 func (c *headCache) preload(hashes []keyHash) {
 	for _, hash := range hashes {
 		set, _ := c.setOf(hash)
-		atomic.LoadUint64(&set.entries[0].hash[0])
-		atomic.LoadUint64(&set.entries[headWays-1].hash[0])
+		arena.Fetch(unsafe.Pointer(set), int(unsafe.Sizeof(*set)))
 	}
 	runtime.KeepAlive(c)
 }
@@ -206,7 +206,7 @@ func (c *headCache) fill(hash keyHash, stored hlc.Timestamp, phase uint64) hlc.T
 	}
 	// After a checkpoint, a newer head may have come and been forgotten.
 	if shard.phase == phase {
-		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
+		c.insert(shard, set, headEntry{hash, stored}, shard.era(2)|wanted)
 	}
 	return stored
 }
@@ -236,7 +236,7 @@ func (c *headCache) offer(hash keyHash, stored hlc.Timestamp, phases *headPhases
 	}
 	room := set.hasRoom()
 	if room {
-		shard.insert(set, headEntry{hash, stored}, shard.era(2)|wanted)
+		c.insert(shard, set, headEntry{hash, stored}, shard.era(2)|wanted)
 	}
 	return room
 }
@@ -247,10 +247,10 @@ func (c *headCache) put(hash keyHash, version hlc.Timestamp) {
 	set, shard := c.setOf(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	shard.insert(set, headEntry{hash, version}, shard.era(0))
+	c.insert(shard, set, headEntry{hash, version}, shard.era(0))
 }
 
-func (s *headShard) insert(set *headSet, entry headEntry, mark headMark) {
+func (c *headCache) insert(s *headShard, set *headSet, entry headEntry, mark headMark) {
 	i := slices.IndexFunc(set.entries[:], func(e headEntry) bool { return e.hash == entry.hash })
 	switch {
 	case i >= 0:
@@ -261,6 +261,7 @@ func (s *headShard) insert(set *headSet, entry headEntry, mark headMark) {
 	default:
 		delete(s.spilled, entry.hash)
 		i = s.evict(set)
+		c.table.Added()
 	}
 	copy(set.entries[1:i+1], set.entries[:i])
 	copy(set.marks[1:i+1], set.marks[:i])

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // The cache is far too small, and there are enough checkpoints for its eras to wrap several times.

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // History returns the first stored changes in an applied range as one fragment, byte for byte as the

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
+	"github.com/harbor-mutual/recant/internal/store/live"
 )
 
 // Import replaces the group with a copy from Export, atomically and durably, and so repairs it. It
@@ -17,10 +18,10 @@ import (
 // have seen. A refused or broken copy leaves the group as it was, but the next one
 // starts after the segments that it delivered, even across a restart.
 //
-// Reads may run meanwhile, but not Apply or another Import. Writers made before it are void.
+// Reads may run meanwhile, but not Apply, Heal or another Import. Writers made before it are void.
 func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 	in := &chunkReader{r: r}
-	state, err := g.importHeader(in, max(atLeast, g.Applied().Index))
+	state, isSequel, err := g.importHeader(in, max(atLeast, g.Applied().Index))
 	if err != nil {
 		return err
 	}
@@ -29,7 +30,20 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	if err := g.receive(in, &state, batch); err != nil {
+	var arrival *live.Arrival
+	var spliced *[columnCount]column.Extent
+	list := g.manifest
+	if isSequel {
+		own, spliceErr := g.splice(&state, batch)
+		spliced, list, err = &own, g.recentManifest, spliceErr
+	}
+	if err == nil {
+		err = g.receive(in, &state, list(), batch)
+	}
+	if err == nil {
+		arrival, err = g.live.files.Receive(g.store.outgrown.Load(), in.next)
+	}
+	if err != nil {
 		g.applyMu.Lock()
 		defer g.applyMu.Unlock()
 		for _, col := range g.columns {
@@ -37,7 +51,7 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 		}
 		return err
 	}
-	if err := g.install(&state, batch); err != nil {
+	if err := g.installWithLive(arrival, Place{state.position.Stamp, state.chain}, func() error { return g.install(&state, spliced, batch) }); err != nil {
 		return err
 	}
 	if err := g.reclaim(); err != nil {
@@ -48,32 +62,48 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 	return g.clearArrivals()
 }
 
-func (g *Group) importHeader(in *chunkReader, atLeast uint64) (groupState, error) {
+func (g *Group) importHeader(in *chunkReader, atLeast uint64) (state groupState, isSequel bool, _ error) {
 	header, err := in.next()
 	if err != nil {
-		return groupState{}, err
+		return state, false, err
 	}
 	r := codec.NewReader(header)
 	if err := checkFormat("the copy", r.Byte()); err != nil {
-		return groupState{}, err
+		return state, false, err
 	}
 	if id := r.Uvarint(); id != uint64(g.id) {
-		return groupState{}, fmt.Errorf("the copy is of group %d, not %d", id, g.id)
+		return state, false, fmt.Errorf("the copy is of group %d, not %d", id, g.id)
 	}
-	state, err := decodeState(bytes.Clone(r.Rest()))
+	follows := r.Uvarint()
+	state, err = decodeState(bytes.Clone(r.Rest()))
 	if err != nil {
-		return groupState{}, fmt.Errorf("%w: %s", errBadCopy, err.Error())
+		return state, false, fmt.Errorf("%w: %s", errBadCopy, err.Error())
 	}
 	if state.position.Index < atLeast {
-		return groupState{}, fmt.Errorf("the copy of group %d ends at entry %d, before %d", g.id, state.position.Index, atLeast)
+		return state, false, fmt.Errorf("the copy of group %d ends at entry %d, before %d", g.id, state.position.Index, atLeast)
 	}
-	return state, nil
+	if follows != 0 && follows != g.Applied().Index {
+		return state, true, errMovedOn
+	} else if follows != 0 {
+		return state, true, nil
+	}
+	return state, false, g.checkKeeps(&state)
+}
+
+// checkKeeps refuses a copy that would leave the replica with less history than it has.
+func (g *Group) checkKeeps(state *groupState) error {
+	spares := g.spares()
+	for i, col := range state.columns {
+		if state.lack != nil && spares == nil || spares != nil && col.HeldFrom > spares[i] {
+			return fmt.Errorf("the copy of group %d lacks history that this replica holds", g.id)
+		}
+	}
+	return nil
 }
 
 // receive writes the copy's files beside the group's own, and its rows to the batch. It changes
 // state to name the files as they are named here.
-func (g *Group) receive(in *chunkReader, state *groupState, batch *kv.Batch) error {
-	held := g.manifest()
+func (g *Group) receive(in *chunkReader, state *groupState, held manifest, batch *kv.Batch) error {
 	for i := range g.columns {
 		if err := g.receiveColumn(in, i, &state.columns[i], &held); err != nil {
 			return err
@@ -85,29 +115,16 @@ func (g *Group) receive(in *chunkReader, state *groupState, batch *kv.Batch) err
 	if err := batch.Set(g.space(), stateKey, string(state.encode())); err != nil {
 		return err
 	}
-	for {
-		chunk, err := in.next()
-		if err != nil {
-			return err
-		}
-		if len(chunk) == 0 {
-			return batch.Finish()
-		}
-		for r := codec.NewReader(chunk); r.More(); {
-			key, value := r.Bytes(), r.Bytes()
-			if r.Failed() {
-				return errBadCopy
-			}
-			if err := batch.Set(g.space(), viewString(key), viewString(value)); err != nil {
-				return err
-			}
-		}
+	if err := readRows(in, func(key, value string) error { return batch.Set(g.space(), key, value) }); err != nil {
+		return err
 	}
+	return batch.Finish()
 }
 
-func (g *Group) receiveColumn(in *chunkReader, i int, state *column.State, held *manifest) error {
+func (g *Group) receiveColumn(in *chunkReader, i int, state *column.State, held *manifest) (err error) {
 	state.Generation = g.columns[i].Generation() + 1
-	for number, segment := range state.Segments {
+	for place, segment := range state.Segments {
+		number := state.Listed + place
 		mark, err := in.next()
 		if err != nil {
 			return err
@@ -132,14 +149,15 @@ func (g *Group) receiveColumn(in *chunkReader, i int, state *column.State, held 
 		default:
 			return errBadCopy
 		}
-		state.Segments[number] = segment
+		state.Segments[place] = segment
 	}
-	return nil
+	*state, err = g.columns[i].Fold(*state)
+	return err
 }
 
 // install switches to a received copy. The batch's commit is the moment at which a crash finds the
-// copy instead of the old state.
-func (g *Group) install(state *groupState, batch *kv.Batch) error {
+// copy instead of the old state. spliced has the extents that a sequel goes on from, and is otherwise nil.
+func (g *Group) install(state *groupState, spliced *[columnCount]column.Extent, batch *kv.Batch) error {
 	s := g.store
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
@@ -148,21 +166,32 @@ func (g *Group) install(state *groupState, batch *kv.Batch) error {
 	if err := s.failed(); err != nil {
 		return err
 	}
+	commit := func() error { return batch.Replace(g.space()) }
+	if spliced != nil {
+		if err := g.checkUnmoved(spliced); err != nil {
+			return err
+		}
+		commit = batch.Commit
+	}
 	// A segment that the copy left out may have been sealed here since the last checkpoint.
 	if err := g.syncColumns(); err != nil {
 		return s.fail(err)
 	}
-	if err := g.replace(state, batch); err != nil {
+	if err := g.replace(state, commit); err != nil {
 		return s.fail(err)
 	}
 	return s.fail(s.writeReceipt())
 }
 
 // replace holds the lock throughout, so that no reader follows a new head into the old columns.
-func (g *Group) replace(state *groupState, batch *kv.Batch) error {
+func (g *Group) replace(state *groupState, commit func() error) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := batch.Replace(g.space()); err != nil {
+	g.index.Recheck()
+	if state.lack != nil { // before the old rows go
+		g.lack.Store(state.lack)
+	}
+	if err := commit(); err != nil {
 		return err
 	}
 	for i, col := range g.columns {

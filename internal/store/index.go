@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
@@ -125,6 +125,9 @@ func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
 	if err != nil {
 		return err
 	}
+	if err := g.checkOldRows(first); err != nil {
+		return err
+	}
 	var prefixes []string
 	scan.terms = make(map[Term]bool, len(anyOf))
 	for _, term := range anyOf {
@@ -140,6 +143,9 @@ func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
 		return err
 	}
 	defer rows.Close()
+	if err := g.checkOldRows(first); err != nil {
+		return err
+	}
 	blocks.rows = rows
 	for _, prefix := range prefixes {
 		blocks.add(prefix, first)

@@ -1,6 +1,6 @@
 package store
 
-import "github.com/harbor-mutual/recant/internal/hlc"
+import "github.com/harbor-mutual/recant/internal/base/hlc"
 
 // Load applies fragments as the next entry of a group that has no log yet. Replicas that load the same
 // entries can start as one group. Unlike Apply it keeps no buffer for the next entry, as one process

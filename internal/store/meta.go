@@ -4,17 +4,19 @@ import (
 	"encoding/binary"
 	"unsafe"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // The first byte of a meta record.
 const (
-	metaOpMask    = 0x0f
-	metaOverwrite = 0x10
-	metaRestores  = 0x20
-	metaRequest   = 0x40
+	metaOpMask        = 0x07
+	metaUnconditional = 0x08
+	metaOverwrite     = 0x10
+	metaRestores      = 0x20
+	metaRequest       = 0x40
+	metaScans         = 0x80
 )
 
 // appendOlder encodes a version below base as the distance to it, and no version as zero.
@@ -39,12 +41,31 @@ func readOlder(r *codec.Reader, base hlc.Timestamp) hlc.Timestamp {
 	return base - distance
 }
 
-// appendMeta encodes a change. The fields that repeat from one change to the next come first and
+// appendMeta encodes a change, whole. The fields that repeat from one change to the next come first and
 // together, so that they compress to one match.
 func appendMeta(dst []byte, c *change.Change) []byte {
+	dst = binary.AppendUvarint(appendBeforeReads(dst, c), uint64(len(c.Reads)))
+	for _, read := range c.Reads {
+		dst = appendRead(dst, c.Version, read)
+	}
+	return appendAfterReads(dst, c)
+}
+
+func appendRead(dst []byte, reader hlc.Timestamp, read change.Ref) []byte {
+	return appendOlder(codec.AppendBytes(dst, read.Key), reader, read.Version)
+}
+
+func readRead(r *codec.Reader, reader hlc.Timestamp) change.Ref {
+	return change.Ref{Key: viewString(r.Bytes()), Version: readOlder(r, reader)}
+}
+
+func appendBeforeReads(dst []byte, c *change.Change) []byte {
 	flags := byte(c.Op)
 	if c.Overwrite {
 		flags |= metaOverwrite
+	}
+	if c.Unconditional {
+		flags |= metaUnconditional
 	}
 	if c.Restores != 0 {
 		flags |= metaRestores
@@ -52,21 +73,30 @@ func appendMeta(dst []byte, c *change.Change) []byte {
 	if c.Request != (change.Digest{}) {
 		flags |= metaRequest
 	}
+	if len(c.Scans) > 0 {
+		flags |= metaScans
+	}
 	dst = append(dst, flags)
 	for _, field := range [...]string{c.Actor, c.Via, c.Run, c.Rollback, c.Reason, c.Key} {
 		dst = codec.AppendBytes(dst, field)
 	}
-	dst = appendOlder(dst, c.Version, c.Prev)
-	dst = binary.AppendUvarint(dst, uint64(len(c.Reads)))
-	for _, read := range c.Reads {
-		dst = appendOlder(codec.AppendBytes(dst, read.Key), c.Version, read.Version)
-	}
-	if flags&metaRestores != 0 {
+	return appendOlder(dst, c.Version, c.Prev)
+}
+
+func appendAfterReads(dst []byte, c *change.Change) []byte {
+	if c.Restores != 0 {
 		dst = appendOlder(dst, c.Version, c.Restores)
 	}
-	if flags&metaRequest != 0 {
+	if c.Request != (change.Digest{}) {
 		dst = binary.LittleEndian.AppendUint64(dst, c.Request.ID)
 		dst = binary.LittleEndian.AppendUint32(dst, c.Request.Body)
+	}
+	if len(c.Scans) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(c.Scans)))
+		for _, scan := range c.Scans {
+			dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, scan.Prefix), scan.After), scan.Through)
+			dst = appendOlder(dst, c.Version, scan.AsOf)
+		}
 	}
 	return dst
 }
@@ -74,17 +104,27 @@ func appendMeta(dst []byte, c *change.Change) []byte {
 // viewString returns a string that is valid only while data stays unchanged.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-// decodeMeta fills c, reusing c.Reads. Its strings alias record.
-func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte) error {
+// decodeMeta fills c, reusing c.Reads. Its strings alias record. With no lenders, the record must be whole.
+func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte, from *lenders) (err error) {
 	r := codec.NewReader(record)
 	flags := r.Byte()
 	c.Version, c.Op, c.Overwrite = version, change.Op(flags&metaOpMask), flags&metaOverwrite != 0
+	c.Unconditional = flags&metaUnconditional != 0
 	c.Actor, c.Via, c.Run = viewString(r.Bytes()), viewString(r.Bytes()), viewString(r.Bytes())
 	c.Rollback, c.Reason, c.Key = viewString(r.Bytes()), viewString(r.Bytes()), viewString(r.Bytes())
 	c.Prev = readOlder(&r, version)
-	c.Reads, c.Restores, c.Request = c.Reads[:0], 0, change.Digest{}
-	for range r.Count() {
-		c.Reads = append(c.Reads, change.Ref{Key: viewString(r.Bytes()), Version: readOlder(&r, version)})
+	c.Reads, c.Scans, c.Restores, c.Request = c.Reads[:0], nil, 0, change.Digest{}
+	switch count := r.Uvarint(); {
+	case count < borrowedReads:
+		for ; count > 0 && !r.Failed(); count-- {
+			c.Reads = append(c.Reads, readRead(&r, version))
+		}
+	case count == borrowedReads:
+		if c.Reads, err = from.appendReads(c.Reads, &r, version); err != nil {
+			return err
+		}
+	default:
+		r.Fail()
 	}
 	if flags&metaRestores != 0 {
 		c.Restores = readOlder(&r, version)
@@ -92,19 +132,26 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte) error {
 	if flags&metaRequest != 0 {
 		c.Request = change.Digest{ID: r.Uint64(), Body: r.Uint32()}
 	}
+	if flags&metaScans != 0 {
+		for range r.Count() {
+			c.Scans = append(c.Scans, change.Scan{
+				Prefix: viewString(r.Bytes()), After: viewString(r.Bytes()), Through: viewString(r.Bytes()), AsOf: readOlder(&r, version),
+			})
+		}
+	}
 	if !r.Done() {
 		return codec.Damaged("the change record for %v is malformed", version)
 	}
 	return nil
 }
 
-// metaKey returns the key in a meta record, which it aliases, and whether it has no earlier version.
-func metaKey(record []byte) (key []byte, first, ok bool) {
-	r := codec.NewReader(record)
+// describe fills in what a step's meta record tells of it, and reports whether that is well formed.
+func (s *step) describe() bool {
+	r := codec.NewReader(s.records[metaColumn])
 	r.Byte()
 	for range fieldCount + 1 { // the indexed fields and the reason
 		r.Bytes()
 	}
-	key, first = r.Bytes(), r.Uvarint() == 0
-	return key, first, !r.Failed()
+	s.key, s.first, s.borrows = r.Bytes(), r.Uvarint() == 0, r.Uvarint() == borrowedReads
+	return !r.Failed()
 }

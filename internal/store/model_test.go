@@ -14,15 +14,17 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/delta"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 // model is a group's state in plain lists, with a whole value for every change.
 type model struct {
 	changes []modelChange
 	rows    map[rowID]string
+	// siblings has the versions that an heir holds and does not list.
+	siblings map[hlc.Timestamp]bool
 }
 
 type modelChange struct {
@@ -33,7 +35,7 @@ type modelChange struct {
 func (m model) clone() model {
 	rows := map[rowID]string{}
 	maps.Copy(rows, m.rows)
-	return model{slices.Clip(m.changes), rows}
+	return model{slices.Clip(m.changes), rows, m.siblings}
 }
 
 func (m model) history(key string) (changes []modelChange) {
@@ -130,16 +132,31 @@ func (d dice) write(t testing.TB, w *Writer, m *model) {
 		read := m.changes[d.IntN(len(m.changes))]
 		c.Reads = append(c.Reads, change.Ref{Key: read.Key, Version: read.Version + hlc.Timestamp(d.IntN(500))})
 	}
+	if len(c.Reads) > 1 {
+		c.Scans = []change.Scan{{Prefix: key[:1], After: key, AsOf: c.Reads[0].Version + 1000}, {Through: key, AsOf: 1}}
+	}
 	if d.oneIn(5) {
 		c.Request = change.Digest{ID: d.Uint64(), Body: d.Uint32()}
 	}
 	if d.oneIn(2) {
 		same(t, "Record before Append", must(w.Record(key, hlc.Max))(t), old)
 	}
-	check(t, w.Append(&c, content))
+	if d.oneIn(2) {
+		check(t, w.Look(key, func(version hlc.Timestamp, value []byte) {
+			same(t, "Look before Append", Record{version, old.Actor, value}, old)
+		}))
+	}
+	if content.Delta != nil && d.oneIn(2) {
+		check(t, w.AppendEdit(&c, content.Delta))
+	} else {
+		check(t, w.Append(&c, content))
+	}
 	same(t, "Prev", c.Prev, old.Version)
 	for _, read := range c.Reads {
 		same(t, "the version is above a read", c.Version > read.Version, true)
+	}
+	for _, scan := range c.Scans {
+		same(t, "the version is above a scan", c.Version > scan.AsOf, true)
 	}
 	m.changes = append(m.changes, modelChange{c, value})
 }
@@ -169,8 +186,12 @@ func (d dice) checkPoints(t testing.TB, r pointReader, m model) {
 	}
 	if i := slices.IndexFunc(m.changes, func(c modelChange) bool { return c.Version == asOf }); i >= 0 {
 		same(t, "Value", must(r.Value(asOf))(t), m.changes[i].value)
-		sameChanges(t, []change.Change{*must(r.Change(asOf))(t)}, []change.Change{m.changes[i].Change})
-	} else if _, err := r.Change(asOf); !errors.Is(err, ErrNoVersion) {
+		got := must(r.Change(asOf))(t)
+		if isWriter {
+			got.Reads = must(w.ReadsOf(asOf))(t)
+		}
+		sameChanges(t, []change.Change{*got}, []change.Change{m.changes[i].Change})
+	} else if _, err := r.Change(asOf); !errors.Is(err, ErrNoVersion) && !m.siblings[asOf] {
 		t.Fatalf("Change(%v) = %v, want ErrNoVersion", asOf, err)
 	}
 }
@@ -237,8 +258,13 @@ func (d dice) checkAll(t testing.TB, g *Group, m model) {
 	}
 	sameChanges(t, must(collectChanges(g.Changes(Range{UpTo: hlc.Max})))(t), changes)
 	keys := []string{d.key(), d.key(), d.key(), d.key(), d.key(), "absent"}
+	batch := g.Batch(keys)
+	batch.Missing(0)
+	for i, key := range keys {
+		same(t, "a batch's record", must(batch.Newest(func(int) []byte { return nil }, i))(t), m.record(key, hlc.Max))
+	}
 	g.Prefetch(keys)
-	g.PrefetchLinks(keys)
+	g.PrefetchRevisions(keys)
 	g.PrefetchVersions(keys, Range{UpTo: hlc.Max}, 4)
 	for _, key := range keys {
 		same(t, "VersionAt after a prefetch", must(g.VersionAt(key, hlc.Max))(t), m.record(key, hlc.Max).Version)

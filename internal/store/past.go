@@ -1,7 +1,7 @@
 package store
 
 import (
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
@@ -9,7 +9,7 @@ import (
 // of whole values to itself: its next read often wants that block, and hardly anybody else will.
 type Past struct {
 	group  *Group
-	reader reader
+	reader *reader
 	copies *column.Cursor
 	// placed says that copies is at a record.
 	placed bool
@@ -17,9 +17,31 @@ type Past struct {
 
 // Past returns a new reader.
 func (g *Group) Past() *Past {
-	p := &Past{group: g, copies: g.columns[copyColumn].Scan(0)}
+	p := &Past{group: g, reader: new(reader), copies: g.columns[copyColumn].Scan(0)}
 	p.reader.source = p
 	return p
+}
+
+// Borrowing runs read with shared buffers in place of p's own, which then do not grow. Those may be
+// large and nobody counts them, so read must not wait for a turn.
+func (p *Past) Borrowing(read func() error) error {
+	own := p.reader
+	p.reader = p.group.borrowReader()
+	p.reader.source = p
+	defer func() {
+		p.reader.giveBack()
+		p.reader = own
+	}()
+	return read()
+}
+
+// ValueInRoom is Value for a caller who has memory for it.
+func (p *Past) ValueInRoom(room Room, version hlc.Timestamp) ([]byte, error) {
+	value, err := p.reader.valueOf(version)
+	if value == nil {
+		return nil, p.group.notice(err)
+	}
+	return append(room(len(value)), value...), nil
 }
 
 // Value is Group.Value.
@@ -27,11 +49,7 @@ func (p *Past) Value(version hlc.Timestamp) ([]byte, error) { return p.ValueIn(n
 
 // ValueIn is Value, but overwrites buf if that has room.
 func (p *Past) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
-	value, err := p.reader.valueOf(version)
-	if value == nil {
-		return nil, p.group.notice(err)
-	}
-	return append(buf[:0], value...), nil
+	return p.ValueInRoom(func(int) []byte { return buf[:0] }, version)
 }
 
 func (p *Past) head(key string) (hlc.Timestamp, error) { return p.group.head(key) }

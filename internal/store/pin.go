@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
@@ -30,15 +30,15 @@ var ErrMissed = errors.New("the group did not stop at that stamp")
 type Pin struct {
 	group *Group
 	at    hlc.Timestamp
-	// turn is the lock on the rest. It is held while a reader is paced, so it is no mutex.
-	turn chan struct{}
+	// held is the lock on the rest. It is held while a reader is paced, so it is no mutex.
+	held chan struct{}
 	rows *kv.Cursor
 	err  error // ErrMissed until the rows are taken
 }
 
 // Pin has Apply take the tables as it passes a stamp, which it must not have passed yet.
 func (g *Group) Pin(at hlc.Timestamp) *Pin {
-	p := &Pin{group: g, at: at, turn: make(chan struct{}, 1), err: ErrMissed}
+	p := &Pin{group: g, at: at, held: make(chan struct{}, 1), err: ErrMissed}
 	g.applyMu.Lock()
 	defer g.applyMu.Unlock()
 	g.pins = append(g.pins, p)
@@ -113,22 +113,25 @@ func (p *Pin) Settle() error {
 	g.applyMu.Lock()
 	g.pins = slices.DeleteFunc(g.pins, func(other *Pin) bool { return other == p })
 	g.applyMu.Unlock()
-	p.turn <- struct{}{}
-	defer func() { <-p.turn }()
+	p.held <- struct{}{}
+	defer func() { <-p.held }()
 	return p.err
 }
 
-// Rows returns a page of all the tables' rows, for LoadRows, and where the next begins, or "" after the
+// Rows returns a page of the restorable tables' rows, for LoadRows, and where the next begins, or "" after the
 // last. The first begins at "". It calls pace before each row, and stops at its error.
 func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, err error) {
-	p.turn <- struct{}{}
-	defer func() { <-p.turn }()
+	p.held <- struct{}{}
+	defer func() { <-p.held }()
 	if p.err != nil {
 		return nil, "", p.err
 	}
 	full := false
 	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); ok = p.rows.Next() {
 		name := p.rows.Key[len(tablePrefix):]
+		if !Table(name[0]).restorable() {
+			continue
+		}
 		if full {
 			return page, name, nil
 		}
@@ -144,8 +147,8 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 // Close releases the rows. It may be called more than once.
 func (p *Pin) Close() {
 	_ = p.Settle() // it only has to leave the group's list
-	p.turn <- struct{}{}
-	defer func() { <-p.turn }()
+	p.held <- struct{}{}
+	defer func() { <-p.held }()
 	if p.err == nil {
 		p.rows.Close()
 	}

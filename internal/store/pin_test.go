@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // rebuild loads a new group from a pin and the history up to it.
@@ -28,6 +28,7 @@ func rebuild(t *testing.T, p *Pin) *Group {
 
 // Pins are set at stamps between entries, between one entry's fragments, and inside fragments.
 func TestAPinAndHistoryRebuildTheGroupAtItsStamp(t *testing.T) {
+	t.Parallel()
 	type state struct {
 		stamp hlc.Timestamp
 		model
@@ -80,6 +81,7 @@ func TestAPinAndHistoryRebuildTheGroupAtItsStamp(t *testing.T) {
 }
 
 func TestANewRowChangesOnePageOfAPin(t *testing.T) {
+	t.Parallel()
 	g := openStore(t, newDisk(t), Options{CacheBytes: 1 << 20}).Group(testGroups[0])
 	pagesAfter := func(first, end int) map[string]bool {
 		w := g.NewWriter()

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // PrefetchBatch is the most keys or versions that are worth prefetching at once. More could push
@@ -12,23 +12,36 @@ import (
 const PrefetchBatch = 256
 
 // Prefetch gets ready to read some keys' newest values.
-func (g *Group) Prefetch(keys []string) { g.PrefetchValues(g.Uncached(keys)) }
+func (g *Group) Prefetch(keys []string) { g.PrefetchHeads(g.Uncached(keys)) }
 
-// PrefetchLinks gets ready to write some keys. That needs their heads and newest links, whether or
-// not their values are cached.
-func (g *Group) PrefetchLinks(keys []string) {
-	g.prefetchLinks(g.headsOf(keys, g.hashKeys(keys)), func(l link, step int) hlc.Timestamp {
+// PrefetchRevisions gets ready to write some keys. That needs their heads and, unless their tips are
+// cached, their newest revisions.
+func (g *Group) PrefetchRevisions(keys []string) {
+	hashes := g.hashKeys(keys)
+	heads, floor := g.headsOf(keys, hashes), g.Floor()
+	_, trusted := g.cacheKey("")
+	for i, head := range heads {
+		if _, tip := g.store.values.check(hashes[i], head, trusted); tip {
+			heads[i] = 0
+		}
+	}
+	g.prefetchRevisions(g.prefetchKits(heads), func(l revision, step int) hlc.Timestamp {
 		if l.ordinal>>step&3 == 3 { // the next version's skip pointer goes past this one's
-			return l.skip
+			return above(l.skip, floor)
 		}
 		return 0
 	})
 }
 
 // PrefetchVersions gets ready for KeyVersions of some keys. It goes back through all their histories
-// together, for at most steps links each.
+// together, for at most steps revisions each.
 func (g *Group) PrefetchVersions(keys []string, span Range, steps int) {
-	g.prefetchLinks(g.headsOf(keys, g.hashKeys(keys)), func(l link, step int) hlc.Timestamp {
+	var archived []hlc.Timestamp // their change records are a round trip each
+	local := g.columns[metaColumn].LocalFrom()
+	g.prefetchRevisions(g.headsOf(keys, g.hashKeys(keys)), func(l revision, step int) hlc.Timestamp {
+		if l.version < local && l.version > span.After && l.version <= span.UpTo {
+			archived = append(archived, l.version)
+		}
 		switch {
 		case step+1 >= steps || l.prev <= span.After:
 			return 0
@@ -37,6 +50,7 @@ func (g *Group) PrefetchVersions(keys []string, span Range, steps int) {
 		}
 		return l.prev
 	})
+	g.columns[metaColumn].Prefetch(archived)
 }
 
 // KeysToRead is Keys for a caller who reads each key. It looks up their heads a batch at a time.
@@ -79,24 +93,41 @@ func (g *Group) Uncached(keys []string) (uncached []hlc.Timestamp) {
 // PrefetchValues gets ready to read some versions' values. Each takes several reads of the disk, and
 // each of those names the next. It takes a step for all the versions at once, so that they wait
 // together. It reports no error, since the reads will.
+//
+// For a version in the archive it also gets the value before, which is often wanted and costs no more waits.
 func (g *Group) PrefetchValues(versions []hlc.Timestamp) {
+	if g.LocalFrom() == 0 {
+		g.prefetchValues(versions, 0)
+		return
+	}
+	// What the live state can give must not be asked of the archive, which may not answer.
+	floor := g.Floor()
+	g.prefetchValues(versions, floor)
+	old := g.withoutKits(within(union(versions, nil), Range{UpTo: floor}))
+	g.prefetchRevisions(slices.Clone(old), func(l revision, _ int) hlc.Timestamp {
+		old = append(old, l.prev)
+		return 0
+	})
+	g.prefetchValues(old, 0)
+}
+
+// prefetchValues stops short of the records at or below a floor.
+func (g *Group) prefetchValues(versions []hlc.Timestamp, floor hlc.Timestamp) {
 	var copies []hlc.Timestamp
-	g.prefetchLinks(slices.Clone(versions), func(l link, _ int) hlc.Timestamp {
-		switch l.form {
-		case formDelta:
-			return l.base
-		case formDeltaOnCopy:
-			copies = append(copies, l.base)
-		case formCopy:
-			copies = append(copies, l.version)
-		case formAbsent, formInline:
+	versions = slices.DeleteFunc(slices.Clone(versions), func(v hlc.Timestamp) bool { return v <= floor })
+	g.prefetchRevisions(versions, func(l revision, _ int) hlc.Timestamp {
+		if l.form == formDelta {
+			return above(l.base, floor)
+		}
+		if whole := l.copyVersion(); whole > floor {
+			copies = append(copies, whole)
 		}
 		return 0
 	})
 	if len(copies) > 1 {
 		seeds := g.seeds()
 		g.columns[copyColumn].Gather(copies, func(version hlc.Timestamp, record []byte) {
-			g.store.copies.put(seeds.hashVersion(version), Record{Version: version, Value: record}, 0, 0)
+			g.store.copies.put(seeds.hashVersion(version), Record{Version: version, Value: record}, 0)
 		})
 	}
 	// The caller may go on to take the write lock. So wait for a lone copy too, or the last that Gather only asked for.
@@ -111,18 +142,23 @@ func (g *Group) gathered(dst []byte, version hlc.Timestamp) ([]byte, bool) {
 	return record.Value, ok
 }
 
-// prefetchLinks brings links into the cache, and then those that next names, until it names none. It
+// prefetchRevisions brings revisions into the cache, and then those that next names, until it names none. It
 // overwrites versions.
-func (g *Group) prefetchLinks(versions []hlc.Timestamp, next func(l link, step int) hlc.Timestamp) {
+func (g *Group) prefetchRevisions(versions []hlc.Timestamp, next func(l revision, step int) hlc.Timestamp) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	for step := 0; ; step++ {
 		if versions = slices.DeleteFunc(versions, func(v hlc.Timestamp) bool { return v == 0 }); len(versions) == 0 {
 			return
 		}
-		g.columns[dataColumn].Prefetch(versions)
+		slices.Sort(versions)
+		if local, _ := slices.BinarySearch(versions, g.columns[dataColumn].LocalFrom()); local == 0 {
+			g.columns[dataColumn].Prefetch(versions)
+		} else { // as in PrefetchValues
+			g.columns[dataColumn].Prefetch(append(g.withoutKits(union(versions[:local], nil)), versions[local:]...))
+		}
 		for i, version := range versions {
-			l, _ := r.link(version)
+			l, _ := r.revision(version)
 			versions[i] = next(l, step)
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/delta"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 // coldDisk counts the times that a reader of segments would wait for the disk. A wait brings in the
@@ -68,6 +68,7 @@ func (f coldFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
+	t.Parallel()
 	const keys, edits = 1000, 3
 	d, disk := newDice(1), &coldDisk{FS: vfs.NewMem(), asked: map[coldPage]bool{}, present: map[coldPage]bool{}}
 	opts := Options{CacheBytes: 64 << 20}
@@ -99,7 +100,7 @@ func TestABatchOfColdKeysWaitsOnceForEachStep(t *testing.T) {
 	for n := 0; n < keys; n += 25 {
 		batch = append(batch, fmt.Sprint(n))
 	}
-	same(t, "the waits for two links and a copy", waitsOf(func() {
+	same(t, "the waits for two revisions and a copy", waitsOf(func() {
 		g.Prefetch(batch)
 		for _, key := range batch {
 			same(t, "the value", must(g.Record(key, hlc.Max))(t).Value, values[key])

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/wait"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 // A page's first touch cannot be cut into slices, so the rest after it is prepareRest times as long.

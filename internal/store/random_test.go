@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // replica is a store on a disk that can crash.
@@ -33,7 +33,7 @@ func (r *replica) restart(t *testing.T, d dice) {
 // A leader and a follower of two groups go through writes, lagging applies, checkpoints, crashes and
 // copies, and always answer as the model does.
 func TestRandomOperationsMatchTheModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range orShort[uint64](12, 2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { runRandomOperations(t, newDice(seed)) })

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // Record is a key's state at some time.
@@ -60,7 +60,7 @@ type Room func(size int) []byte
 func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
-	version, _, err := r.seek(key, asOf)
+	version, next, err := r.seek(key, asOf)
 	if err != nil || version == 0 {
 		return Record{}, g.notice(err)
 	}
@@ -69,9 +69,9 @@ func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, err
 	if record, ok := g.store.values.get(room, hash, version, trusted, fullLives); ok {
 		return record, nil
 	}
-	record, err := r.recordOf(version)
+	record, err := r.recordOf(version, next)
 	if record.Value != nil && asOf == hlc.Max { // a scan would only flush the cache
-		g.store.values.put(hash, record, 0, trusted)
+		g.store.values.put(hash, record, trusted)
 	}
 	if record.Value != nil {
 		record.Value = append(room(len(record.Value)), record.Value...)
@@ -104,18 +104,20 @@ func (g *Group) Value(version hlc.Timestamp) ([]byte, error) {
 
 // Change returns the change that made a version, or ErrNoVersion.
 func (g *Group) Change(version hlc.Timestamp) (*change.Change, error) {
-	c, err := readChange(g, version)
+	r := g.borrowReader()
+	defer r.giveBack()
+	c, err := r.change(version, g)
 	return c, g.notice(err)
 }
 
-// KeyVersion is what a link tells of a change.
+// KeyVersion is what a revision tells of a change.
 type KeyVersion struct {
 	Version hlc.Timestamp
 	Actor   string
 }
 
 // KeyVersions yields a key's versions in a range, ascending. Of a key with n versions it reads
-// O(log² n) links before the first, and about one for each after that.
+// O(log² n) revisions before the first, and about one for each after that.
 func (g *Group) KeyVersions(key string, span Range) iter.Seq2[KeyVersion, error] {
 	return func(yield func(KeyVersion, error) bool) {
 		r := g.borrowReader()
@@ -127,7 +129,7 @@ func (g *Group) KeyVersions(key string, span Range) iter.Seq2[KeyVersion, error]
 			if last <= after {
 				return true
 			}
-			l, err := r.link(last)
+			l, err := r.revision(last)
 			if err != nil {
 				yield(KeyVersion{}, g.notice(dangling(err)))
 				return false

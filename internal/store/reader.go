@@ -7,35 +7,37 @@ import (
 
 	"github.com/minio/minlz"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/delta"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 // source is a history to read: a Group's, or a Writer's longer one.
 type source interface {
 	head(key string) (hlc.Timestamp, error)
-	// record appends a column's record for version, or returns ErrNoVersion.
-	record(dst []byte, column int, version hlc.Timestamp) ([]byte, error)
+	recordSource
+	owner() *Group
 }
 
-// reader follows links, with buffers that it reuses. What it returns lasts until its next call.
+// reader follows revisions, with buffers that it reuses. What it returns lasts until its next call.
 type reader struct {
 	source source
-	// chain is the links from one version down towards a whole value. It is kept, since the same version
+	// kit is the last one opened. Its records are taken in place of history's.
+	kit kit
+	// chain is the revisions from one version down towards a whole value. It is kept, since the same version
 	// is often wanted twice in a row.
-	chain      []link
+	chain      []revision
 	chainBytes []byte
 
-	linkBytes    []byte
-	value, spare []byte
+	revisionBytes []byte
+	value, spare  []byte
 	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one.
 	whole   []byte
 	wholeOf hlc.Timestamp
 }
 
-// dangling turns the absence of a version that a head or a link names into damage.
+// dangling turns the absence of a version that a head or a revision names into damage.
 func dangling(err error) error {
 	if errors.Is(err, ErrNoVersion) {
 		return codec.Damaged("history refers to a missing record: %s", err.Error())
@@ -45,26 +47,38 @@ func dangling(err error) error {
 
 func noVersion(version hlc.Timestamp) error { return fmt.Errorf("%w: %v", ErrNoVersion, version) }
 
-// link returns a version's link.
-func (r *reader) link(version hlc.Timestamp) (link, error) {
+// revision returns a version's revision.
+func (r *reader) revision(version hlc.Timestamp) (revision, error) {
+	return r.revisionUnder(version, 0)
+}
+
+// revisionUnder is revision for a version on which a later one rests.
+func (r *reader) revisionUnder(version, later hlc.Timestamp) (revision, error) {
 	for i := range r.chain {
 		if r.chain[i].version == version {
 			return r.chain[i], nil
 		}
 	}
 	var err error
-	if r.linkBytes, err = r.source.record(r.linkBytes[:0], dataColumn, version); err != nil {
-		return link{}, err
+	if r.revisionBytes, err = r.fetch(r.revisionBytes[:0], dataColumn, version, later); err != nil {
+		return revision{}, err
 	}
-	return decodeLink(version, r.linkBytes)
+	return decodeRevision(version, r.revisionBytes)
 }
 
 // seek returns the key's last version at or below asOf, and its first above. Either may be zero.
 func (r *reader) seek(key string, asOf hlc.Timestamp) (at, next hlc.Timestamp, err error) {
-	at, err = r.source.head(key)
-	for err == nil && at > asOf {
-		var l link
-		l, err = r.link(at)
+	if at, err = r.source.head(key); err != nil {
+		return 0, 0, err
+	}
+	return r.seekFrom(at, asOf)
+}
+
+// seekFrom is seek among a version and its key's earlier ones.
+func (r *reader) seekFrom(version, asOf hlc.Timestamp) (at, next hlc.Timestamp, err error) {
+	for at = version; err == nil && at > asOf; {
+		var l revision
+		l, err = r.revision(at)
 		if next, at = at, l.prev; l.skip > asOf {
 			at = l.skip
 		}
@@ -72,31 +86,31 @@ func (r *reader) seek(key string, asOf hlc.Timestamp) (at, next hlc.Timestamp, e
 	return at, next, dangling(err)
 }
 
-// loadChain makes r.chain start at version, and reach down through all its links above downTo.
-func (r *reader) loadChain(version, downTo hlc.Timestamp) error {
+// loadChain makes r.chain start at version, and reach down through all the revisions that its value rests on.
+func (r *reader) loadChain(version hlc.Timestamp) error {
 	if len(r.chain) == 0 || r.chain[0].version != version {
 		r.chain, r.chainBytes = r.chain[:0], r.chainBytes[:0]
-		if err := r.extendChain(version); err != nil {
+		if err := r.extendChain(version, 0); err != nil {
 			return err
 		}
 	}
 	for {
 		last := &r.chain[len(r.chain)-1]
-		if last.form != formDelta || last.base <= downTo {
+		if last.form != formDelta || last.base == 0 {
 			return nil
 		}
-		if err := r.extendChain(last.base); err != nil {
+		if err := r.extendChain(last.base, version); err != nil {
 			return dangling(err)
 		}
 	}
 }
 
-func (r *reader) extendChain(version hlc.Timestamp) error {
-	buf, err := r.source.record(r.chainBytes, dataColumn, version)
+func (r *reader) extendChain(version, later hlc.Timestamp) error {
+	buf, err := r.fetch(r.chainBytes, dataColumn, version, later)
 	if err != nil {
 		return err
 	}
-	l, err := decodeLink(version, buf[len(r.chainBytes):])
+	l, err := decodeRevision(version, buf[len(r.chainBytes):])
 	if err == nil {
 		r.chain, r.chainBytes = append(r.chain, l), buf
 	}
@@ -108,7 +122,7 @@ func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
 	if version == 0 {
 		return nil, nil
 	}
-	err := r.loadChain(version, 0)
+	err := r.loadChain(version)
 	if err != nil || r.chain[0].form == formAbsent {
 		return nil, err
 	}
@@ -138,11 +152,12 @@ func (r *reader) valueOf(version hlc.Timestamp) ([]byte, error) {
 	return value, nil
 }
 
+// loadCopy returns the copy on which the loaded chain rests.
 func (r *reader) loadCopy(version hlc.Timestamp) (_ []byte, err error) {
 	if r.wholeOf == version && version != 0 {
 		return r.whole, nil
 	}
-	if r.spare, err = r.source.record(r.spare[:0], copyColumn, version); err != nil {
+	if r.spare, err = r.fetch(r.spare[:0], copyColumn, version, r.chain[0].version); err != nil {
 		return nil, dangling(err)
 	}
 	r.wholeOf = 0
@@ -154,10 +169,16 @@ func (r *reader) loadCopy(version hlc.Timestamp) (_ []byte, err error) {
 }
 
 // forget is for when a version may come to mean something else.
-func (r *reader) forget() { r.chain, r.wholeOf = r.chain[:0], 0 }
+func (r *reader) forget() {
+	r.chain, r.wholeOf = r.chain[:0], 0
+	r.kit.clear()
+}
 
-// recordOf returns the state that a version left its key in.
-func (r *reader) recordOf(version hlc.Timestamp) (Record, error) {
+// recordOf returns the state that a version left its key in. next is the key's next version, or zero.
+func (r *reader) recordOf(version, next hlc.Timestamp) (Record, error) {
+	if next == 0 {
+		r.open(version)
+	}
 	value, err := r.valueOf(version)
 	if err != nil {
 		return Record{}, dangling(err)
@@ -165,14 +186,14 @@ func (r *reader) recordOf(version hlc.Timestamp) (Record, error) {
 	return Record{Version: version, Actor: string(r.chain[0].actor), Value: value}, nil
 }
 
-// readChange returns a change that the caller may keep.
-func readChange(from source, version hlc.Timestamp) (*change.Change, error) {
-	record, err := from.record(nil, metaColumn, version)
+// change returns a change that the caller may keep. With no source of lenders, it may lack some Reads.
+func (r *reader) change(version hlc.Timestamp, from recordSource) (*change.Change, error) {
+	record, err := r.fetch(nil, metaColumn, version, 0)
 	if err != nil {
 		return nil, err
 	}
 	c := new(change.Change)
-	if err := decodeMeta(c, version, record); err != nil {
+	if err := decodeMeta(c, version, record, &lenders{from: from}); err != nil {
 		return nil, err
 	}
 	return c, nil

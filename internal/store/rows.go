@@ -5,7 +5,7 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
@@ -16,6 +16,8 @@ const (
 	headPrefix  = "h"    // + key: its newest version
 	indexPrefix = "i"    // + field + name + a meta block's first version: the block has a match
 	tablePrefix = "t"    // + table + key: a Row
+
+	afterChainRows, afterIndexRows, afterTableRows = "d", "j", "u"
 )
 
 // Table names a set of rows that is replicated along with the history. The numbers are stored.
@@ -31,7 +33,14 @@ const (
 	Rollbacks
 	// Control holds the cluster's layout, in the control group.
 	Control
+	// Archive lists the segments that are in the archive.
+	Archive
+	// Signed holds the group's part of the last signed checkpoint.
+	Signed
 )
+
+// restorable reports whether a table's rows mean the same in a cluster that is restored from a backup.
+func (t Table) restorable() bool { return t != Archive && t != Signed }
 
 func (t Table) prefix() string { return t.rowKey("") }
 

@@ -1,82 +1,194 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
+	"time"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
-// scrubRows is how many rows Scrub reads for each step.
-const scrubRows = 256
+const (
+	// scrubRows is how many rows a scrub reads for each step.
+	scrubRows = 256
+	// scrubFile, in a group's folder, has its scrubCursor. It is never synced: an old or torn one only repeats work.
+	scrubFile = "scrubbed"
+	// A pass notes its place after this many segments, rows, or blocks of change records.
+	noteEverySegments, noteEveryRows, noteEveryBlocks = 16, 1 << 20, 1 << 14
+)
 
-// Scrub reads everything that the group has on disk, and checks it: each segment against its
-// checksum, the rows against theirs, and the history against the hash chain. It goes on past a bad
-// segment, so that one Import repairs them all. It calls step between pieces of at most 256 KiB
+// The stages of a pass. Each column's segments are one.
+const (
+	rowsStage = columnCount + iota
+	chainStage
+	liveStage
+	stageCount
+)
+
+// scrubCursor is where a pass goes on.
+type scrubCursor struct {
+	// ended is when the last pass did, in Unix seconds. It is zero while one is under way.
+	ended int64
+	stage int
+	// at is the next segment's number, or the first version of the next block of change records.
+	at uint64
+	// row is the next row's key.
+	row string
+}
+
+// scrub is one pass. note is called whenever the cursor has moved some way.
+type scrub struct {
+	scrubCursor
+	group      *Group
+	step, note func() error
+}
+
+// Scrub reads everything that the group has on disk, and checks it: each segment against its checksum, the rows
+// against theirs, the history against the hash chain, and the live state against the history. It goes on past a
+// bad segment, so that one Import repairs them all. It calls step between pieces of at most 256 KiB
 // or one change, and stops at step's first error.
 func (g *Group) Scrub(step func() error) error {
-	err := g.scrubSegments(step)
-	if err == nil {
-		err = g.scrubRows(step)
+	return g.notice((&scrub{group: g, step: step, note: noStep}).run())
+}
+
+func (g *Group) loadScrubCursor() (scrubCursor, error) {
+	r, err := g.store.readNote(g.store.fs.PathJoin(g.dir, scrubFile))
+	if c := (scrubCursor{int64(r.Uvarint()), int(r.Byte()), r.Uvarint(), string(r.Bytes())}); r.Done() {
+		return c, err
 	}
-	if err == nil {
-		err = g.scrubChain(step)
+	return scrubCursor{}, err
+}
+
+// Scrubbed returns when ScrubOn last ended a pass. It is the start of Unix time if none has ended since one began.
+func (g *Group) Scrubbed() time.Time {
+	c, _ := g.loadScrubCursor() // ScrubOn reports the error
+	return time.Unix(c.ended, 0)
+}
+
+// ScrubOn is Scrub, but goes on from where the last call stopped, even if that was before a restart.
+func (g *Group) ScrubOn(step func() error) (err error) {
+	s, path := &scrub{group: g, step: step}, g.store.fs.PathJoin(g.dir, scrubFile)
+	if s.scrubCursor, err = g.loadScrubCursor(); err != nil {
+		return err
+	}
+	s.note = func() error {
+		note := append(binary.AppendUvarint(nil, uint64(s.ended)), byte(s.stage))
+		note = codec.AppendBytes(binary.AppendUvarint(note, s.at), s.row)
+		return g.inFolder(func() error { return g.store.writeNote(path, note) })
+	}
+	s.ended = 0
+	if err = s.run(); err == nil {
+		s.scrubCursor = scrubCursor{ended: time.Now().Unix()}
+		err = s.note()
 	}
 	return g.notice(err)
 }
 
-func (g *Group) scrubSegments(step func() error) error {
-	row, err := g.storedRow(stateKey)
-	if err != nil {
-		return err
-	}
-	state, err := decodeState([]byte(row))
-	if err != nil {
-		return err
-	}
+func (s *scrub) run() error {
 	var damage error
-	for i, col := range g.columns {
-		for number, segment := range state.columns[i].Segments {
-			err := col.Check(number, segment, step)
-			if errors.Is(err, ErrDamaged) {
-				damage = errors.Join(damage, err)
-			} else if err != nil {
-				return errors.Join(damage, err)
-			}
+	for ; s.stage < stageCount; s.scrubCursor = (scrubCursor{stage: s.stage + 1}) {
+		var err error
+		switch {
+		case s.stage < columnCount:
+			err = s.checkSegments(&damage)
+		case damage != nil:
+			return damage
+		case s.stage == rowsStage:
+			err = s.checkRows()
+		case s.stage == chainStage:
+			err = s.checkChain()
+		default:
+			err = s.group.scrubLive(s.step)
+		}
+		if err != nil {
+			return errors.Join(damage, err)
 		}
 	}
-	return damage
+	return nil
 }
 
-func (g *Group) scrubRows(step func() error) error {
-	rows, err := g.cursor()
+// checkSegments stops noting its place at the first damage, so that a restart before the repair finds it again.
+func (s *scrub) checkSegments(damage *error) error {
+	states, err := s.group.storedState()
+	if err != nil {
+		return err
+	}
+	state := states.columns[s.stage]
+	for s.at = max(s.at, uint64(state.Held())); s.at < uint64(state.Listed+len(state.Segments)); s.at++ {
+		if s.at%noteEverySegments == 0 && *damage == nil {
+			if err := s.note(); err != nil {
+				return err
+			}
+		}
+		if err := s.group.columns[s.stage].Check(state, int(s.at), s.step); errors.Is(err, ErrDamaged) {
+			*damage = errors.Join(*damage, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scrub) checkRows() error {
+	rows, err := s.group.cursor()
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	for n, ok := 0, rows.Seek(""); ok; n, ok = n+1, rows.Next() {
-		if n%scrubRows == 0 {
-			if err := step(); err != nil {
-				return err
-			}
+	for n, ok := 0, rows.Seek(s.row); ok && err == nil; n, ok = n+1, rows.Next() {
+		if n%noteEveryRows == 0 {
+			s.row = rows.Key
+			err = s.note()
+		}
+		if n%scrubRows == 0 && err == nil {
+			err = s.step()
 		}
 	}
-	return rows.Err()
+	return errors.Join(err, rows.Err())
 }
 
-func (g *Group) scrubChain(step func() error) error {
-	g.applyMu.Lock()
-	upTo, want := g.applied.Stamp, g.chain.sum
-	g.applyMu.Unlock()
-	got, err := g.replay(Hash{}, Range{UpTo: upTo}, step, func(block hlc.Timestamp, before Hash) error {
+// checkChain starts at the first block whose changes are all on this disk, from the hash that is kept for it.
+func (s *scrub) checkChain() error {
+	g := s.group
+	end := g.appliedPlace()
+	var start Place
+	from := hlc.Timestamp(s.at)
+	if local := g.LocalFrom(); local != 0 { // below the floor, a change may borrow its reads from one that has left
+		from = max(from, local, g.Floor())
+	}
+	if from != 0 {
+		blocks := g.columns[metaColumn].Scan(from)
+		if !blocks.NextBlock() {
+			return blocks.Err()
+		}
+		first := blocks.Block()
+		if first < from {
+			first = blocks.Following()
+		}
+		if first == 0 || first > end.Stamp {
+			return nil
+		}
+		var err error
+		if start.Chain, err = g.chainBefore(first); err != nil {
+			return err
+		}
+		start.Stamp = first - 1
+	}
+	blocks := 0
+	got, err := g.replay(start.Chain, Range{start.Stamp, end.Stamp}, s.step, func(block hlc.Timestamp, before Hash) error {
 		kept, err := g.chainBefore(block)
 		if err == nil && kept != before {
 			return codec.Damaged("the history before %v does not match its hash chain", block)
 		}
+		if blocks++; blocks%noteEveryBlocks == 0 && err == nil {
+			s.at = uint64(block)
+			return s.note()
+		}
 		return err
 	})
-	if err == nil && got != want {
-		return codec.Damaged("the history up to %v does not match its hash chain", upTo)
+	if err == nil && got != end.Chain {
+		return codec.Damaged("the history up to %v does not match its hash chain", end.Stamp)
 	}
 	return err
 }

@@ -17,12 +17,14 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/kv"
@@ -38,6 +40,7 @@ var (
 const (
 	rowsDir    = "rows"
 	historyDir = "history"
+	indexDir   = "index"
 	// parallelGroups is how many groups are opened or synced at once.
 	parallelGroups = 4
 )
@@ -54,10 +57,19 @@ type Options struct {
 	BlockBytes int
 	// SegmentBytes is the raw size at which a segment is sealed. The default is 32 MiB.
 	SegmentBytes int64
+	// RecentSegments is how many of each column's segments are described in memory and checked by Open. The default is 64.
+	RecentSegments int
+	// Archive reads the history that has left this disk. Without it, those reads fail.
+	Archive *archive.Archive
 	// OpenSegments bounds the segments that are open for reading. The default is 4,096.
 	OpenSegments int
-	// Unpaced has checkpoints and compactions take no rests. It is for a store that serves nobody.
+	// ActiveFormat returns the format in which to write. It must never fall.
+	ActiveFormat func() cluster.Format
+	// Unpaced has checkpoints and compactions take no rests, and keeps no live state. It is for a store that serves nobody.
 	Unpaced bool
+	// SettleTime is how long a version of a busy group stays newest before it joins the live state, where
+	// that is not kept up with each change. The default is 10 minutes. A negative one leaves it to RaiseFloor.
+	SettleTime time.Duration
 	// OnDamage is called when a group becomes Damaged, by whichever goroutine finds out, and so
 	// perhaps during Open. It must not block or call the store.
 	OnDamage func(cluster.GroupID)
@@ -69,7 +81,11 @@ func (o Options) withDefaults() Options {
 	o.BlockBytes = cmp.Or(o.BlockBytes, 4<<10)
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 32<<20), column.MaxSegmentBytes)
 	o.OpenSegments = cmp.Or(o.OpenSegments, 4096)
+	o.SettleTime = cmp.Or(o.SettleTime, 10*time.Minute)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	if o.ActiveFormat == nil {
+		o.ActiveFormat = func() cluster.Format { return cluster.FirstRolling }
+	}
 	if o.OnDamage == nil {
 		o.OnDamage = func(cluster.GroupID) {}
 	}
@@ -88,6 +104,8 @@ type Store struct {
 	files                 *column.Files
 	blockCache, metaCache *column.Cache
 	values, copies        *valueCache
+	kits                  *valueCache
+	spare                 *spareReads
 	preparing             sync.Mutex
 	// outgrown says that the files are larger than the memory, so most pages that are read will not be read again in time.
 	outgrown atomic.Bool
@@ -117,14 +135,17 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	// For its size, a cached head saves ten times the work that a value does. But heads lie scattered
 	// over all their memory, however few they are, so a large cache gives them a smaller part.
 	headBytes := max(2*share, min(8*share, 256<<20))
-	copyBytes := min(share, 16<<20) // they wait there only from a batch's prefetch to its reads
+	copyBytes := min(2*share, 32<<20) // they wait there from a batch's prefetch until its keys have kits
+	kitBytes := min(6*share, 128<<20) // and these until the key's next version has its own
 	s := &Store{
 		fs: fs, dir: dir, opts: opts,
 		files:      column.NewFiles(fs, opts.OpenSegments),
-		values:     newValueCache(24*share - headBytes - copyBytes),
+		values:     newValueCache(24*share - headBytes - copyBytes - kitBytes),
+		kits:       newValueCache(kitBytes),
 		copies:     newValueCache(copyBytes),
 		blockCache: column.NewCache(5*share, opts.BlockBytes),
 		metaCache:  column.NewCache(share, 2*opts.BlockBytes),
+		spare:      newSpareReads(),
 		heads:      newHeadCache(headBytes),
 		writeback:  make(chan *Group, queuedWritebacks),
 		warm:       make(chan *Group, queuedWritebacks),
@@ -144,13 +165,18 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	}
 	s.weigh()
 	s.background.Go(s.runWriteback)
+	s.background.Go(s.tidy)
 	s.background.Go(s.runWarming)
+	if opts.SettleTime > 0 && !opts.Unpaced {
+		s.background.Go(s.runFollowing)
+		s.background.Go(s.runSweeping)
+	}
 	return s, nil
 }
 
 func (s *Store) openGroups() error {
 	reached, err := s.readReceipt()
-	if err != nil {
+	if err := cmp.Or(err, s.abandonUnborn()); err != nil {
 		return err
 	}
 	if err := inParallel(s.Groups(), func(g *Group) error { return g.open(reached[g.id]) }); err != nil {
@@ -197,11 +223,11 @@ func Wipe(fs vfs.FS, dir string) error {
 	if err := durable.SyncDir(fs, dir); err != nil {
 		return err
 	}
-	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)),
+	return errors.Join(fs.RemoveAll(doomed), fs.RemoveAll(fs.PathJoin(dir, historyDir)), fs.RemoveAll(fs.PathJoin(dir, indexDir)),
 		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), durable.SyncDir(fs, dir))
 }
 
-// StoredBytes returns the size of all history, and of the rows as of the last checkpoint.
+// StoredBytes returns the size of all history and live state, and of the rows as of the last checkpoint.
 func (s *Store) StoredBytes() uint64 {
 	total := s.db.StoredBytes()
 	for _, g := range s.Groups() {
@@ -209,7 +235,7 @@ func (s *Store) StoredBytes() uint64 {
 			total += col.StoredBytes()
 		}
 	}
-	return uint64(total)
+	return uint64(total) + s.LiveBytes()
 }
 
 // weigh notes whether the store has outgrown the memory.
@@ -261,6 +287,9 @@ func (s *Store) Close() error { return s.close() }
 func (s *Store) shutDown() error {
 	close(s.closing)
 	s.background.Wait()
+	for _, g := range s.Groups() {
+		g.closeLive()
+	}
 	s.syncMu.Lock()
 	_ = s.fail(fs.ErrClosed) // it returns its argument
 	var err error

@@ -61,6 +61,53 @@ func (c *chunkReader) next() ([]byte, error) {
 	return c.buf, nil
 }
 
+// rowChunkBytes is how many bytes of rows are gathered into one chunk.
+const rowChunkBytes = 256 << 10
+
+// rowWriter writes rows for readRows.
+type rowWriter struct {
+	out   *chunkWriter
+	chunk []byte
+}
+
+func (w *rowWriter) add(key, value string) error {
+	if w.chunk = codec.AppendBytes(codec.AppendBytes(w.chunk, key), value); len(w.chunk) < rowChunkBytes {
+		return nil
+	}
+	full := w.chunk
+	w.chunk = w.chunk[:0]
+	return w.out.write(full)
+}
+
+// end writes the last rows, and then the empty chunk that ends them.
+func (w *rowWriter) end() error {
+	if len(w.chunk) > 0 {
+		if err := w.out.write(w.chunk); err != nil {
+			return err
+		}
+	}
+	return w.out.write(nil)
+}
+
+// readRows visits rows, which last until the next.
+func readRows(in *chunkReader, visit func(key, value string) error) error {
+	for {
+		chunk, err := in.next()
+		if err != nil || len(chunk) == 0 {
+			return err
+		}
+		for r := codec.NewReader(chunk); r.More(); {
+			key, value := r.Bytes(), r.Bytes()
+			if r.Failed() {
+				return errBadCopy
+			}
+			if err := visit(viewString(key), viewString(value)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 func (c *chunkReader) fill(buf []byte) error {
 	if _, err := io.ReadFull(c.r, buf); err != nil {
 		return fmt.Errorf("the copy ended early: %w", err)

@@ -3,7 +3,8 @@ package store
 import (
 	"errors"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -26,16 +27,23 @@ func Unpack(fragments []byte, after hlc.Timestamp) (changes []*Packed, reached h
 		if steps[i].kind != stepChange {
 			return nil, 0, errors.New("a run of history holds a row")
 		}
+		if steps[i].borrows {
+			return nil, 0, errors.New("a run of history holds a change record that is not whole")
+		}
 		changes[i] = (*Packed)(&steps[i])
 	}
 	return changes, reached, err
 }
 
-// Pack returns one fragment with the given stamp and changes, which are in order.
+// Pack returns one fragment for Load, with the given stamp and changes, which are in order.
 func Pack(changes []*Packed, stamp hlc.Timestamp) []byte {
 	fragment := make([]byte, fragmentHeaderBytes)
+	var sharer readSharer
+	var scratch change.Change
 	for _, c := range changes {
-		fragment = (*step)(c).append(fragment)
+		s := step(*c)
+		s.records[metaColumn] = sharer.shorten(s.version, s.records[metaColumn], &scratch)
+		fragment = s.append(fragment)
 	}
 	finishFragment(fragment, stamp)
 	return fragment

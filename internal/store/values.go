@@ -7,8 +7,9 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/arena"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	// There is an index slot for each ringBytesPerSlot of a ring.
 	ringBytesPerSlot = 512
 	slotTagBits      = 16
-	// A value that is read from the cache lasts for fullLives more turns of its ring. Under jobs' traffic
-	// a turn may take only seconds.
+	// A value that is read from the cache lasts for fullLives more laps of its ring. Under jobs' traffic
+	// a lap may take only seconds.
 	fullLives = 7
 	// maxCarried bounds the entries that one put moves.
 	maxCarried = 8
@@ -39,7 +40,8 @@ type valueCache [valueRings]valueRing
 
 type valueRing struct {
 	mu     sync.Mutex
-	index  []slotSet
+	index  []slotSet // its part of table
+	table  *arena.Table[slotSet]
 	data   []byte
 	memory *arena.Log
 	// head counts the bytes ever written. Entries lie end to end from tail to head, and none wraps around.
@@ -50,23 +52,57 @@ type valueRing struct {
 // A slot is an entry's position and a few bits of its key's hash, or zero.
 type slotSet [8]uint64
 
-// valueEntry is followed by the actor and the value.
+// valueEntry is followed by its body: the actor, the tip, and the value with free bytes on each side. So an
+// edit moves only the shorter side of the value.
 type valueEntry struct {
-	hash                         keyHash
-	version                      hlc.Timestamp
-	writer                       writerID
-	room, actorBytes, valueBytes uint32
-	lives                        uint32 // the turns of the ring that it has left after this one
+	hash                                  keyHash
+	version                               hlc.Timestamp
+	writer                                writerID
+	room, actorBytes, valueAt, valueBytes uint32
+	// lent counts those who read the entry with no lock. It is neither changed nor moved meanwhile.
+	lent        uint32
+	tipBytes    uint16
+	tipSuffices bool
+	lives       uint8 // the laps of the ring that it has left after this one
 }
+
+// valueLabel is what an entry says about its value.
+type valueLabel struct {
+	version     hlc.Timestamp
+	writer      writerID
+	actor, tip  []byte
+	tipSuffices bool
+}
+
+func (l *valueLabel) size() int { return len(l.actor) + len(l.tip) }
+
+// label writes all of an entry but its value, and returns the place for that.
+func (e *valueEntry) label(body []byte, l *valueLabel, valueAt, valueBytes int) []byte {
+	e.version, e.writer, e.tipSuffices = l.version, l.writer, l.tipSuffices
+	e.actorBytes, e.tipBytes, e.valueAt, e.valueBytes = uint32(len(l.actor)), uint16(len(l.tip)), uint32(valueAt), uint32(valueBytes)
+	copy(body[copy(body, l.actor):], l.tip)
+	return e.value(body)
+}
+
+func (e *valueEntry) value(body []byte) []byte { return body[e.valueAt:][:e.valueBytes:e.valueBytes] }
+
+// centre returns where to put a value, with more free bytes before it than after, since the tip grows there too.
+func (e *valueEntry) centre(l *valueLabel, valueBytes int) int {
+	return l.size() + (int(e.room)-l.size()-valueBytes)*3/4
+}
+
+func (e *valueEntry) isLent() bool { return atomic.LoadUint32(&e.lent) != 0 }
 
 const entryBytes = int(unsafe.Sizeof(valueEntry{}))
 
 func newValueCache(bytes int64) *valueCache {
 	c := new(valueCache)
+	size := max(int(bytes)/valueRings, 8*ringBytesPerSlot) &^ (lineBytes - 1)
+	sets := size / ringBytesPerSlot / len(slotSet{})
+	table := arena.NewTable[slotSet](sets * valueRings)
 	for i := range c {
 		ring := &c[i]
-		size := max(int(bytes)/valueRings, 8*ringBytesPerSlot) &^ (lineBytes - 1)
-		ring.memory, ring.index = arena.NewLog(size), arena.Make[slotSet](c, size/ringBytesPerSlot/8)
+		ring.memory, ring.table, ring.index = arena.NewLog(size), table, table.Items[i*sets:][:sets]
 		ring.data, ring.tail, ring.head = ring.memory.Bytes, uint64(size), uint64(size) // so that no position is zero
 	}
 	return c
@@ -119,16 +155,28 @@ func (c *valueCache) preload(hashes []keyHash) {
 }
 
 func (c *valueCache) has(hash keyHash, version hlc.Timestamp, trusted writerID) bool {
+	value, _ := c.check(hash, version, trusted)
+	return value
+}
+
+// check reports whether a version's value is cached, and whether all else that the key's next write needs is too.
+func (c *valueCache) check(hash keyHash, version hlc.Timestamp, trusted writerID) (value, tip bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, _ := r.find(hash)
-	return e.holds(version, trusted)
+	value = e.holds(version, trusted)
+	return value, value && e.tipSuffices
 }
 
 // get returns a version of a key, with the value appended to what room returns. The entry is left with
 // at least that many lives.
-func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint32) (Record, bool) {
+func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
+	return c.getLike("", room, hash, version, trusted, lives)
+}
+
+// getLike is get for a caller who can guess the actor, which then takes no memory.
+func (c *valueCache) getLike(actor string, room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -136,38 +184,88 @@ func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted
 	if !e.holds(version, trusted) {
 		return Record{}, false
 	}
-	e.lives = max(e.lives, lives)
-	return Record{version, string(body[:e.actorBytes]), append(room(int(e.valueBytes)), body[e.actorBytes:][:e.valueBytes]...)}, true
+	if e.lives < lives {
+		e.lives = lives
+	}
+	if actor != string(body[:e.actorBytes]) {
+		actor = string(body[:e.actorBytes])
+	}
+	return Record{version, actor, append(room(int(e.valueBytes)), e.value(body)...)}, true
 }
 
-// put keeps a record that has a value, unless the trusted Writer has a newer one there.
-func (c *valueCache) put(hash keyHash, record Record, by, trusted writerID) {
-	size := len(record.Actor) + len(record.Value)
+// lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.
+func (c *valueCache) lend(hash keyHash, version hlc.Timestamp, trusted writerID, look func(tip, value []byte)) bool {
+	r := c.ringOf(hash)
+	r.mu.Lock()
+	_, e, body := r.find(hash)
+	if !e.holds(version, trusted) {
+		r.mu.Unlock()
+		return false
+	}
+	atomic.AddUint32(&e.lent, 1)
+	r.mu.Unlock()
+	look(body[e.actorBytes:][:e.tipBytes], e.value(body))
+	atomic.AddUint32(&e.lent, ^uint32(0))
+	runtime.KeepAlive(c)
+	return true
+}
+
+// edit applies a delta to a version's value in place, and shows the result with the ring locked. It does
+// nothing and returns false unless that version is cached, and its entry has room.
+func (c *valueCache) edit(hash keyHash, version hlc.Timestamp, label *valueLabel, outline delta.Outline, d delta.Delta, look func(value []byte)) bool {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, body := r.find(hash)
-	if e != nil && e.version > record.Version && (e.writer == 0 || e.writer == trusted) {
+	if !e.holds(version, label.writer) || e.isLent() {
+		return false
+	}
+	base, result := outline.Reach()
+	from, old := int(e.valueAt), int(e.valueBytes)
+	size, to := old-base+result, from+outline.Shift(old)
+	if label.size()+size > int(e.room) {
+		return false
+	}
+	if to < label.size() || to+size > int(e.room) {
+		to = e.centre(label, size)
+	}
+	outline.Splice(d, body[:e.room], from, old, to)
+	look(e.label(body, label, to, size))
+	return true
+}
+
+// put keeps a record of applied history that has a value, unless the trusted Writer has a newer one there.
+func (c *valueCache) put(hash keyHash, record Record, trusted writerID) {
+	actor := unsafe.Slice(unsafe.StringData(record.Actor), len(record.Actor))
+	c.putLabelled(hash, &valueLabel{version: record.Version, actor: actor}, record.Value, trusted)
+}
+
+func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, trusted writerID) {
+	size := label.size() + len(value)
+	r := c.ringOf(hash)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, e, body := r.find(hash)
+	if e != nil && (e.isLent() || e.version > label.version && (e.writer == 0 || e.writer == trusted)) {
 		return
 	}
 	if e == nil || int(e.room) < size {
-		// Edits change a value's length a little, so there is room for it to grow.
-		total := (entryBytes + size + min(size/4, 256) + size/32 + lineBytes - 1) &^ (lineBytes - 1)
-		if total > len(r.data)/4 {
+		// Edits change a value's length a little and add to its tip, so there is room for both to grow.
+		total := (entryBytes + size + min(size/4, 384) + size/32 + lineBytes - 1) &^ (lineBytes - 1)
+		if total > len(r.data)/4 || !r.makeRoom(uint64(total)) {
 			return
 		}
-		r.makeRoom(uint64(total))
-		var lives uint32
+		var lives uint8
 		slot, old, _ := r.find(hash)
 		if old != nil {
 			lives, old.lives = old.lives, 0
 		}
 		e, body = r.at(r.take(slot, hash, uint64(total)))
-		e.hash, e.room, e.lives = hash, uint32(total-entryBytes), lives
+		*e = valueEntry{hash: hash, room: uint32(total - entryBytes), lives: lives}
+		r.table.Added()
 		r.memory.Reach(int(r.head) - len(r.data))
 	}
-	e.version, e.writer, e.actorBytes, e.valueBytes = record.Version, by, uint32(len(record.Actor)), uint32(len(record.Value))
-	copy(body[copy(body, record.Actor):], record.Value)
+	copy(e.label(body, label, e.centre(label, len(value)), len(value)), value)
 }
 
 // gap returns how much of the ring's end is too short for an entry.
@@ -190,10 +288,13 @@ func (r *valueRing) take(slot *uint64, hash keyHash, size uint64) uint64 {
 	return r.head - size
 }
 
-// makeRoom frees the oldest entries until one of that size fits.
-func (r *valueRing) makeRoom(size uint64) {
+// makeRoom frees the oldest entries until one of that size fits. It fails if it meets one that is lent.
+func (r *valueRing) makeRoom(size uint64) bool {
 	for carried := 0; r.head+r.gap(size)+size-r.tail > uint64(len(r.data)); {
 		e, _ := r.at(r.tail)
+		if e.isLent() {
+			return false
+		}
 		oldest := unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+int(e.room))
 		if e.lives > 0 && carried < maxCarried {
 			// It moves down over free bytes and its own, so it harms no other.
@@ -204,4 +305,5 @@ func (r *valueRing) makeRoom(size uint64) {
 		}
 		r.tail += uint64(len(oldest))
 	}
+	return true
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func noRoom(int) []byte { return nil }
@@ -20,8 +20,8 @@ func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
 		i := d.IntN(1 + d.IntN(len(hashes)))
 		if d.oneIn(2) {
 			records[i] = Record{version + 1, "actor", bytes.Repeat([]byte{byte(version), byte(i)}, 1+d.IntN(1<<d.IntN(13)))}
-			cache.put(hashes[i], records[i], 0, 0)
-		} else if got, ok := cache.get(noRoom, hashes[i], records[i].Version, 0, uint32(d.IntN(fullLives))); ok {
+			cache.put(hashes[i], records[i], 0)
+		} else if got, ok := cache.get(noRoom, hashes[i], records[i].Version, 0, uint8(d.IntN(fullLives))); ok {
 			hits++
 			same(t, "the record", got, records[i])
 		}
@@ -35,7 +35,7 @@ func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 	record := Record{1, "actor", make([]byte, 1000)}
 	put := func() keyHash {
 		hash := keyHash{d.Uint64(), d.Uint64()}
-		cache.put(hash, record, 0, 0)
+		cache.put(hash, record, 0)
 		return hash
 	}
 	var read []keyHash
@@ -44,8 +44,8 @@ func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 		cache.get(noRoom, hash, 1, 0, fullLives)
 		read = append(read, hash)
 	}
-	keptAfter := func(turns int) (kept int) {
-		for range turns * cacheBytes / len(record.Value) {
+	keptAfter := func(laps int) (kept int) {
+		for range laps * cacheBytes / len(record.Value) {
 			put()
 		}
 		for _, hash := range read {
@@ -55,6 +55,24 @@ func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 		}
 		return kept
 	}
-	same(t, "nearly all outlast three turns", keptAfter(3) > 90, true)
+	same(t, "nearly all outlast three laps", keptAfter(3) > 90, true)
 	same(t, "those left after many more", keptAfter(2*fullLives), 0)
+}
+
+func TestALentValueStaysAsItIs(t *testing.T) {
+	d, cache := newDice(1), newValueCache(256<<10)
+	hash, record := keyHash{1, 2}, Record{1, "actor", d.text(1000)}
+	cache.put(hash, record, 0)
+	lent := cache.lend(hash, 1, 0, func(_, value []byte) {
+		edit := d.edit(record.Value).Delta
+		same(t, "edited", cache.edit(hash, 1, &valueLabel{version: 2}, must(edit.Outline(nil))(t), edit, func([]byte) {}), false)
+		cache.put(hash, Record{2, "other", d.text(900)}, 0)
+		for range 1000 {
+			cache.put(keyHash{d.Uint64(), d.Uint64()}, Record{1, "filler", make([]byte, 1000)}, 0)
+		}
+		same(t, "the value", value, record.Value)
+	})
+	same(t, "lent", lent, true)
+	cache.put(hash, Record{2, "other", d.text(900)}, 0)
+	same(t, "replaced afterwards", cache.has(hash, 2, 0), true)
 }

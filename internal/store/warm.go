@@ -1,10 +1,11 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 const (
@@ -80,4 +81,45 @@ func (g *Group) warmHeads(from string) (next string) {
 		return ""
 	}
 	return next
+}
+
+// Warm reads the group's heads and current values into the caches, in key order, for a replica that is about
+// to lead. It stops once it has filled its part of them, as one of so many groups, or step fails.
+func (g *Group) Warm(groups int, step func() error) error {
+	left := len(g.store.values[0].data) * valueRings * 3 / 4 / groups
+	var scratch []byte
+	room := func(size int) []byte {
+		scratch, left = slices.Grow(scratch[:0], size), left-size-entryBytes
+		return scratch
+	}
+	for from := ""; left > 0; {
+		keys, err := g.someKeys(from)
+		if len(keys) == 0 {
+			return err
+		}
+		g.Prefetch(keys)
+		for _, key := range keys {
+			if _, err := g.RecordIn(room, key, hlc.Max); err != nil {
+				return err
+			}
+			if err := step(); err != nil || left <= 0 {
+				return err
+			}
+		}
+		from = keys[len(keys)-1] + "\x00"
+	}
+	return nil
+}
+
+// someKeys returns a batch of keys, so that no cursor stays open while its caller waits.
+func (g *Group) someKeys(from string) (keys []string, _ error) {
+	for key, err := range g.Keys("", from) {
+		if err != nil {
+			return nil, err
+		}
+		if keys = append(keys, key); len(keys) == PrefetchBatch {
+			break
+		}
+	}
+	return keys, nil
 }

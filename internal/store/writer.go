@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -18,6 +18,7 @@ type Writer struct {
 	group  *Group
 	reader reader
 	id     writerID
+	seeds  headSeeds // the group's, as of Begin
 
 	// committed is the last fragment's stamp. In the open fragment, taken is the last stamp given
 	// out, or zero, and next is the lowest that may be.
@@ -26,9 +27,14 @@ type Writer struct {
 	// The overlay. It may repeat what has been applied since Begin.
 	pending []*fragment // committed, oldest first
 	open    fragment
-	heads   map[string]hlc.Timestamp
+	heads   map[keyHash]hlc.Timestamp
 	rows    map[rowID]pendingRow // of pending
 	newRows map[rowID][]byte     // of open
+
+	// work is the bytes of history and values that have been read since Begin.
+	work int
+	// fetched has its own lock, as it is filled from outside the transactions.
+	fetched fetchedRecords
 
 	appender
 }
@@ -42,7 +48,7 @@ type fragment struct {
 }
 
 type pendingChange struct {
-	key           string
+	key           keyHash
 	version, prev hlc.Timestamp
 	offset        int // of its step
 }
@@ -61,7 +67,7 @@ type pendingRow struct {
 func (g *Group) NewWriter() *Writer {
 	w := &Writer{
 		group: g, open: fragment{bytes: make([]byte, fragmentHeaderBytes)},
-		heads: map[string]hlc.Timestamp{}, rows: map[rowID]pendingRow{}, newRows: map[rowID][]byte{},
+		seeds: g.seeds(), heads: map[keyHash]hlc.Timestamp{}, rows: map[rowID]pendingRow{}, newRows: map[rowID][]byte{},
 	}
 	w.reader.source = w
 	w.renew()
@@ -85,6 +91,10 @@ func (w *Writer) Begin(floor hlc.Timestamp) {
 	w.Discard()
 	applied := w.group.Applied().Stamp
 	w.prune(applied)
+	if seeds := w.group.seeds(); seeds != w.seeds {
+		w.rehash(seeds)
+	}
+	w.work = 0
 	w.next = max(floor, w.committed+1, applied+1)
 }
 
@@ -106,13 +116,29 @@ func (w *Writer) prune(applied hlc.Timestamp) {
 	}
 }
 
+// rehash takes up the seeds that a copy has given the group.
+func (w *Writer) rehash(seeds headSeeds) {
+	w.seeds = seeds
+	clear(w.heads)
+	for _, f := range w.pending {
+		for i := range f.changes {
+			c := &f.changes[i]
+			r := codec.NewReader(f.bytes[c.offset:])
+			s := readStep(&r)
+			s.describe()
+			c.key = seeds.hash(viewString(s.key))
+			w.heads[c.key] = c.version
+		}
+	}
+}
+
 // Raise puts the fragment's later stamps above a time.
 func (w *Writer) Raise(above hlc.Timestamp) { w.next = max(w.next, above+1) }
 
 // Tick takes a stamp with no change.
 func (w *Writer) Tick() hlc.Timestamp {
-	w.taken = w.next
-	w.next++
+	w.taken = w.next.Lettered()
+	w.next = w.taken + 1
 	return w.taken
 }
 
@@ -136,6 +162,19 @@ func (w *Writer) DropRows(t Table, before string) {
 // Size returns the bytes written to the open fragment, which is zero if it has no writes.
 func (w *Writer) Size() int { return len(w.open.bytes) - fragmentHeaderBytes }
 
+// maxWorkBytes take about a millisecond to read or write.
+const maxWorkBytes = 3 << 19
+
+// Work returns the bytes that have been read and written since Begin. Unlike Size, it follows the time
+// that they took: a small patch of a large record adds few bytes to the fragment.
+func (w *Writer) Work() int { return w.work + w.Size() }
+
+// HasTimeAfter reports whether a transaction that has done some items may do one more like them,
+// while others wait for its group's write lock. It may always do its first.
+func (w *Writer) HasTimeAfter(items int) bool {
+	return items == 0 || w.Work()+w.Work()/items <= maxWorkBytes
+}
+
 // Commit ends the fragment and returns it, for the caller to propose and never to change. Its
 // stamp is above the last one's even if it is empty, which makes it a barrier.
 func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
@@ -144,6 +183,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 	}
 	stamp = w.taken
 	finishFragment(w.open.bytes, stamp)
+	w.open.bytes[0] = byte(w.group.store.opts.ActiveFormat())
 	f := &fragment{stamp: stamp, bytes: slices.Clip(bytes.Clone(w.open.bytes)), changes: slices.Clone(w.open.changes)}
 	if len(w.newRows) > 0 {
 		f.rows = slices.Collect(maps.Keys(w.newRows))
@@ -173,7 +213,7 @@ func (w *Writer) Discard() {
 }
 
 func (w *Writer) resetOpen() {
-	clear(w.open.changes)
+	w.current.isOpen = false
 	clear(w.newRows)
 	w.open.bytes, w.open.changes, w.taken = w.open.bytes[:fragmentHeaderBytes], w.open.changes[:0], 0
 }
@@ -195,35 +235,31 @@ func (w *Writer) find(version hlc.Timestamp) (encoded []byte, ok bool) {
 	return f.bytes[f.changes[i].offset:], true
 }
 
-func (w *Writer) head(key string) (hlc.Timestamp, error) {
-	if version, ok := w.heads[key]; ok {
-		return version, nil
+func (w *Writer) record(dst []byte, column int, version hlc.Timestamp) (_ []byte, err error) {
+	had := len(dst)
+	if encoded, ok := w.find(version); ok {
+		r := codec.NewReader(encoded)
+		dst = append(dst, readStep(&r).records[column]...)
+	} else {
+		dst, err = w.storedRecord(dst, column, version)
 	}
-	return w.group.head(key)
-}
-
-func (w *Writer) record(dst []byte, column int, version hlc.Timestamp) ([]byte, error) {
-	encoded, ok := w.find(version)
-	if !ok {
-		return w.group.record(dst, column, version)
-	}
-	r := codec.NewReader(encoded)
-	return append(dst, readStep(&r).records[column]...), nil
+	w.work += max(len(dst)-had, 0)
+	return dst, err
 }
 
 // Record is Group.Record over the Writer's view. The value lasts until the next call of Record or
 // Value, and must not be changed.
 func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
-	version, _, err := w.reader.seek(key, asOf)
+	version, next, err := w.reader.seek(key, asOf)
 	if err != nil || version == 0 {
 		return Record{}, w.group.notice(err)
 	}
-	hash, _ := w.group.cacheKey(key)
-	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, hash, version, w.id, 0); ok {
-		w.reader.value = record.Value
+	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, w.current.hash, version, w.id, 0); ok {
+		w.reader.value, w.work = record.Value, w.work+len(record.Value)
 		return record, nil
 	}
-	record, err := w.reader.recordOf(version)
+	record, err := w.reader.recordOf(version, next)
+	w.work += len(record.Value)
 	return record, w.group.notice(err)
 }
 
@@ -245,10 +281,23 @@ func (w *Writer) Value(version hlc.Timestamp) ([]byte, error) {
 	return value, w.group.notice(err)
 }
 
-// Change is Group.Change over the Writer's view.
+// Change is Group.Change over the Writer's view, but leaves out the Reads.
 func (w *Writer) Change(version hlc.Timestamp) (*change.Change, error) {
-	c, err := readChange(w, version)
+	c, err := w.reader.change(version, nil)
+	if err == nil {
+		c.Reads = nil
+	}
 	return c, w.group.notice(err)
+}
+
+// ReadsOf returns a change's Reads. They may lie in another key's change, and so, unlike the rest of a
+// key's newest change, in history that has left this disk.
+func (w *Writer) ReadsOf(version hlc.Timestamp) ([]change.Ref, error) {
+	c, err := w.reader.change(version, w)
+	if err != nil {
+		return nil, w.group.notice(err)
+	}
+	return c.Reads, nil
 }
 
 // Row is Group.Row over the Writer's view.

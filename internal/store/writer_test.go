@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -103,6 +103,7 @@ func TestTheOverlayIsForgottenOnceApplied(t *testing.T) {
 }
 
 func TestTheLargestValuesAndChanges(t *testing.T) {
+	t.Parallel()
 	w, d := newWriter(t), newDice(1)
 	var m model
 	content := Content{Value: d.text(recantpb.MaxValueBytes - 1000)}
@@ -112,6 +113,9 @@ func TestTheLargestValuesAndChanges(t *testing.T) {
 			first := m.changes[0]
 			c.Key = first.Key
 			c.Reads = slices.Repeat([]change.Ref{{Key: first.Key, Version: first.Version}}, recantpb.MaxReads)
+		}
+		if len(m.changes) == 2 {
+			c.Reads, c.Scans = nil, slices.Repeat([]change.Scan{{Prefix: c.Key, After: c.Key, Through: c.Key, AsOf: 1}}, recantpb.MaxReads)
 		}
 		check(t, w.Append(&c, content))
 		m.changes = append(m.changes, modelChange{c, content.Value})
@@ -137,6 +141,7 @@ func (c *countingSource) record(dst []byte, column int, version hlc.Timestamp) (
 }
 
 func TestReadsOfALongHistoryTakeFewRecords(t *testing.T) {
+	t.Parallel()
 	const versions, bits = 1 << 14, 14
 	w, d := newWriter(t), newDice(1)
 	values := [][]byte{nil} // by version

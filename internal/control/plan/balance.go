@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 const (
@@ -91,7 +91,7 @@ func (p *planner) balanceLeaders() {
 				best = id
 			}
 		}
-		if best == 0 || p.moving(g) {
+		if best == 0 || p.Unsettled(g) {
 			continue
 		}
 		if g != cluster.ControlGroup && led(wanted[0])-led(best) > p.weight(g) || !p.Node(wanted[0]).Usable() {

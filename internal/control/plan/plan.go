@@ -3,15 +3,16 @@
 //
 // In order, it replaces replicas on dead nodes, empties draining ones, separates replicas that share a
 // machine or a zone, and evens out replicas and then leaders. Each step of the last three strictly
-// improves a score, so under steady facts the plans come to an end.
+// improves a score, so under steady facts the plans come to an end. A cluster that has outgrown its groups then splits them.
 package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // A node takes part in at most this many copies at once, in each direction.
@@ -24,23 +25,38 @@ const (
 type Facts struct {
 	// Nodes[i] is about the node with the ID i+1.
 	Nodes []NodeFacts
-	// Arrived has the moving groups whose members are now the wanted ones.
+	// Arrived has the moving groups whose members are now the wanted ones, and whole.
 	Arrived map[cluster.GroupID]bool
+	// Healing has those whose newcomers vote, and still lack history. Their moves go on, so that the nodes that they
+	// leave keep their files. They count as no copy, or other groups would stay short of a vote for as long.
+	Healing map[cluster.GroupID]bool
 	// Weights has the groups that count as more than one, for their load.
 	Weights map[cluster.GroupID]int
+	// Sound has the groups whose leaders know of nothing against a split.
+	Sound map[cluster.GroupID]bool
+	// Prepared and Divided have, for each group that is being split, the nodes that have prepared and started its heirs.
+	Prepared, Divided map[cluster.GroupID][]cluster.NodeID
 }
 
 // NodeFacts is about one node. It may be neither up nor overdue.
-type NodeFacts struct{ Up, Overdue, DiskFull bool }
+type NodeFacts struct {
+	Up, Overdue, DiskFull bool
+	// Format is the newest that its build supports, or zero if it has not been heard.
+	Format cluster.Format
+}
 
 // Next returns the layout that should follow l, which may be l.
 func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 	next, _ := l.Amend(func(draft *cluster.Layout) error {
-		p := &planner{Layout: draft, facts: facts}
+		p := &planner{Layout: draft, facts: facts, healing: maps.Clone(facts.Healing)}
 		p.takeStock()
+		p.finishSplits()
 		p.repair()
-		p.spread()
-		p.balanceReplicas()
+		if !p.continueRound() {
+			p.spread()
+			p.balanceReplicas()
+			p.beginRound()
+		}
 		p.balanceLeaders()
 		return nil
 	})
@@ -50,6 +66,8 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 type planner struct {
 	*cluster.Layout
 	facts Facts
+	// healing follows the draft.
+	healing map[cluster.GroupID]bool
 	// tallies are by ID, and follow the draft.
 	tallies []tally
 	usable  []cluster.NodeID
@@ -104,6 +122,9 @@ func (p *planner) count(g cluster.GroupID, sign int) {
 	if p.weight(g) > 1 {
 		p.tallies[wanted[0]].hotLed += sign * p.weight(g)
 	}
+	if p.healing[g] {
+		return
+	}
 	for _, id := range joining {
 		p.tallies[id].incoming += sign
 		p.tallies[p.source(g)].outgoing += sign
@@ -113,6 +134,7 @@ func (p *planner) count(g cluster.GroupID, sign int) {
 func (p *planner) place(g cluster.GroupID, wanted []cluster.NodeID) {
 	p.count(g, -1)
 	p.Place(g, wanted)
+	delete(p.healing, g)
 	p.count(g, +1)
 }
 
@@ -144,20 +166,15 @@ func (p *planner) source(g cluster.GroupID) cluster.NodeID {
 	return 0
 }
 
-func (p *planner) moving(g cluster.GroupID) bool {
-	_, moving := p.Moves[g]
-	return moving
-}
-
 // canRepair reports whether a group could start a move: it has a majority, and a leader with time to copy.
 func (p *planner) canRepair(g cluster.GroupID) bool {
-	return !p.moving(g) && p.ups(p.Wanted(g)) > len(p.Wanted(g))/2 && p.tallies[p.source(g)].outgoing < repairCopies
+	return !p.Unsettled(g) && p.ups(p.Wanted(g)) > len(p.Wanted(g))/2 && p.tallies[p.source(g)].outgoing < repairCopies
 }
 
 // canImprove is canRepair for a move that can wait until the group is healthy.
 func (p *planner) canImprove(g cluster.GroupID) bool {
 	wanted := p.Wanted(g)
-	return !p.moving(g) && p.ups(wanted) == len(wanted) && p.tallies[p.source(g)].outgoing < balanceCopies &&
+	return !p.Unsettled(g) && p.ups(wanted) == len(wanted) && p.tallies[p.source(g)].outgoing < balanceCopies &&
 		!slices.ContainsFunc(wanted, func(id cluster.NodeID) bool { return !p.Node(id).Usable() })
 }
 

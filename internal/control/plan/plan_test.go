@@ -11,7 +11,7 @@ import (
 	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // world plays the cluster's part: nodes are up unless they are down, and moves arrive a step after they start.
@@ -21,6 +21,8 @@ type world struct {
 	down, overdue map[cluster.NodeID]bool
 	weights       map[cluster.GroupID]int
 	copies        int
+	// upgraded nodes run a build with a newer format.
+	upgraded map[cluster.NodeID]bool
 }
 
 func node(i int, zone, machine any) cluster.Node {
@@ -65,9 +67,22 @@ func (w *world) kill(id cluster.NodeID) { w.down[id], w.overdue[id] = true, true
 // step plans once, checks what must always hold, and reports whether anything changed.
 func (w *world) step(arrives func() bool) bool {
 	w.t.Helper()
-	facts := Facts{Arrived: map[cluster.GroupID]bool{}, Weights: w.weights}
+	facts := Facts{Arrived: map[cluster.GroupID]bool{}, Weights: w.weights, Sound: map[cluster.GroupID]bool{}, Divided: map[cluster.GroupID][]cluster.NodeID{}}
 	for _, n := range w.Nodes {
-		facts.Nodes = append(facts.Nodes, NodeFacts{Up: !w.down[n.ID], Overdue: w.overdue[n.ID]})
+		facts.Nodes = append(facts.Nodes, NodeFacts{Up: !w.down[n.ID], Overdue: w.overdue[n.ID], Format: w.ActiveFormat()})
+		if w.upgraded[n.ID] {
+			facts.Nodes[n.ID-1].Format++
+		}
+	}
+	facts.Prepared = map[cluster.GroupID][]cluster.NodeID{}
+	for _, g := range w.AllGroups() {
+		facts.Sound[g] = true
+		if len(w.PlannedFor(g)) > 0 && arrives() {
+			facts.Prepared[g] = w.Wanted(g)
+		}
+	}
+	for _, g := range w.Dividing {
+		facts.Divided[g] = slices.DeleteFunc(slices.Clone(w.Wanted(g)), func(id cluster.NodeID) bool { return w.down[id] || !arrives() })
 	}
 	for _, g := range slices.Sorted(maps.Keys(w.Moves)) {
 		if !slices.ContainsFunc(w.Moves[g].Joining, func(id cluster.NodeID) bool { return w.down[id] }) && arrives() {
@@ -94,6 +109,10 @@ func (w *world) step(arrives func() bool) bool {
 }
 
 func (w *world) checkGroup(g cluster.GroupID, before *cluster.Layout, arrived bool) {
+	if !before.HasGroup(g) {
+		w.checkHeir(g, before)
+		return
+	}
 	holders, kept := w.Holders(g), before.Holders(g)
 	if arrived {
 		kept = before.Wanted(g)

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // repair replaces one replica of each group that has one on a node that is dead or on its way out.

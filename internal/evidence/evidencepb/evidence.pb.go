@@ -77,11 +77,14 @@ func (x *Place) GetChain() []byte {
 // DigestRequest asks for the history above `start` to be hashed from its files. The replica stops
 // at `up_to`, after `max_changes`, or when it has worked for long enough.
 type DigestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         *Place                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	MaxChanges    uint64                 `protobuf:"varint,3,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
-	Caller        string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Start      *Place                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	UpTo       uint64                 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	MaxChanges uint64                 `protobuf:"varint,3,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
+	Caller     string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The shards whose changes are counted as `within`.
+	FirstShard    uint32 `protobuf:"varint,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	LastShard     uint32 `protobuf:"varint,6,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +145,20 @@ func (x *DigestRequest) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *DigestRequest) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetLastShard() uint32 {
+	if x != nil {
+		return x.LastShard
+	}
+	return 0
 }
 
 // HistoryRequest asks for a page of a replica's history, as it is stored.
@@ -257,19 +274,65 @@ func (x *History) GetFragment() []byte {
 	return nil
 }
 
+// Spans are a group's part of a signed checkpoint, as JSON.
+type Spans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spans) Reset() {
+	*x = Spans{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spans) ProtoMessage() {}
+
+func (x *Spans) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spans.ProtoReflect.Descriptor instead.
+func (*Spans) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Spans) GetJson() []byte {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
 type Digest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	End           *Place                 `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	Moment        uint64                 `protobuf:"fixed64,4,opt,name=moment,proto3" json:"moment,omitempty"`
+	Within        uint64                 `protobuf:"varint,5,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +344,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +357,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{4}
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Digest) GetEnd() *Place {
@@ -325,6 +388,13 @@ func (x *Digest) GetMoment() uint64 {
 	return 0
 }
 
+func (x *Digest) GetWithin() uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return 0
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
@@ -332,25 +402,32 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"+internal/evidence/evidencepb/evidence.proto\x12\x0frecant.evidence\"3\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x8b\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x01\n" +
 	"\rDigestRequest\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.recant.evidence.PlaceR\x05start\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x1f\n" +
 	"\vmax_changes\x18\x03 \x01(\x04R\n" +
 	"maxChanges\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"p\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x1f\n" +
+	"\vfirst_shard\x18\x05 \x01(\rR\n" +
+	"firstShard\x12\x1d\n" +
+	"\n" +
+	"last_shard\x18\x06 \x01(\rR\tlastShard\"p\n" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x16\n" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\"%\n" +
 	"\aHistory\x12\x1a\n" +
-	"\bfragment\x18\x01 \x01(\fR\bfragment\"v\n" +
+	"\bfragment\x18\x01 \x01(\fR\bfragment\"\x1b\n" +
+	"\x05Spans\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\x8e\x01\n" +
 	"\x06Digest\x12(\n" +
 	"\x03end\x18\x01 \x01(\v2\x16.recant.evidence.PlaceR\x03end\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x16\n" +
-	"\x06moment\x18\x04 \x01(\x06R\x06momentB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
+	"\x06moment\x18\x04 \x01(\x06R\x06moment\x12\x16\n" +
+	"\x06within\x18\x05 \x01(\x04R\x06withinB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
 
 var (
 	file_internal_evidence_evidencepb_evidence_proto_rawDescOnce sync.Once
@@ -364,13 +441,14 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
 	(*Place)(nil),          // 0: recant.evidence.Place
 	(*DigestRequest)(nil),  // 1: recant.evidence.DigestRequest
 	(*HistoryRequest)(nil), // 2: recant.evidence.HistoryRequest
 	(*History)(nil),        // 3: recant.evidence.History
-	(*Digest)(nil),         // 4: recant.evidence.Digest
+	(*Spans)(nil),          // 4: recant.evidence.Spans
+	(*Digest)(nil),         // 5: recant.evidence.Digest
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
 	0, // 0: recant.evidence.DigestRequest.start:type_name -> recant.evidence.Place
@@ -393,7 +471,7 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/wal"
 )
 
 // Forge rewrites the store in a node's folder with each `from` in its history replaced by `to`,

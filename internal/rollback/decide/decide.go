@@ -8,16 +8,17 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -50,7 +51,10 @@ func (g *Group) Work(ctx context.Context, job *budget.Job, r *replica.Replica, h
 	if w.met, err = g.takeFilter(ctx, job, r.Store(), req.GetPass(), tally); err != nil {
 		return nil, err
 	}
-	err = w.run(ctx, w.set.Candidates(ctx, job, r.Store(), holds, hlc.Timestamp(tally.GetCursor())), spell)
+	candidates, err := w.candidates(ctx, holds)
+	if err == nil {
+		err = w.run(ctx, candidates, spell)
+	}
 	if err == nil {
 		err = w.land(ctx, 0)
 	}
@@ -84,9 +88,18 @@ type worker struct {
 	first    hlc.Timestamp // the group's oldest target, once met
 	met      *keyFilter    // every key with a target at or below the cursor, or in the chunk
 	// The chunk being gathered:
-	cases   []*target.Case
+	cases   []gathered
 	keys    map[string]bool
 	targets uint64
+	// versions are the targets, for a plan.
+	versions []hlc.Timestamp
+}
+
+// gathered is a key to decide, and where its chunk would end without it.
+type gathered struct {
+	*target.Case
+	cursorBefore  hlc.Timestamp
+	targetsBefore uint64
 }
 
 func (w *worker) run(ctx context.Context, candidates iter.Seq2[*change.Change, error], spell time.Duration) error {
@@ -113,7 +126,9 @@ func (w *worker) gather(ctx context.Context, c *change.Change) error {
 	if !w.set.Contains(c) {
 		return nil
 	}
-	w.targets++
+	if w.targets++; w.req.GetPass().GetDry() {
+		w.versions = append(w.versions, c.Version)
+	}
 	if w.keys[c.Key] {
 		return nil
 	}
@@ -125,7 +140,7 @@ func (w *worker) gather(ctx context.Context, c *change.Change) error {
 		}
 	}
 	opened, err := w.set.Open(c, w.replica.Store().Change)
-	w.cases = append(w.cases, opened)
+	w.cases = append(w.cases, gathered{opened, c.Version - 1, w.targets - 1})
 	return err
 }
 
@@ -147,26 +162,57 @@ func (w *worker) commit(ctx context.Context, cursor hlc.Timestamp, last bool) er
 		if err := w.prejudge(ctx); err != nil {
 			return err
 		}
-		if err := w.land(ctx, chunksInFlight-1); err != nil {
-			return err
+		propose := func() error { return w.propose(ctx, cursor, last, steps) }
+		err := store.Fetching(ctx, propose)
+		for err == nil && len(w.cases) > 0 {
+			err = store.Fetching(ctx, propose)
 		}
-		var next *pb.Tally
-		proposal, err := w.replica.Propose(ctx, replica.Bulk, func(sw *store.Writer) (err error) {
-			if next, err = w.recheck(sw); err != nil {
-				return err
-			}
-			next.Cursor, next.First, next.Done = uint64(cursor), uint64(w.first), last
-			next.Targets += w.targets
-			return w.write(sw, next, steps)
-		})
 		if err == nil {
-			w.inFlight, w.tally, w.cases, w.targets = append(w.inFlight, proposal), next, w.cases[:0], 0
 			clear(w.keys)
 		}
 		if !errors.Is(err, errOutrun) {
 			return err
 		}
 	}
+}
+
+// propose decides as many of the gathered keys as one transaction has time for, which with large
+// records is not all of them. Then the cursor stops short of the next key's first target.
+func (w *worker) propose(ctx context.Context, cursor hlc.Timestamp, last bool, steps int) error {
+	if err := w.land(ctx, chunksInFlight-1); err != nil {
+		return err
+	}
+	var next *pb.Tally
+	done, targets, unlisted := 0, w.targets, w.versions
+	proposal, err := w.replica.Propose(ctx, replica.Bulk, func(sw *store.Writer) (err error) {
+		if next, err = w.recheck(sw); err != nil {
+			return err
+		}
+		if done, err = w.write(sw, next, steps); err != nil {
+			return err
+		}
+		if done < len(w.cases) {
+			cursor, targets, last = w.cases[done].cursorBefore, w.cases[done].targetsBefore, false
+		}
+		unlisted = listTargets(sw, w.req.GetPass(), w.versions, cursor)
+		next.Listed = w.req.GetPass().GetDry() && (next.GetListed() || next.GetCursor() == 0)
+		next.Cursor, next.First, next.Done = uint64(cursor), uint64(w.first), last
+		next.Targets += targets
+		if next.GetOrder() != w.req.GetOrder() {
+			next.Order, next.TargetsOfOrder = w.req.GetOrder(), 0
+		}
+		next.TargetsOfOrder += targets
+		return table.SetMessage(sw, table.TallyRow(w.req.GetPass()), next)
+	})
+	if err != nil {
+		return err
+	}
+	w.inFlight, w.tally, w.cases, w.targets = append(w.inFlight, proposal), next, slices.Delete(w.cases, 0, done), w.targets-targets
+	w.versions = unlisted
+	for i := range w.cases {
+		w.cases[i].targetsBefore -= targets
+	}
+	return nil
 }
 
 // land ends the job's slice, and waits until no more than some chunks are in flight.
@@ -183,6 +229,7 @@ func (w *worker) land(ctx context.Context, left int) error {
 func (w *worker) prejudge(ctx context.Context) error {
 	g, lookup := w.replica.Store(), w.lookup(ctx)
 	keys := make([]string, len(w.cases))
+	var old []hlc.Timestamp
 	for i, c := range w.cases {
 		keys[i] = c.Key
 	}
@@ -190,17 +237,25 @@ func (w *worker) prejudge(ctx context.Context) error {
 		if err := w.job.Step(ctx); err != nil {
 			return err
 		}
-		if i == 0 {
-			g.PrefetchLinks(keys)
+		if i == 0 && w.req.GetPass().GetDry() {
+			g.PrefetchKeys(keys)
+		} else if i == 0 {
+			g.PrefetchRevisions(keys)
 		}
 		head, err := g.VersionAt(c.Key, hlc.Max)
 		if err != nil {
 			return err
 		}
-		if _, err := c.Judge(head, lookup); err != nil {
+		verdict, err := c.Judge(head, lookup)
+		if err != nil {
 			return err
 		}
+		if c.cursorBefore < g.Floor() && !w.req.GetPass().GetDry() {
+			old = append(old, verdict.Restores)
+		}
 	}
+	// The good value of a key that went bad long ago may be in the archive, where a batch waits only once.
+	g.PrefetchValues(old)
 	return nil
 }
 
@@ -216,8 +271,9 @@ func (w *worker) recheck(sw *store.Writer) (*pb.Tally, error) {
 	return stored, err
 }
 
-// write judges each case against the newest version in the log, and writes all that follows from that.
-func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
+// write judges the first cases against the newest version in the log, writes what follows from that, and
+// returns how many they were.
+func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) (done int, err error) {
 	lookup := func(version hlc.Timestamp) (*change.Change, error) {
 		if steps--; steps < 0 {
 			return nil, errOutrun
@@ -225,21 +281,22 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 		return sw.Change(version)
 	}
 	pass, decisions := w.req.GetPass(), &pb.Decisions{Reverted: make([]string, 0, len(w.cases))}
-	for _, c := range w.cases {
+	for ; done < len(w.cases) && sw.HasTimeAfter(done); done++ {
+		c := w.cases[done]
 		head, err := sw.VersionAt(c.Key, hlc.Max)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		verdict, err := c.Judge(head, lookup)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		switch {
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_REVERTED:
 			tally.Reverted++
 			decisions.Reverted = append(decisions.Reverted, c.Key)
 			if err := w.revert(sw, c.Key, verdict.Restores); err != nil {
-				return err
+				return 0, err
 			}
 		case verdict.Outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
 			tally.AlreadyUndone++
@@ -254,10 +311,7 @@ func (w *worker) write(sw *store.Writer, tally *pb.Tally, steps int) error {
 	}
 	stamp := sw.Tick()
 	tally.DecidedAt = uint64(stamp)
-	if err := table.SetMessage(sw, table.DecisionRows(pass)+stamp.String(), decisions); err != nil {
-		return err
-	}
-	return table.SetMessage(sw, table.TallyRow(pass), tally)
+	return done, table.SetMessage(sw, table.DecisionRows(pass)+stamp.String(), decisions)
 }
 
 func (w *worker) revert(sw *store.Writer, key string, restores hlc.Timestamp) error {

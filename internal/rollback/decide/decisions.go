@@ -3,14 +3,17 @@ package decide
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"iter"
 
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/base/bloom"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -47,28 +50,28 @@ func DecisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[D
 			if err == nil {
 				d.Stamp, err = hlc.Parse(row.Key[len(prefix):])
 			}
-			if !yield(d, cmp.Or(err, d.Keys.UnmarshalVT(row.Value))) {
+			if !yield(d, cmp.Or(err, strict.Unmarshal(row.Value, d.Keys))) {
 				return
 			}
 		}
 	}
 }
 
-// keyFilter is a Bloom filter of the keys that a group has met in one pass. It spares nearly every
-// first target the walk back through its key's history that would show it to be the first. At 512
-// KiB it is wrong for 1 key in 150 once it holds 250,000, and being wrong costs only that walk.
+// keyFilter has the keys that a group has met in one pass. It spares nearly every first target the walk back
+// through its key's history that would show it to be the first. Being wrong costs only that walk.
 type keyFilter struct {
 	cursor uint64 // the tally's, when the filter was put aside
-	seed   maphash.Seed
-	words  [1 << 16]uint64
+	keys   bloom.Filter
 }
+
+// filteredKeys take 512 KiB.
+const filteredKeys = 1 << 18
 
 // add reports whether the key may have been added before.
 func (f *keyFilter) add(key string) bool {
-	hash := maphash.String(f.seed, key)
-	word, bits := &f.words[hash%uint64(len(f.words))], uint64(1)<<(hash>>58)|1<<(hash>>52&63)|1<<(hash>>46&63)
-	had := *word&bits == bits
-	*word |= bits
+	hash := xxhash.Sum64String(key)
+	had := f.keys.MayHave(hash)
+	f.keys.Add(hash)
 	return had
 }
 
@@ -77,7 +80,7 @@ func (g *Group) takeFilter(ctx context.Context, job *budget.Job, rows *store.Gro
 	if kept, ok := g.filters.LoadAndDelete(table.PassRows(p)); ok && kept.(*keyFilter).cursor == tally.GetCursor() {
 		return kept.(*keyFilter), nil
 	}
-	f := &keyFilter{seed: maphash.MakeSeed()}
+	f := &keyFilter{keys: bloom.New(filteredKeys)}
 	for d, err := range DecisionsAfter(rows, p, 0) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err

@@ -22,8 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ExamineRequest hands one entry of the conflict list to its key's group.
-type ExamineRequest struct {
+// DetailRequest hands one entry of the conflict list to its key's group.
+type DetailRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Targets *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
 	AsOf    uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -35,20 +35,20 @@ type ExamineRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExamineRequest) Reset() {
-	*x = ExamineRequest{}
+func (x *DetailRequest) Reset() {
+	*x = DetailRequest{}
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExamineRequest) String() string {
+func (x *DetailRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExamineRequest) ProtoMessage() {}
+func (*DetailRequest) ProtoMessage() {}
 
-func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
+func (x *DetailRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -60,40 +60,40 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
-func (*ExamineRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DetailRequest.ProtoReflect.Descriptor instead.
+func (*DetailRequest) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ExamineRequest) GetTargets() *Targets {
+func (x *DetailRequest) GetTargets() *Targets {
 	if x != nil {
 		return x.Targets
 	}
 	return nil
 }
 
-func (x *ExamineRequest) GetAsOf() uint64 {
+func (x *DetailRequest) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
 	}
 	return 0
 }
 
-func (x *ExamineRequest) GetEntry() *ConflictResponse {
+func (x *DetailRequest) GetEntry() *ConflictResponse {
 	if x != nil {
 		return x.Entry
 	}
 	return nil
 }
 
-func (x *ExamineRequest) GetCaller() string {
+func (x *DetailRequest) GetCaller() string {
 	if x != nil {
 		return x.Caller
 	}
 	return ""
 }
 
-func (x *ExamineRequest) GetBrief() bool {
+func (x *DetailRequest) GetBrief() bool {
 	if x != nil {
 		return x.Brief
 	}
@@ -104,8 +104,8 @@ type ResolveOneRequest struct {
 	state   protoimpl.MessageState   `protogen:"open.v1"`
 	Resolve *recantpb.ResolveRequest `protobuf:"bytes,1,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	// Its entry has no conflict if the key is not in the list.
-	Examine *ExamineRequest `protobuf:"bytes,2,opt,name=examine,proto3" json:"examine,omitempty"`
-	Author  *Author         `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	Detail *DetailRequest `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Author *Author        `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	// The same for every attempt at one request.
 	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -149,9 +149,9 @@ func (x *ResolveOneRequest) GetResolve() *recantpb.ResolveRequest {
 	return nil
 }
 
-func (x *ResolveOneRequest) GetExamine() *ExamineRequest {
+func (x *ResolveOneRequest) GetDetail() *DetailRequest {
 	if x != nil {
-		return x.Examine
+		return x.Detail
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ func (x *ResolveOneRequest) GetRequestId() uint64 {
 	return 0
 }
 
-// FileRequest adds to a group's docket, its copy of the conflict list for its own keys.
+// FileRequest gives a group the spans of its keys from a trace that release 0.1.0 kept with its driver.
 type FileRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Pass      *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -178,11 +178,8 @@ type FileRequest struct {
 	RowKeys   [][]byte               `protobuf:"bytes,3,rep,name=row_keys,json=rowKeys,proto3" json:"row_keys,omitempty"`
 	RowValues [][]byte               `protobuf:"bytes,4,rep,name=row_values,json=rowValues,proto3" json:"row_values,omitempty"`
 	// The keys whose rows these are, by whether they have an open conflict as of `through`.
-	Open   []string `protobuf:"bytes,5,rep,name=open,proto3" json:"open,omitempty"`
-	Closed []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
-	// The delivery covers (after, through]. It takes several requests if it is large.
-	After         uint64 `protobuf:"fixed64,7,opt,name=after,proto3" json:"after,omitempty"`
-	Large         bool   `protobuf:"varint,8,opt,name=large,proto3" json:"large,omitempty"`
+	Open          []string `protobuf:"bytes,5,rep,name=open,proto3" json:"open,omitempty"`
+	Closed        []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,21 +256,7 @@ func (x *FileRequest) GetClosed() []string {
 	return nil
 }
 
-func (x *FileRequest) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *FileRequest) GetLarge() bool {
-	if x != nil {
-		return x.Large
-	}
-	return false
-}
-
-// Scope is the conflicts that pass a filter at one moment, up to which the dockets have been filed.
+// Scope is the conflicts that pass a filter at one moment, up to which the trace has been saved.
 type Scope struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Pass          *Pass                    `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -350,7 +333,7 @@ func (x *Scope) GetCaller() string {
 	return ""
 }
 
-type SurveyRequest struct {
+type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope *Scope                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
@@ -361,20 +344,20 @@ type SurveyRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyRequest) Reset() {
-	*x = SurveyRequest{}
+func (x *QueryRequest) Reset() {
+	*x = QueryRequest{}
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyRequest) String() string {
+func (x *QueryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyRequest) ProtoMessage() {}
+func (*QueryRequest) ProtoMessage() {}
 
-func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -386,63 +369,63 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
-func (*SurveyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
+func (*QueryRequest) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SurveyRequest) GetScope() *Scope {
+func (x *QueryRequest) GetScope() *Scope {
 	if x != nil {
 		return x.Scope
 	}
 	return nil
 }
 
-func (x *SurveyRequest) GetFrom() string {
+func (x *QueryRequest) GetFrom() string {
 	if x != nil {
 		return x.From
 	}
 	return ""
 }
 
-func (x *SurveyRequest) GetLimit() uint32 {
+func (x *QueryRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
 	}
 	return 0
 }
 
-func (x *SurveyRequest) GetBy() []recantpb.Facet {
+func (x *QueryRequest) GetBy() []recantpb.Facet {
 	if x != nil {
 		return x.By
 	}
 	return nil
 }
 
-type SurveyResponse struct {
+type QueryResponse struct {
 	state     protoimpl.MessageState    `protogen:"open.v1"`
 	Conflicts []*recantpb.Conflict      `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Groups    []*recantpb.ConflictGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Buckets   []*recantpb.ConflictGroup `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// The first key not looked at; empty at the end.
 	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyResponse) Reset() {
-	*x = SurveyResponse{}
+func (x *QueryResponse) Reset() {
+	*x = QueryResponse{}
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyResponse) String() string {
+func (x *QueryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyResponse) ProtoMessage() {}
+func (*QueryResponse) ProtoMessage() {}
 
-func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -454,26 +437,26 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
-func (*SurveyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
+func (*QueryResponse) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SurveyResponse) GetConflicts() []*recantpb.Conflict {
+func (x *QueryResponse) GetConflicts() []*recantpb.Conflict {
 	if x != nil {
 		return x.Conflicts
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetGroups() []*recantpb.ConflictGroup {
+func (x *QueryResponse) GetBuckets() []*recantpb.ConflictGroup {
 	if x != nil {
-		return x.Groups
+		return x.Buckets
 	}
 	return nil
 }
 
-func (x *SurveyResponse) GetNext() string {
+func (x *QueryResponse) GetNext() string {
 	if x != nil {
 		return x.Next
 	}
@@ -580,10 +563,14 @@ type Settled struct {
 	Next string `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
 	Done bool   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// A stamp at or above the group's resolves.
-	SettledAt     uint64 `protobuf:"fixed64,3,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
-	Resolved      uint64 `protobuf:"varint,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	Changed       uint64 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
-	NotMergeable  uint64 `protobuf:"varint,6,opt,name=not_mergeable,json=notMergeable,proto3" json:"not_mergeable,omitempty"`
+	SettledAt    uint64 `protobuf:"fixed64,3,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
+	Resolved     uint64 `protobuf:"varint,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Changed      uint64 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	NotMergeable uint64 `protobuf:"varint,6,opt,name=not_mergeable,json=notMergeable,proto3" json:"not_mergeable,omitempty"`
+	// What a restore erases.
+	Deleted       uint64            `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	LostActors    map[string]uint64 `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LostFields    map[string]uint64 `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +645,27 @@ func (x *Settled) GetNotMergeable() uint64 {
 		return x.NotMergeable
 	}
 	return 0
+}
+
+func (x *Settled) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Settled) GetLostActors() map[string]uint64 {
+	if x != nil {
+		return x.LostActors
+	}
+	return nil
+}
+
+func (x *Settled) GetLostFields() map[string]uint64 {
+	if x != nil {
+		return x.LostFields
+	}
+	return nil
 }
 
 type SettledRequest struct {
@@ -975,6 +983,128 @@ func (x *TaintResponse) GetSince() []uint64 {
 	return nil
 }
 
+// ScanTaintRequest asks for the first key, from one on, of which a scan read a tainted version.
+type ScanTaintRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Scan          *recantpb.ScanRange    `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	From          string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Caller        string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanTaintRequest) Reset() {
+	*x = ScanTaintRequest{}
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanTaintRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanTaintRequest) ProtoMessage() {}
+
+func (x *ScanTaintRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanTaintRequest.ProtoReflect.Descriptor instead.
+func (*ScanTaintRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ScanTaintRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *ScanTaintRequest) GetScan() *recantpb.ScanRange {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *ScanTaintRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ScanTaintRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+type ScanTaintResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Without a key: where to go on from, or empty if the range has none.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanTaintResponse) Reset() {
+	*x = ScanTaintResponse{}
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanTaintResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanTaintResponse) ProtoMessage() {}
+
+func (x *ScanTaintResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanTaintResponse.ProtoReflect.Descriptor instead.
+func (*ScanTaintResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScanTaintResponse) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ScanTaintResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type RetraceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Targets       *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
@@ -987,7 +1117,7 @@ type RetraceRequest struct {
 
 func (x *RetraceRequest) Reset() {
 	*x = RetraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1129,7 @@ func (x *RetraceRequest) String() string {
 func (*RetraceRequest) ProtoMessage() {}
 
 func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1142,7 @@ func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceRequest.ProtoReflect.Descriptor instead.
 func (*RetraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetraceRequest) GetTargets() *Targets {
@@ -1047,15 +1177,16 @@ type RetraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there is no such change.
 	Step *recantpb.PathStep `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	// Unless the step is a target, one of these is tainted.
-	Causes        []*recantpb.Ref `protobuf:"bytes,2,rep,name=causes,proto3" json:"causes,omitempty"`
+	// Unless the step is a target, one of these is tainted, or else something that one of the scans read.
+	Causes        []*recantpb.Ref       `protobuf:"bytes,2,rep,name=causes,proto3" json:"causes,omitempty"`
+	Scans         []*recantpb.ScanRange `protobuf:"bytes,3,rep,name=scans,proto3" json:"scans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetraceResponse) Reset() {
 	*x = RetraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1198,7 @@ func (x *RetraceResponse) String() string {
 func (*RetraceResponse) ProtoMessage() {}
 
 func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1211,7 @@ func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceResponse.ProtoReflect.Descriptor instead.
 func (*RetraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetraceResponse) GetStep() *recantpb.PathStep {
@@ -1093,6 +1224,13 @@ func (x *RetraceResponse) GetStep() *recantpb.PathStep {
 func (x *RetraceResponse) GetCauses() []*recantpb.Ref {
 	if x != nil {
 		return x.Causes
+	}
+	return nil
+}
+
+func (x *RetraceResponse) GetScans() []*recantpb.ScanRange {
+	if x != nil {
+		return x.Scans
 	}
 	return nil
 }
@@ -1111,7 +1249,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1261,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1274,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SampleRequest) GetPass() *Pass {
@@ -1186,7 +1324,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1336,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1349,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SampleResponse) GetSamples() []*recantpb.Sample {
@@ -1246,19 +1384,19 @@ var File_internal_rollback_rollbackpb_resolve_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\n" +
-	"*internal/rollback/rollbackpb/resolve.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\x1a+internal/rollback/rollbackpb/rollback.proto\"\xc0\x01\n" +
-	"\x0eExamineRequest\x122\n" +
+	"*internal/rollback/rollbackpb/resolve.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\x1a+internal/rollback/rollbackpb/rollback.proto\"\xbf\x01\n" +
+	"\rDetailRequest\x122\n" +
 	"\atargets\x18\x01 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x127\n" +
 	"\x05entry\x18\x03 \x01(\v2!.recant.rollback.ConflictResponseR\x05entry\x12\x16\n" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x14\n" +
-	"\x05brief\x18\x05 \x01(\bR\x05brief\"\xd3\x01\n" +
+	"\x05brief\x18\x05 \x01(\bR\x05brief\"\xd0\x01\n" +
 	"\x11ResolveOneRequest\x123\n" +
-	"\aresolve\x18\x01 \x01(\v2\x19.recant.v1.ResolveRequestR\aresolve\x129\n" +
-	"\aexamine\x18\x02 \x01(\v2\x1f.recant.rollback.ExamineRequestR\aexamine\x12/\n" +
+	"\aresolve\x18\x01 \x01(\v2\x19.recant.v1.ResolveRequestR\aresolve\x126\n" +
+	"\x06detail\x18\x02 \x01(\v2\x1e.recant.rollback.DetailRequestR\x06detail\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xe4\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xb8\x01\n" +
 	"\vFileRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x19\n" +
@@ -1266,23 +1404,21 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\n" +
 	"row_values\x18\x04 \x03(\fR\trowValues\x12\x12\n" +
 	"\x04open\x18\x05 \x03(\tR\x04open\x12\x16\n" +
-	"\x06closed\x18\x06 \x03(\tR\x06closed\x12\x14\n" +
-	"\x05after\x18\a \x01(\x06R\x05after\x12\x14\n" +
-	"\x05large\x18\b \x01(\bR\x05large\"\xc6\x01\n" +
+	"\x06closed\x18\x06 \x03(\tR\x06closed\"\xc6\x01\n" +
 	"\x05Scope\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
 	"\x05as_of\x18\x03 \x01(\x06R\x04asOf\x121\n" +
 	"\x06filter\x18\x04 \x01(\v2\x19.recant.v1.ConflictFilterR\x06filter\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\tR\x06caller\"\x89\x01\n" +
-	"\rSurveyRequest\x12,\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\"\x88\x01\n" +
+	"\fQueryRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12 \n" +
-	"\x02by\x18\x04 \x03(\x0e2\x10.recant.v1.FacetR\x02by\"\x89\x01\n" +
-	"\x0eSurveyResponse\x121\n" +
-	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x120\n" +
-	"\x06groups\x18\x02 \x03(\v2\x18.recant.v1.ConflictGroupR\x06groups\x12\x12\n" +
+	"\x02by\x18\x04 \x03(\x0e2\x10.recant.v1.FacetR\x02by\"\x8a\x01\n" +
+	"\rQueryResponse\x121\n" +
+	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x122\n" +
+	"\abuckets\x18\x02 \x03(\v2\x18.recant.v1.ConflictGroupR\abuckets\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\"\xf2\x01\n" +
 	"\rSettleRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x10\n" +
@@ -1291,7 +1427,7 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\x06R\x05order\x12/\n" +
 	"\x06author\x18\x06 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"\xab\x01\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"\xd9\x03\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\tR\x04next\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -1299,7 +1435,18 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"settled_at\x18\x03 \x01(\x06R\tsettledAt\x12\x1a\n" +
 	"\bresolved\x18\x04 \x01(\x04R\bresolved\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12#\n" +
-	"\rnot_mergeable\x18\x06 \x01(\x04R\fnotMergeable\"8\n" +
+	"\rnot_mergeable\x18\x06 \x01(\x04R\fnotMergeable\x12\x18\n" +
+	"\adeleted\x18\a \x01(\x04R\adeleted\x12I\n" +
+	"\vlost_actors\x18\b \x03(\v2(.recant.rollback.Settled.LostActorsEntryR\n" +
+	"lostActors\x12I\n" +
+	"\vlost_fields\x18\t \x03(\v2(.recant.rollback.Settled.LostFieldsEntryR\n" +
+	"lostFields\x1a=\n" +
+	"\x0fLostActorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fLostFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"8\n" +
 	"\x0eSettledRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\",\n" +
@@ -1317,15 +1464,24 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\"\n" +
 	"\x04refs\x18\x03 \x03(\v2\x0e.recant.v1.RefR\x04refs\"%\n" +
 	"\rTaintResponse\x12\x14\n" +
-	"\x05since\x18\x01 \x03(\x06R\x05since\"\xa3\x01\n" +
+	"\x05since\x18\x01 \x03(\x06R\x05since\"\x93\x01\n" +
+	"\x10ScanTaintRequest\x12)\n" +
+	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12(\n" +
+	"\x04scan\x18\x02 \x01(\v2\x14.recant.v1.ScanRangeR\x04scan\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x16\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\"9\n" +
+	"\x11ScanTaintResponse\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xa3\x01\n" +
 	"\x0eRetraceRequest\x122\n" +
 	"\atargets\x18\x01 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.recant.v1.RefR\x03ref\x12#\n" +
 	"\rtainted_since\x18\x03 \x01(\x06R\ftaintedSince\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"b\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\"\x8e\x01\n" +
 	"\x0fRetraceResponse\x12'\n" +
 	"\x04step\x18\x01 \x01(\v2\x13.recant.v1.PathStepR\x04step\x12&\n" +
-	"\x06causes\x18\x02 \x03(\v2\x0e.recant.v1.RefR\x06causes\"\xb2\x01\n" +
+	"\x06causes\x18\x02 \x03(\v2\x0e.recant.v1.RefR\x06causes\x12*\n" +
+	"\x05scans\x18\x03 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\"\xb2\x01\n" +
 	"\rSampleRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x16\n" +
@@ -1353,14 +1509,14 @@ func file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP() []byte {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescData
 }
 
-var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
-	(*ExamineRequest)(nil),          // 0: recant.rollback.ExamineRequest
+	(*DetailRequest)(nil),           // 0: recant.rollback.DetailRequest
 	(*ResolveOneRequest)(nil),       // 1: recant.rollback.ResolveOneRequest
 	(*FileRequest)(nil),             // 2: recant.rollback.FileRequest
 	(*Scope)(nil),                   // 3: recant.rollback.Scope
-	(*SurveyRequest)(nil),           // 4: recant.rollback.SurveyRequest
-	(*SurveyResponse)(nil),          // 5: recant.rollback.SurveyResponse
+	(*QueryRequest)(nil),            // 4: recant.rollback.QueryRequest
+	(*QueryResponse)(nil),           // 5: recant.rollback.QueryResponse
 	(*SettleRequest)(nil),           // 6: recant.rollback.SettleRequest
 	(*Settled)(nil),                 // 7: recant.rollback.Settled
 	(*SettledRequest)(nil),          // 8: recant.rollback.SettledRequest
@@ -1369,60 +1525,70 @@ var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*SkipsResponse)(nil),           // 11: recant.rollback.SkipsResponse
 	(*TaintRequest)(nil),            // 12: recant.rollback.TaintRequest
 	(*TaintResponse)(nil),           // 13: recant.rollback.TaintResponse
-	(*RetraceRequest)(nil),          // 14: recant.rollback.RetraceRequest
-	(*RetraceResponse)(nil),         // 15: recant.rollback.RetraceResponse
-	(*SampleRequest)(nil),           // 16: recant.rollback.SampleRequest
-	(*SampleResponse)(nil),          // 17: recant.rollback.SampleResponse
-	nil,                             // 18: recant.rollback.SampleResponse.FieldsEntry
-	(*Targets)(nil),                 // 19: recant.rollback.Targets
-	(*ConflictResponse)(nil),        // 20: recant.rollback.ConflictResponse
-	(*recantpb.ResolveRequest)(nil), // 21: recant.v1.ResolveRequest
-	(*Author)(nil),                  // 22: recant.rollback.Author
-	(*Pass)(nil),                    // 23: recant.rollback.Pass
-	(*recantpb.ConflictFilter)(nil), // 24: recant.v1.ConflictFilter
-	(recantpb.Facet)(0),             // 25: recant.v1.Facet
-	(*recantpb.Conflict)(nil),       // 26: recant.v1.Conflict
-	(*recantpb.ConflictGroup)(nil),  // 27: recant.v1.ConflictGroup
-	(recantpb.ResolveAction)(0),     // 28: recant.v1.ResolveAction
-	(*recantpb.Skip)(nil),           // 29: recant.v1.Skip
-	(*recantpb.Ref)(nil),            // 30: recant.v1.Ref
-	(*recantpb.PathStep)(nil),       // 31: recant.v1.PathStep
-	(*recantpb.Sample)(nil),         // 32: recant.v1.Sample
+	(*ScanTaintRequest)(nil),        // 14: recant.rollback.ScanTaintRequest
+	(*ScanTaintResponse)(nil),       // 15: recant.rollback.ScanTaintResponse
+	(*RetraceRequest)(nil),          // 16: recant.rollback.RetraceRequest
+	(*RetraceResponse)(nil),         // 17: recant.rollback.RetraceResponse
+	(*SampleRequest)(nil),           // 18: recant.rollback.SampleRequest
+	(*SampleResponse)(nil),          // 19: recant.rollback.SampleResponse
+	nil,                             // 20: recant.rollback.Settled.LostActorsEntry
+	nil,                             // 21: recant.rollback.Settled.LostFieldsEntry
+	nil,                             // 22: recant.rollback.SampleResponse.FieldsEntry
+	(*Targets)(nil),                 // 23: recant.rollback.Targets
+	(*ConflictResponse)(nil),        // 24: recant.rollback.ConflictResponse
+	(*recantpb.ResolveRequest)(nil), // 25: recant.v1.ResolveRequest
+	(*Author)(nil),                  // 26: recant.rollback.Author
+	(*Pass)(nil),                    // 27: recant.rollback.Pass
+	(*recantpb.ConflictFilter)(nil), // 28: recant.v1.ConflictFilter
+	(recantpb.Facet)(0),             // 29: recant.v1.Facet
+	(*recantpb.Conflict)(nil),       // 30: recant.v1.Conflict
+	(*recantpb.ConflictGroup)(nil),  // 31: recant.v1.ConflictGroup
+	(recantpb.ResolveAction)(0),     // 32: recant.v1.ResolveAction
+	(*recantpb.Skip)(nil),           // 33: recant.v1.Skip
+	(*recantpb.Ref)(nil),            // 34: recant.v1.Ref
+	(*recantpb.ScanRange)(nil),      // 35: recant.v1.ScanRange
+	(*recantpb.PathStep)(nil),       // 36: recant.v1.PathStep
+	(*recantpb.Sample)(nil),         // 37: recant.v1.Sample
 }
 var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
-	19, // 0: recant.rollback.ExamineRequest.targets:type_name -> recant.rollback.Targets
-	20, // 1: recant.rollback.ExamineRequest.entry:type_name -> recant.rollback.ConflictResponse
-	21, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
-	0,  // 3: recant.rollback.ResolveOneRequest.examine:type_name -> recant.rollback.ExamineRequest
-	22, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
-	23, // 5: recant.rollback.FileRequest.pass:type_name -> recant.rollback.Pass
-	23, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
-	19, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
-	24, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
-	3,  // 9: recant.rollback.SurveyRequest.scope:type_name -> recant.rollback.Scope
-	25, // 10: recant.rollback.SurveyRequest.by:type_name -> recant.v1.Facet
-	26, // 11: recant.rollback.SurveyResponse.conflicts:type_name -> recant.v1.Conflict
-	27, // 12: recant.rollback.SurveyResponse.groups:type_name -> recant.v1.ConflictGroup
+	23, // 0: recant.rollback.DetailRequest.targets:type_name -> recant.rollback.Targets
+	24, // 1: recant.rollback.DetailRequest.entry:type_name -> recant.rollback.ConflictResponse
+	25, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
+	0,  // 3: recant.rollback.ResolveOneRequest.detail:type_name -> recant.rollback.DetailRequest
+	26, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
+	27, // 5: recant.rollback.FileRequest.pass:type_name -> recant.rollback.Pass
+	27, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
+	23, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
+	28, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
+	3,  // 9: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
+	29, // 10: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
+	30, // 11: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
+	31, // 12: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
 	3,  // 13: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
-	28, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
-	22, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
-	29, // 16: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
-	29, // 17: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
-	23, // 18: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
-	30, // 19: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
-	19, // 20: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
-	30, // 21: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
-	31, // 22: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
-	30, // 23: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
-	23, // 24: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
-	19, // 25: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
-	32, // 26: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
-	18, // 27: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	32, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
+	26, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
+	20, // 16: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
+	21, // 17: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
+	33, // 18: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
+	33, // 19: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
+	27, // 20: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
+	34, // 21: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
+	27, // 22: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
+	35, // 23: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
+	23, // 24: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
+	34, // 25: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
+	36, // 26: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
+	34, // 27: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
+	35, // 28: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
+	27, // 29: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
+	23, // 30: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
+	37, // 31: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
+	22, // 32: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_resolve_proto_init() }
@@ -1437,7 +1603,7 @@ func file_internal_rollback_rollbackpb_resolve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_resolve_proto_rawDesc), len(file_internal_rollback_rollbackpb_resolve_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StepRequest_Do int32
+
+const (
+	// Report the part's progress.
+	StepRequest_OPEN StepRequest_Do = 0
+	// Read a window of the range.
+	StepRequest_READ StepRequest_Do = 1
+	// Begin a step through that window, or through a shared one.
+	StepRequest_BEGIN StepRequest_Do = 2
+	// Begin a step that is a search.
+	StepRequest_SEARCH StepRequest_Do = 3
+	StepRequest_ROUND  StepRequest_Do = 4
+	// End the step, and report the part's progress.
+	StepRequest_CLOSE StepRequest_Do = 5
+)
+
+// Enum value maps for StepRequest_Do.
+var (
+	StepRequest_Do_name = map[int32]string{
+		0: "OPEN",
+		1: "READ",
+		2: "BEGIN",
+		3: "SEARCH",
+		4: "ROUND",
+		5: "CLOSE",
+	}
+	StepRequest_Do_value = map[string]int32{
+		"OPEN":   0,
+		"READ":   1,
+		"BEGIN":  2,
+		"SEARCH": 3,
+		"ROUND":  4,
+		"CLOSE":  5,
+	}
+)
+
+func (x StepRequest_Do) Enum() *StepRequest_Do {
+	p := new(StepRequest_Do)
+	*p = x
+	return p
+}
+
+func (x StepRequest_Do) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StepRequest_Do) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_rollback_rollbackpb_rollback_proto_enumTypes[0].Descriptor()
+}
+
+func (StepRequest_Do) Type() protoreflect.EnumType {
+	return &file_internal_rollback_rollbackpb_rollback_proto_enumTypes[0]
+}
+
+func (x StepRequest_Do) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StepRequest_Do.Descriptor instead.
+func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10, 0}
+}
+
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
 type Pass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -202,9 +265,14 @@ type Tally struct {
 	Conflict      uint64 `protobuf:"varint,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	AlreadyUndone uint64 `protobuf:"varint,7,opt,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
 	// The group's oldest target, once the cursor has passed it.
-	First         uint64 `protobuf:"fixed64,8,opt,name=first,proto3" json:"first,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	First uint64 `protobuf:"fixed64,8,opt,name=first,proto3" json:"first,omitempty"`
+	// Every target up to the cursor is listed in a row. Only a plan lists them.
+	Listed bool `protobuf:"varint,9,opt,name=listed,proto3" json:"listed,omitempty"`
+	// The version of the record that ordered the last chunk, and how many of the targets it has been behind.
+	Order          uint64 `protobuf:"fixed64,10,opt,name=order,proto3" json:"order,omitempty"`
+	TargetsOfOrder uint64 `protobuf:"varint,11,opt,name=targets_of_order,json=targetsOfOrder,proto3" json:"targets_of_order,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -289,6 +357,27 @@ func (x *Tally) GetAlreadyUndone() uint64 {
 func (x *Tally) GetFirst() uint64 {
 	if x != nil {
 		return x.First
+	}
+	return 0
+}
+
+func (x *Tally) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *Tally) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Tally) GetTargetsOfOrder() uint64 {
+	if x != nil {
+		return x.TargetsOfOrder
 	}
 	return 0
 }
@@ -673,30 +762,61 @@ func (x *Stamp) GetStamp() uint64 {
 	return 0
 }
 
-type PullRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Targets       *Targets               `protobuf:"bytes,2,opt,name=targets,proto3" json:"targets,omitempty"`
-	After         uint64                 `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+// StepRequest is a driver's request to one group's part of a trace. Package trace describes a step.
+type StepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Do    StepRequest_Do         `protobuf:"varint,1,opt,name=do,proto3,enum=recant.rollback.StepRequest_Do" json:"do,omitempty"`
+	// Absent for a window that is read for all the complete rollbacks that a node follows.
+	Pass *Pass `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Only for OPEN.
+	Targets *Targets `protobuf:"bytes,3,opt,name=targets,proto3" json:"targets,omitempty"`
+	// A step has a random name, and its requests are numbered. A repeated request gets the same reply.
+	Step uint64 `protobuf:"fixed64,4,opt,name=step,proto3" json:"step,omitempty"`
+	Turn uint32 `protobuf:"varint,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Every group has saved all its spans up to here.
+	Settled uint64 `protobuf:"fixed64,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	// For OPEN: a real pass may begin from its plan.
+	Adopt bool `protobuf:"varint,7,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	// For OPEN and CLOSE: save before reporting.
+	Save  bool   `protobuf:"varint,8,opt,name=save,proto3" json:"save,omitempty"`
+	After uint64 `protobuf:"fixed64,9,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo  uint64 `protobuf:"fixed64,10,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// For READ: the most to hold, the most of that in declared reads, and the ranges of shards to sort those into.
+	WindowBytes uint32   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	ReadBytes   uint32   `protobuf:"varint,22,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	Shards      uint32   `protobuf:"varint,12,opt,name=shards,proto3" json:"shards,omitempty"`
+	FirstShards []uint32 `protobuf:"varint,13,rep,packed,name=first_shards,json=firstShards,proto3" json:"first_shards,omitempty"`
+	// For BEGIN: the reads of the group's keys, or the step that read a shared window.
+	Reads  []*Reads `protobuf:"bytes,14,rep,name=reads,proto3" json:"reads,omitempty"`
+	Shared uint64   `protobuf:"fixed64,15,opt,name=shared,proto3" json:"shared,omitempty"`
+	// For SEARCH: what all of it may cost the group.
+	Allowance int64 `protobuf:"varint,16,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// For ROUND: the versions that the last one found tainted.
+	Tainted []byte `protobuf:"bytes,17,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	// The most that the reply may name.
+	MaxTainted uint32 `protobuf:"varint,18,opt,name=max_tainted,json=maxTainted,proto3" json:"max_tainted,omitempty"`
+	// The reply is to have the group's verdicts. The first such request has all the step's scans.
+	Judge         bool                  `protobuf:"varint,19,opt,name=judge,proto3" json:"judge,omitempty"`
+	Scans         []*recantpb.ScanRange `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`
+	Verdicts      []*Verdict            `protobuf:"bytes,21,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PullRequest) Reset() {
-	*x = PullRequest{}
+func (x *StepRequest) Reset() {
+	*x = StepRequest{}
 	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PullRequest) String() string {
+func (x *StepRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PullRequest) ProtoMessage() {}
+func (*StepRequest) ProtoMessage() {}
 
-func (x *PullRequest) ProtoReflect() protoreflect.Message {
+func (x *StepRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -708,61 +828,204 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
-func (*PullRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
+func (*StepRequest) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *PullRequest) GetPass() *Pass {
+func (x *StepRequest) GetDo() StepRequest_Do {
+	if x != nil {
+		return x.Do
+	}
+	return StepRequest_OPEN
+}
+
+func (x *StepRequest) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
 	}
 	return nil
 }
 
-func (x *PullRequest) GetTargets() *Targets {
+func (x *StepRequest) GetTargets() *Targets {
 	if x != nil {
 		return x.Targets
 	}
 	return nil
 }
 
-func (x *PullRequest) GetAfter() uint64 {
+func (x *StepRequest) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *StepRequest) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *StepRequest) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *StepRequest) GetAdopt() bool {
+	if x != nil {
+		return x.Adopt
+	}
+	return false
+}
+
+func (x *StepRequest) GetSave() bool {
+	if x != nil {
+		return x.Save
+	}
+	return false
+}
+
+func (x *StepRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
 	}
 	return 0
 }
 
-func (x *PullRequest) GetUpTo() uint64 {
+func (x *StepRequest) GetUpTo() uint64 {
 	if x != nil {
 		return x.UpTo
 	}
 	return 0
 }
 
-type PullResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []byte                 `protobuf:"bytes,1,opt,name=events,proto3" json:"events,omitempty"`
-	Through       uint64                 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+func (x *StepRequest) GetWindowBytes() uint32 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *StepRequest) GetReadBytes() uint32 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *StepRequest) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *StepRequest) GetFirstShards() []uint32 {
+	if x != nil {
+		return x.FirstShards
+	}
+	return nil
+}
+
+func (x *StepRequest) GetReads() []*Reads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *StepRequest) GetShared() uint64 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *StepRequest) GetAllowance() int64 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+func (x *StepRequest) GetTainted() []byte {
+	if x != nil {
+		return x.Tainted
+	}
+	return nil
+}
+
+func (x *StepRequest) GetMaxTainted() uint32 {
+	if x != nil {
+		return x.MaxTainted
+	}
+	return 0
+}
+
+func (x *StepRequest) GetJudge() bool {
+	if x != nil {
+		return x.Judge
+	}
+	return false
+}
+
+func (x *StepRequest) GetScans() []*recantpb.ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+func (x *StepRequest) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+type StepResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group is still at work, and is to be asked again.
+	Pending bool `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The group does not have what the request goes on from.
+	Lost bool `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The search has given up.
+	TooDear bool `protobuf:"varint,3,opt,name=too_dear,json=tooDear,proto3" json:"too_dear,omitempty"`
+	// What a search has cost and found so far.
+	Cost  int64 `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	Found int64 `protobuf:"varint,5,opt,name=found,proto3" json:"found,omitempty"`
+	// For READ, where the window ends. For OPEN and CLOSE, how far the part has saved.
+	Through    uint64 `protobuf:"fixed64,6,opt,name=through,proto3" json:"through,omitempty"`
+	Checkpoint []byte `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// For READ: the window's size, and the reads that its changes declared.
+	Bytes   uint64   `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Reads   []*Reads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
+	Tainted []byte   `protobuf:"bytes,10,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	// For BEGIN and SEARCH: the scans that the group's changes declared.
+	Scans         []*recantpb.ScanRange `protobuf:"bytes,11,rep,name=scans,proto3" json:"scans,omitempty"`
+	Verdicts      []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PullResponse) Reset() {
-	*x = PullResponse{}
+func (x *StepResponse) Reset() {
+	*x = StepResponse{}
 	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PullResponse) String() string {
+func (x *StepResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PullResponse) ProtoMessage() {}
+func (*StepResponse) ProtoMessage() {}
 
-func (x *PullResponse) ProtoReflect() protoreflect.Message {
+func (x *StepResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -774,21 +1037,244 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
-func (*PullResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
+func (*StepResponse) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *PullResponse) GetEvents() []byte {
+func (x *StepResponse) GetPending() bool {
 	if x != nil {
-		return x.Events
+		return x.Pending
+	}
+	return false
+}
+
+func (x *StepResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *StepResponse) GetTooDear() bool {
+	if x != nil {
+		return x.TooDear
+	}
+	return false
+}
+
+func (x *StepResponse) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *StepResponse) GetFound() int64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *StepResponse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *StepResponse) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
 
-func (x *PullResponse) GetThrough() uint64 {
+func (x *StepResponse) GetBytes() uint64 {
 	if x != nil {
-		return x.Through
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *StepResponse) GetReads() []*Reads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *StepResponse) GetTainted() []byte {
+	if x != nil {
+		return x.Tainted
+	}
+	return nil
+}
+
+func (x *StepResponse) GetScans() []*recantpb.ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+func (x *StepResponse) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// Reads are declared reads of keys in one range of shards.
+type Reads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A place in first_shards.
+	Range         uint32 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Reads         []byte `protobuf:"bytes,2,opt,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reads) Reset() {
+	*x = Reads{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reads) ProtoMessage() {}
+
+func (x *Reads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reads.ProtoReflect.Descriptor instead.
+func (*Reads) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Reads) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Reads) GetReads() []byte {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+// Verdict is the first tainted version that a scan is known to have read.
+type Verdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A place among the step's scans.
+	Scan          uint32        `protobuf:"varint,1,opt,name=scan,proto3" json:"scan,omitempty"`
+	Read          *recantpb.Ref `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Verdict) GetScan() uint32 {
+	if x != nil {
+		return x.Scan
+	}
+	return 0
+}
+
+func (x *Verdict) GetRead() *recantpb.Ref {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+// Extent is about how many changes a range has.
+type Extent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       int64                  `protobuf:"varint,1,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Extent) GetChanges() int64 {
+	if x != nil {
+		return x.Changes
 	}
 	return 0
 }
@@ -802,7 +1288,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1300,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1313,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -848,7 +1334,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1346,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1359,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -904,7 +1390,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1402,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1415,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -985,7 +1471,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1483,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1496,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -1031,20 +1517,25 @@ func (x *ExpandResponse) GetNext() uint64 {
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Empty to leave the record as it is.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Zero to create the record.
 	Replaces uint64  `protobuf:"fixed64,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Author   *Author `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
 	Reason   string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The same in every attempt at one write, and never zero.
-	Call          uint64 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`
+	Call uint64 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`
+	// The operator's request, if that has an idempotency key. It is granted at most once.
+	Request uint64 `protobuf:"fixed64,7,opt,name=request,proto3" json:"request,omitempty"`
+	// The request is to be refused, unless it has been granted before.
+	Refused       bool `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1547,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1560,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1114,18 +1605,415 @@ func (x *PutRequest) GetCall() uint64 {
 	return 0
 }
 
+func (x *PutRequest) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *PutRequest) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+type PutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another write replaced the record first.
+	Raced bool `protobuf:"varint,1,opt,name=raced,proto3" json:"raced,omitempty"`
+	// The version at which the write, or an earlier attempt at its request, left the record.
+	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// It was an earlier attempt.
+	Repeated      bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutResponse) Reset() {
+	*x = PutResponse{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutResponse) ProtoMessage() {}
+
+func (x *PutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
+func (*PutResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PutResponse) GetRaced() bool {
+	if x != nil {
+		return x.Raced
+	}
+	return false
+}
+
+func (x *PutResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PutResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+// DatedRequest asks a group for its system records in a folder, newest first.
+type DatedRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	From   string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Limit  uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The reply has all that were created by then, and may have others.
+	AsOf          uint64 `protobuf:"fixed64,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatedRequest) Reset() {
+	*x = DatedRequest{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatedRequest) ProtoMessage() {}
+
+func (x *DatedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
+func (*DatedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DatedRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *DatedRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *DatedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *DatedRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+type DatedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only their keys are set, each to a place in that order.
+	Places        []*recantpb.Ref `protobuf:"bytes,1,rep,name=places,proto3" json:"places,omitempty"`
+	Next          string          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatedResponse) Reset() {
+	*x = DatedResponse{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatedResponse) ProtoMessage() {}
+
+func (x *DatedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
+func (*DatedResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *DatedResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// InspectRequest asks a group for its part of one of a rollback's warnings.
+type InspectRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pass    *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Targets *Targets               `protobuf:"bytes,2,opt,name=targets,proto3" json:"targets,omitempty"`
+	// Where the last reply stopped.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Other rollbacks' targets, by ID.
+	Others        map[string]*Targets `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectRequest) Reset() {
+	*x = InspectRequest{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectRequest) ProtoMessage() {}
+
+func (x *InspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
+func (*InspectRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *InspectRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetTargets() *Targets {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *InspectRequest) GetOthers() map[string]*Targets {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type InspectResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where to go on; empty at the end.
+	Next string `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	// By rollback.
+	Counts map[string]uint64 `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Actors []*recantpb.Count `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
+	// There is a target, or there may be.
+	Targeted      bool `protobuf:"varint,4,opt,name=targeted,proto3" json:"targeted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectResponse) Reset() {
+	*x = InspectResponse{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectResponse) ProtoMessage() {}
+
+func (x *InspectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
+func (*InspectResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *InspectResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *InspectResponse) GetCounts() map[string]uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetActors() []*recantpb.Count {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetTargeted() bool {
+	if x != nil {
+		return x.Targeted
+	}
+	return false
+}
+
+// Undoers are the rollbacks that aim at one rollback's reverts.
+type Undoers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Undoers       []string               `protobuf:"bytes,2,rep,name=undoers,proto3" json:"undoers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undoers) Reset() {
+	*x = Undoers{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undoers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undoers) ProtoMessage() {}
+
+func (x *Undoers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
+func (*Undoers) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Undoers) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Undoers) GetUndoers() []string {
+	if x != nil {
+		return x.Undoers
+	}
+	return nil
+}
+
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The reply waits a short while for the trace to be saved up to here.
-	AsOf          uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The caller can do without: the trace stops soon after the last such request, unless another needs it.
+	Glance        bool `protobuf:"varint,3,opt,name=glance,proto3" json:"glance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +2025,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +2038,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -1167,6 +2055,13 @@ func (x *TraceRequest) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *TraceRequest) GetGlance() bool {
+	if x != nil {
+		return x.Glance
+	}
+	return false
+}
+
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the trace is saved up to as_of.
@@ -1174,14 +2069,18 @@ type TraceResponse struct {
 	Through uint64                   `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
 	Counts  *recantpb.RollbackCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// How many of the derived keys have a target and no outcome yet.
-	Undecided     uint64 `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Undecided uint64 `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// By actor, the writes with no condition to keys that had had a target.
+	Unconditional map[string]uint64 `protobuf:"bytes,5,rep,name=unconditional,proto3" json:"unconditional,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Only if the request had no as_of.
+	Tracing       *recantpb.TraceProgress `protobuf:"bytes,6,opt,name=tracing,proto3" json:"tracing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +2092,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +2105,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -1237,157 +2136,18 @@ func (x *TraceResponse) GetUndecided() uint64 {
 	return 0
 }
 
-type ConflictsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Kind          recantpb.ConflictKind  `protobuf:"varint,3,opt,name=kind,proto3,enum=recant.v1.ConflictKind" json:"kind,omitempty"`
-	State         recantpb.ConflictState `protobuf:"varint,4,opt,name=state,proto3,enum=recant.v1.ConflictState" json:"state,omitempty"`
-	Prefix        string                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	From          string                 `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
-	Caller        string                 `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConflictsRequest) Reset() {
-	*x = ConflictsRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConflictsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConflictsRequest) ProtoMessage() {}
-
-func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+func (x *TraceResponse) GetUnconditional() map[string]uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
-func (*ConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *ConflictsRequest) GetPass() *Pass {
-	if x != nil {
-		return x.Pass
+		return x.Unconditional
 	}
 	return nil
 }
 
-func (x *ConflictsRequest) GetAsOf() uint64 {
+func (x *TraceResponse) GetTracing() *recantpb.TraceProgress {
 	if x != nil {
-		return x.AsOf
-	}
-	return 0
-}
-
-func (x *ConflictsRequest) GetKind() recantpb.ConflictKind {
-	if x != nil {
-		return x.Kind
-	}
-	return recantpb.ConflictKind(0)
-}
-
-func (x *ConflictsRequest) GetState() recantpb.ConflictState {
-	if x != nil {
-		return x.State
-	}
-	return recantpb.ConflictState(0)
-}
-
-func (x *ConflictsRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *ConflictsRequest) GetFrom() string {
-	if x != nil {
-		return x.From
-	}
-	return ""
-}
-
-func (x *ConflictsRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *ConflictsRequest) GetCaller() string {
-	if x != nil {
-		return x.Caller
-	}
-	return ""
-}
-
-type ConflictsResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Conflicts []*recantpb.Conflict   `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	// The first key not looked at; empty at the end.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConflictsResponse) Reset() {
-	*x = ConflictsResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConflictsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConflictsResponse) ProtoMessage() {}
-
-func (x *ConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConflictsResponse.ProtoReflect.Descriptor instead.
-func (*ConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ConflictsResponse) GetConflicts() []*recantpb.Conflict {
-	if x != nil {
-		return x.Conflicts
+		return x.Tracing
 	}
 	return nil
-}
-
-func (x *ConflictsResponse) GetNext() string {
-	if x != nil {
-		return x.Next
-	}
-	return ""
 }
 
 type ConflictRequest struct {
@@ -1401,7 +2161,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +2173,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +2186,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -1464,7 +2224,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +2236,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +2249,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -1534,7 +2294,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xe1\x01\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xb9\x02\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -1544,7 +2304,11 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\breverted\x18\x05 \x01(\x04R\breverted\x12\x1a\n" +
 	"\bconflict\x18\x06 \x01(\x04R\bconflict\x12%\n" +
 	"\x0ealready_undone\x18\a \x01(\x04R\ralreadyUndone\x12\x14\n" +
-	"\x05first\x18\b \x01(\x06R\x05first\"\x84\x01\n" +
+	"\x05first\x18\b \x01(\x06R\x05first\x12\x16\n" +
+	"\x06listed\x18\t \x01(\bR\x06listed\x12\x14\n" +
+	"\x05order\x18\n" +
+	" \x01(\x06R\x05order\x12(\n" +
+	"\x10targets_of_order\x18\v \x01(\x04R\x0etargetsOfOrder\"\x84\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
@@ -1570,15 +2334,65 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\x97\x01\n" +
-	"\vPullRequest\x12)\n" +
-	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
-	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\x12\x13\n" +
-	"\x05up_to\x18\x04 \x01(\x06R\x04upTo\"@\n" +
-	"\fPullResponse\x12\x16\n" +
-	"\x06events\x18\x01 \x01(\fR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x06R\athrough\"*\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\x8f\x06\n" +
+	"\vStepRequest\x12/\n" +
+	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
+	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
+	"\atargets\x18\x03 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\x06R\x04step\x12\x12\n" +
+	"\x04turn\x18\x05 \x01(\rR\x04turn\x12\x18\n" +
+	"\asettled\x18\x06 \x01(\x06R\asettled\x12\x14\n" +
+	"\x05adopt\x18\a \x01(\bR\x05adopt\x12\x12\n" +
+	"\x04save\x18\b \x01(\bR\x04save\x12\x14\n" +
+	"\x05after\x18\t \x01(\x06R\x05after\x12\x13\n" +
+	"\x05up_to\x18\n" +
+	" \x01(\x06R\x04upTo\x12!\n" +
+	"\fwindow_bytes\x18\v \x01(\rR\vwindowBytes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x16 \x01(\rR\treadBytes\x12\x16\n" +
+	"\x06shards\x18\f \x01(\rR\x06shards\x12!\n" +
+	"\ffirst_shards\x18\r \x03(\rR\vfirstShards\x12,\n" +
+	"\x05reads\x18\x0e \x03(\v2\x16.recant.rollback.ReadsR\x05reads\x12\x16\n" +
+	"\x06shared\x18\x0f \x01(\x06R\x06shared\x12\x1c\n" +
+	"\tallowance\x18\x10 \x01(\x03R\tallowance\x12\x18\n" +
+	"\atainted\x18\x11 \x01(\fR\atainted\x12\x1f\n" +
+	"\vmax_tainted\x18\x12 \x01(\rR\n" +
+	"maxTainted\x12\x14\n" +
+	"\x05judge\x18\x13 \x01(\bR\x05judge\x12*\n" +
+	"\x05scans\x18\x14 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x124\n" +
+	"\bverdicts\x18\x15 \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"E\n" +
+	"\x02Do\x12\b\n" +
+	"\x04OPEN\x10\x00\x12\b\n" +
+	"\x04READ\x10\x01\x12\t\n" +
+	"\x05BEGIN\x10\x02\x12\n" +
+	"\n" +
+	"\x06SEARCH\x10\x03\x12\t\n" +
+	"\x05ROUND\x10\x04\x12\t\n" +
+	"\x05CLOSE\x10\x05\"\xfb\x02\n" +
+	"\fStepResponse\x12\x18\n" +
+	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
+	"\btoo_dear\x18\x03 \x01(\bR\atooDear\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x14\n" +
+	"\x05found\x18\x05 \x01(\x03R\x05found\x12\x18\n" +
+	"\athrough\x18\x06 \x01(\x06R\athrough\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\a \x01(\fR\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12,\n" +
+	"\x05reads\x18\t \x03(\v2\x16.recant.rollback.ReadsR\x05reads\x12\x18\n" +
+	"\atainted\x18\n" +
+	" \x01(\fR\atainted\x12*\n" +
+	"\x05scans\x18\v \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x124\n" +
+	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"3\n" +
+	"\x05Reads\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
+	"\x05reads\x18\x02 \x01(\fR\x05reads\"A\n" +
+	"\aVerdict\x12\x12\n" +
+	"\x04scan\x18\x01 \x01(\rR\x04scan\x12\"\n" +
+	"\x04read\x18\x02 \x01(\v2\x0e.recant.v1.RefR\x04read\"\"\n" +
+	"\x06Extent\x12\x18\n" +
+	"\achanges\x18\x01 \x01(\x03R\achanges\"*\n" +
 	"\x04Refs\x12\"\n" +
 	"\x04refs\x18\x01 \x03(\v2\x0e.recant.v1.RefR\x04refs\"2\n" +
 	"\x05Range\x12\x14\n" +
@@ -1593,7 +2407,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\"Q\n" +
 	"\x0eExpandResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x06R\x04next\"\xad\x01\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xe1\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1601,27 +2415,54 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\breplaces\x18\x03 \x01(\x06R\breplaces\x12/\n" +
 	"\x06author\x18\x04 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04call\x18\x06 \x01(\x06R\x04call\"N\n" +
+	"\x04call\x18\x06 \x01(\x06R\x04call\x12\x18\n" +
+	"\arequest\x18\a \x01(\x06R\arequest\x12\x18\n" +
+	"\arefused\x18\b \x01(\bR\arefused\"Y\n" +
+	"\vPutResponse\x12\x14\n" +
+	"\x05raced\x18\x01 \x01(\bR\x05raced\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x1a\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"e\n" +
+	"\fDatedRequest\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x06R\x04asOf\"K\n" +
+	"\rDatedResponse\x12&\n" +
+	"\x06places\x18\x01 \x03(\v2\x0e.recant.v1.RefR\x06places\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9d\x02\n" +
+	"\x0eInspectRequest\x12)\n" +
+	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
+	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12C\n" +
+	"\x06others\x18\x04 \x03(\v2+.recant.rollback.InspectRequest.OthersEntryR\x06others\x1aS\n" +
+	"\vOthersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\x05value:\x028\x01\"\xec\x01\n" +
+	"\x0fInspectResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\tR\x04next\x12D\n" +
+	"\x06counts\x18\x02 \x03(\v2,.recant.rollback.InspectResponse.CountsEntryR\x06counts\x12(\n" +
+	"\x06actors\x18\x03 \x03(\v2\x10.recant.v1.CountR\x06actors\x12\x1a\n" +
+	"\btargeted\x18\x04 \x01(\bR\btargeted\x1a9\n" +
+	"\vCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
+	"\aUndoers\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aundoers\x18\x02 \x03(\tR\aundoers\"f\n" +
 	"\fTraceRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\x94\x01\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x16\n" +
+	"\x06glance\x18\x03 \x01(\bR\x06glance\"\xe3\x02\n" +
 	"\rTraceResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x121\n" +
 	"\x06counts\x18\x03 \x01(\v2\x19.recant.v1.RollbackCountsR\x06counts\x12\x1c\n" +
-	"\tundecided\x18\x04 \x01(\x04R\tundecided\"\x89\x02\n" +
-	"\x10ConflictsRequest\x12)\n" +
-	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12+\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x17.recant.v1.ConflictKindR\x04kind\x12.\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x18.recant.v1.ConflictStateR\x05state\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x12\n" +
-	"\x04from\x18\x06 \x01(\tR\x04from\x12\x14\n" +
-	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
-	"\x06caller\x18\b \x01(\tR\x06caller\"Z\n" +
-	"\x11ConflictsResponse\x121\n" +
-	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"c\n" +
+	"\tundecided\x18\x04 \x01(\x04R\tundecided\x12W\n" +
+	"\runconditional\x18\x05 \x03(\v21.recant.rollback.TraceResponse.UnconditionalEntryR\runconditional\x122\n" +
+	"\atracing\x18\x06 \x01(\v2\x18.recant.v1.TraceProgressR\atracing\x1a@\n" +
+	"\x12UnconditionalEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"c\n" +
 	"\x0fConflictRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x10\n" +
@@ -1644,71 +2485,97 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 	return file_internal_rollback_rollbackpb_rollback_proto_rawDescData
 }
 
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
-	(*Pass)(nil),                    // 0: recant.rollback.Pass
-	(*Targets)(nil),                 // 1: recant.rollback.Targets
-	(*Author)(nil),                  // 2: recant.rollback.Author
-	(*Tally)(nil),                   // 3: recant.rollback.Tally
-	(*Decisions)(nil),               // 4: recant.rollback.Decisions
-	(*DecideRequest)(nil),           // 5: recant.rollback.DecideRequest
-	(*TallyRequest)(nil),            // 6: recant.rollback.TallyRequest
-	(*OutcomesRequest)(nil),         // 7: recant.rollback.OutcomesRequest
-	(*OutcomesResponse)(nil),        // 8: recant.rollback.OutcomesResponse
-	(*Stamp)(nil),                   // 9: recant.rollback.Stamp
-	(*PullRequest)(nil),             // 10: recant.rollback.PullRequest
-	(*PullResponse)(nil),            // 11: recant.rollback.PullResponse
-	(*Refs)(nil),                    // 12: recant.rollback.Refs
-	(*Range)(nil),                   // 13: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 14: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 15: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 16: recant.rollback.PutRequest
-	(*TraceRequest)(nil),            // 17: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 18: recant.rollback.TraceResponse
-	(*ConflictsRequest)(nil),        // 19: recant.rollback.ConflictsRequest
-	(*ConflictsResponse)(nil),       // 20: recant.rollback.ConflictsResponse
-	(*ConflictRequest)(nil),         // 21: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 22: recant.rollback.ConflictResponse
-	(*recantpb.Selector)(nil),       // 23: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 24: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 25: recant.v1.KeyOutcome
-	(*recantpb.Ref)(nil),            // 26: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 27: recant.v1.Change
-	(*recantpb.RollbackCounts)(nil), // 28: recant.v1.RollbackCounts
-	(recantpb.ConflictKind)(0),      // 29: recant.v1.ConflictKind
-	(recantpb.ConflictState)(0),     // 30: recant.v1.ConflictState
-	(*recantpb.Conflict)(nil),       // 31: recant.v1.Conflict
+	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
+	(*Pass)(nil),                    // 1: recant.rollback.Pass
+	(*Targets)(nil),                 // 2: recant.rollback.Targets
+	(*Author)(nil),                  // 3: recant.rollback.Author
+	(*Tally)(nil),                   // 4: recant.rollback.Tally
+	(*Decisions)(nil),               // 5: recant.rollback.Decisions
+	(*DecideRequest)(nil),           // 6: recant.rollback.DecideRequest
+	(*TallyRequest)(nil),            // 7: recant.rollback.TallyRequest
+	(*OutcomesRequest)(nil),         // 8: recant.rollback.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 9: recant.rollback.OutcomesResponse
+	(*Stamp)(nil),                   // 10: recant.rollback.Stamp
+	(*StepRequest)(nil),             // 11: recant.rollback.StepRequest
+	(*StepResponse)(nil),            // 12: recant.rollback.StepResponse
+	(*Reads)(nil),                   // 13: recant.rollback.Reads
+	(*Verdict)(nil),                 // 14: recant.rollback.Verdict
+	(*Extent)(nil),                  // 15: recant.rollback.Extent
+	(*Refs)(nil),                    // 16: recant.rollback.Refs
+	(*Range)(nil),                   // 17: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 18: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 19: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 20: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 21: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 22: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 23: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 24: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 25: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 26: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 27: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 28: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 29: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 30: recant.rollback.ConflictResponse
+	nil,                             // 31: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 32: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 33: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 34: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 35: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 36: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 37: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 38: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 39: recant.v1.Change
+	(*recantpb.Count)(nil),          // 40: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 41: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 42: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 43: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	23, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
-	0,  // 1: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
-	1,  // 2: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	2,  // 3: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
-	0,  // 4: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
-	0,  // 5: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	24, // 6: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	25, // 7: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
-	0,  // 8: recant.rollback.PullRequest.pass:type_name -> recant.rollback.Pass
-	1,  // 9: recant.rollback.PullRequest.targets:type_name -> recant.rollback.Targets
-	26, // 10: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	1,  // 11: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	13, // 12: recant.rollback.ExpandRequest.ranges:type_name -> recant.rollback.Range
-	27, // 13: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	2,  // 14: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	0,  // 15: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	28, // 16: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	0,  // 17: recant.rollback.ConflictsRequest.pass:type_name -> recant.rollback.Pass
-	29, // 18: recant.rollback.ConflictsRequest.kind:type_name -> recant.v1.ConflictKind
-	30, // 19: recant.rollback.ConflictsRequest.state:type_name -> recant.v1.ConflictState
-	31, // 20: recant.rollback.ConflictsResponse.conflicts:type_name -> recant.v1.Conflict
-	0,  // 21: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	31, // 22: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	13, // 23: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	34, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	1,  // 1: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 2: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
+	3,  // 3: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	1,  // 4: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
+	1,  // 5: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
+	35, // 6: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	36, // 7: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	0,  // 8: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
+	1,  // 9: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 10: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
+	13, // 11: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	37, // 12: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	14, // 13: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	13, // 14: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	37, // 15: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	14, // 16: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	38, // 17: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	38, // 18: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 19: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	17, // 20: recant.rollback.ExpandRequest.ranges:type_name -> recant.rollback.Range
+	39, // 21: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	3,  // 22: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	38, // 23: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 24: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 25: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	31, // 26: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	32, // 27: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	40, // 28: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 29: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	41, // 30: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	33, // 31: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	42, // 32: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 33: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	43, // 34: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	17, // 35: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 36: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -1721,13 +2588,14 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_rollback_rollbackpb_rollback_proto_goTypes,
 		DependencyIndexes: file_internal_rollback_rollbackpb_rollback_proto_depIdxs,
+		EnumInfos:         file_internal_rollback_rollbackpb_rollback_proto_enumTypes,
 		MessageInfos:      file_internal_rollback_rollbackpb_rollback_proto_msgTypes,
 	}.Build()
 	File_internal_rollback_rollbackpb_rollback_proto = out.File

@@ -3,6 +3,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -11,8 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/replica"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -32,17 +34,20 @@ func TallyRow(p *pb.Pass) string { return PassRows(p) + "t" }
 // DecisionRows holds pb.Decisions, by stamp.
 func DecisionRows(p *pb.Pass) string { return PassRows(p) + "d" }
 
-// TraceRows begins the trace's own rows, in the rollback's home.
+// TargetRows holds the versions of a plan's targets, by the cursor that passed them.
+func TargetRows(p *pb.Pass) string { return PassRows(p) + "v" }
+
+// TraceRows begins the rows of the trace's driver, in the group of the rollback's record. Release 0.1.0 kept all the spans there.
 func TraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
 
-// FiledRow holds, in the rollback's home, the moment up to which all the dockets can be read.
+// FiledRow is one that release 0.1.0 kept in the group of the rollback's record. Nothing reads it.
 func FiledRow(p *pb.Pass) string { return PassRows(p) + "f" }
 
-// DocketRows begins a group's copy of the trace's rows, for those of its keys that have been listed.
-func DocketRows(p *pb.Pass) string { return PassRows(p) + "c" }
+// IndexRows begins the rows of a group's part of the trace, which are its conflict index.
+func IndexRows(p *pb.Pass) string { return PassRows(p) + "c" }
 
-// DocketIndex holds, by rollback, the moment of the last delivery to its real docket.
-const DocketIndex = "docket/"
+// IndexList holds, by rollback, the moment of the last save to its real conflict index.
+const IndexList = "docket/"
 
 // SettledRow holds a resolution's pb.Settled, in each group.
 func SettledRow(job string) string { return job + "/t" }
@@ -52,6 +57,9 @@ func SkipRows(job string) string { return job + "/s" }
 
 // FenceRow holds the newest version of a rollback's or a resolution's record that the group has acted on.
 func FenceRow(id string) string { return id + "/f" }
+
+// UndoerRows has, in the group of a rollback's record, a row for each rollback that aims at its reverts.
+func UndoerRows(id string) string { return id + "/u" }
 
 // SuspensionRow holds the version of the suspension's record that the group last obeyed.
 func SuspensionRow(actor string) string { return "suspension/" + actor }
@@ -68,7 +76,7 @@ func ReadTally(rows Reader, p *pb.Pass) (*pb.Tally, error) {
 		return nil, err
 	}
 	tally := &pb.Tally{}
-	return tally, tally.UnmarshalVT(value)
+	return tally, strict.Unmarshal(value, tally)
 }
 
 // SetMessage writes a row, unless the message is empty.
@@ -180,4 +188,15 @@ func (s Space) Save(ctx context.Context, rows []store.Row) error {
 		})
 	}
 	return updates.Wait()
+}
+
+// Raise implements trace.Rows.
+func (s Space) Raise(ctx context.Context, row store.Row) error {
+	return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+		stored, err := w.Row(store.Rollbacks, s.prefix+row.Key)
+		if err == nil && bytes.Compare(stored, row.Value) < 0 {
+			w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
+		}
+		return err
+	})
 }

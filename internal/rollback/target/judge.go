@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

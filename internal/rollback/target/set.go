@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/audit"
-	"github.com/harbor-mutual/recant/internal/budget"
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -27,6 +27,9 @@ type Set struct {
 	matcher *audit.Matcher
 	reverts bool // the matcher picks reverts and nothing else; otherwise it picks none
 }
+
+// None selects nothing.
+var None = &Set{listed: map[string][]hlc.Timestamp{}}
 
 // NewSet returns the targets of a selector that has passed Validate.
 func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
@@ -62,8 +65,12 @@ func (s *Set) Selects(c *change.Change) bool {
 		_, found := slices.BinarySearch(s.listed[c.Key], c.Version)
 		return found
 	}
-	return (c.Op == change.Revert) == s.reverts &&
-		c.Version > s.window.After && c.Version <= s.window.UpTo && s.matcher.Matches(c)
+	return (c.Op == change.Revert) == s.reverts && s.Passes(c)
+}
+
+// Passes reports whether c passes the selector's filter, whatever its operation. A list has no filter.
+func (s *Set) Passes(c *change.Change) bool {
+	return s.matcher != nil && c.Version > s.window.After && c.Version <= s.window.UpTo && s.matcher.Matches(c)
 }
 
 // Contains reports whether c is a target.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 

@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
 )
 
 // backlog holds the spans that have not been saved, packed into pages that never move. A span's
@@ -84,19 +85,31 @@ func (b *backlog) at(number uint32, version hlc.Timestamp) (state, bool) {
 	return 0, false
 }
 
-// rows yields the backlog's rows in order, each as a name and a value that last until the next.
-func (b *backlog) rows(pace func()) iter.Seq2[[]byte, []byte] {
-	order := make([]sortItem, 0, b.spans)
-	var u unsaved
-	for i, page := range b.pages {
-		pace()
-		for at := 0; at < len(page); at += unsavedBytes + len(u.key) + len(u.because) {
-			offset := uint32(i*pageBytes + at)
-			b.read(&u, offset)
-			order = append(order, sortItem{offset: offset})
+// all yields the spans in the order in which they were added, each with its offset. The span is reused.
+func (b *backlog) all(pace func()) iter.Seq2[uint32, *unsaved] {
+	return func(yield func(uint32, *unsaved) bool) {
+		var u unsaved
+		for i, page := range b.pages {
+			pace()
+			for at := 0; at < len(page); at += unsavedBytes + len(u.key) + len(u.because) {
+				offset := uint32(i*pageBytes + at)
+				b.read(&u, offset)
+				if !yield(offset, &u) {
+					return
+				}
+			}
 		}
 	}
-	sorter{b.key, pace}.sort(order, make([]sortItem, len(order)), 0)
+}
+
+// rows yields the backlog's rows in order, each as a name and a value that last until the next. It
+// also gives last each key's newest state.
+func (b *backlog) rows(pace func(), last func(key []byte, now state)) iter.Seq2[[]byte, []byte] {
+	order := make([]radix.Item, 0, b.spans)
+	for offset := range b.all(pace) {
+		order = append(order, radix.Item{Place: offset})
+	}
+	radix.ByKeys(order, b.key, pace)
 	return func(yield func(name, value []byte) bool) {
 		var name, value []byte
 		ahead := make([]unsaved, 4*maxRunSpans)
@@ -104,15 +117,18 @@ func (b *backlog) rows(pace func()) iter.Seq2[[]byte, []byte] {
 			// Reading many spans in one loop lets their cache misses overlap.
 			spans := ahead[:min(len(ahead), len(order))]
 			for i := range spans {
-				b.read(&spans[i], order[i].offset)
+				b.read(&spans[i], order[i].Place)
 			}
-			for last := len(spans) == len(order); len(spans) >= maxRunSpans || last && len(spans) > 0; {
+			for atEnd := len(spans) == len(order); len(spans) > maxRunSpans || atEnd && len(spans) > 0; {
 				n := 1
 				for n < min(maxRunSpans, len(spans)) && bytes.Equal(spans[n].key, spans[0].key) {
 					n++
 				}
 				if name, value = appendRun(name[:0], value[:0], spans[:n]); !yield(name, value) {
 					return
+				}
+				if n == len(spans) || !bytes.Equal(spans[n].key, spans[0].key) {
+					last(spans[0].key, spans[n-1].state)
 				}
 				spans, order = spans[n:], order[n:]
 			}

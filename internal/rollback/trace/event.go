@@ -1,12 +1,16 @@
 package trace
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"sync"
+	"iter"
+	"slices"
+	"strings"
+	"unsafe"
 
-	"github.com/harbor-mutual/recant/internal/change"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -28,82 +32,139 @@ const (
 
 	// AfterCut is added to the kind of a change that would be a target if it were not above the cut.
 	AfterCut Kind = 1 << 7
+	// Unconditional is added to an Edit or an Overwrite that had no condition.
+	Unconditional Kind = 1 << 6
 )
 
-// Encoder builds a batch of one group's events, which must be added in ascending order.
-//
-// A batch is its parts, and then the lengths of the first two. A body is the kind, the key, the
-// version that the event follows on the line, and the reads as one length-prefixed field.
-type Encoder struct {
-	batch
-	readBytes []byte
+func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional) }
+
+// reads reports whether declared reads and scans can taint the event.
+func (k Kind) reads() bool { return k.plain() <= Overwrite }
+
+func (k Kind) reverts() bool { return k.plain() == Revert || k.plain() == Undo }
+
+// inherits reports whether the event is tainted if the version that it follows is.
+func (k Kind) inherits() bool { return k.plain() == Edit || k.reverts() }
+
+// Decision is the keys that got their outcomes at one stamp, each after the kind that tells which.
+type Decision struct {
+	Stamp hlc.Timestamp
+	Keys  iter.Seq2[Kind, string]
 }
 
-type batch struct {
-	bodies []byte
-	digested
+// event is a change or a decision.
+type event struct {
+	version hlc.Timestamp
+	// follows is the version that a revert restores, and any other change's prev.
+	follows hlc.Timestamp
+	hash    uint64 // of the key
+	// text is where the key is, and after it the actor if the event is Unconditional. It is zero in a
+	// placeholder: a version that is known only because another follows it.
+	text uint32
+	// follower is the first of the events that inherit this one's taint, and sibling leads to the rest.
+	follower, sibling uint32
+	kind              Kind
+	// wasRead is for a window, and says that some change in it declared a read of this one.
+	wasRead bool
+	// followed is for a search, and says that it has all the key's later changes.
+	followed bool
 }
 
-// digested is what the sieve sees of some events.
-type digested struct {
-	// The other number is the offset of a body in events, and the sign of a key that was read in reads.
-	events, reads digests
+// events are some of one group's, by number. Number zero stands for none. Only scans have pointers.
+type events struct {
+	list     []event
+	text     []byte
+	scanners []scanner
+	// scanBytes is what the scans count for.
+	scanBytes int
 }
 
-const trailerBytes = 4 + 4
+// scanner is an event that declared scans.
+type scanner struct {
+	number uint32
+	scans  []change.Scan
+}
 
-var encoders = sync.Pool{New: func() any { return new(Encoder) }}
+// A scan counts for bytesPerScan, since every group is told of it and must look for its keys.
+const bytesPerScan = 1 << 10
 
-// NewEncoder returns an empty encoder, which lasts until Finish.
-func NewEncoder() *Encoder {
-	e := encoders.Get().(*Encoder)
-	e.bodies, e.events, e.reads = e.bodies[:0], e.events[:0], e.reads[:0]
+func newEvents() events { return events{list: make([]event, 1), text: make([]byte, 1)} }
+
+func (x *events) bytes() int {
+	return len(x.list)*int(unsafe.Sizeof(event{})) + len(x.text) + x.scanBytes
+}
+
+// place adds a placeholder, and returns its number.
+func (x *events) place(version hlc.Timestamp) uint32 {
+	if len(x.list) == cap(x.list) { // append would grow them by only a quarter, and so copy each five times
+		x.list, x.text = slices.Grow(x.list, len(x.list)), slices.Grow(x.text, len(x.text))
+	}
+	x.list = append(x.list, event{version: version})
+	return uint32(len(x.list) - 1)
+}
+
+// fill makes a placeholder into a change. It keeps none of c's memory.
+func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
+	e := &x.list[number]
+	e.kind, e.follows, e.hash, e.text = kind, c.Prev, hashOf(c.Key), x.keep(c.Key)
+	if kind.reverts() {
+		e.follows = c.Restores
+	}
+	if kind&Unconditional != 0 {
+		x.keep(c.Actor)
+	}
+	if kind.reads() && len(c.Scans) > 0 {
+		scans := make([]change.Scan, len(c.Scans))
+		for i, s := range c.Scans {
+
+			scans[i] = change.Scan{Prefix: strings.Clone(s.Prefix), After: strings.Clone(s.After), Through: strings.Clone(s.Through), AsOf: s.AsOf}
+			x.scanBytes += bytesPerScan + len(s.Prefix) + len(s.After) + len(s.Through)
+		}
+		x.scanners = append(x.scanners, scanner{number, scans})
+	}
 	return e
 }
 
-// Add appends an event. For a decision, only c's Key and Version are used.
-func (e *Encoder) Add(kind Kind, c *change.Change) {
-	follows, key := c.Prev, signOf(c.Key)
-	e.readBytes = e.readBytes[:0]
-	switch kind &^ AfterCut {
-	case Revert, Undo:
-		follows = c.Restores
-	case Edit, Overwrite:
-		for _, read := range c.Reads {
-			e.readBytes = binary.LittleEndian.AppendUint64(codec.AppendBytes(e.readBytes, read.Key), uint64(read.Version))
-			e.reads = e.reads.add(c.Version, key, uint32(signOf(read.Key)))
-		}
-	default:
+func (x *events) addDecision(d Decision) {
+	for kind, key := range d.Keys {
+		x.list = append(x.list, event{version: d.Stamp, kind: kind, hash: hashOf(key), text: x.keep(key)})
 	}
-	if kind != Edit && kind != Overwrite && kind != Revert && kind != Undo {
-		e.reads = e.reads.add(c.Version, key, uint32(anySign))
-	}
-	e.events = e.events.add(c.Version, key, uint32(len(e.bodies)))
-	e.bodies = binary.LittleEndian.AppendUint64(codec.AppendBytes(append(e.bodies, byte(kind)), c.Key), uint64(follows))
-	e.bodies = codec.AppendBytes(e.bodies, e.readBytes)
 }
 
-// Len returns the size of the batch so far.
-func (e *Encoder) Len() int { return len(e.bodies) + len(e.events) + len(e.reads) + trailerBytes }
-
-// Finish returns the batch.
-func (e *Encoder) Finish() []byte {
-	defer encoders.Put(e)
-	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(e.bodies))), uint32(len(e.events)))
-	return bytes.Join([][]byte{e.bodies, e.events, e.reads, lengths}, nil)
+// link has an event inherit the taint of another.
+func (x *events) link(number, from uint32) {
+	x.list[number].sibling, x.list[from].follower = x.list[from].follower, number
 }
 
-func parseBatch(data []byte) (b batch, err error) {
-	if len(data) < trailerBytes {
-		return b, errMalformed
-	}
-	parts, lengths := codec.NewReader(data[:len(data)-trailerBytes]), codec.NewReader(data[len(data)-trailerBytes:])
-	b.bodies, b.events, b.reads = parts.Take(uint64(lengths.Uint32())), parts.Take(uint64(lengths.Uint32())), parts.Rest()
-	if len(b.events)%digestBytes != 0 || len(b.reads)%digestBytes != 0 {
-		parts.Fail()
-	}
-	return b, malformed(&parts)
+func (x *events) keep(text string) (at uint32) {
+	at, x.text = uint32(len(x.text)), codec.AppendBytes(x.text, text)
+	return at
 }
+
+func (x *events) textAt(at uint32) []byte {
+	r := codec.NewReader(x.text[at:])
+	return r.Bytes()
+}
+
+func (x *events) keyOf(e *event) hashed { return hashed{x.textAt(e.text), e.hash} }
+
+func (x *events) actorOf(e *event) []byte {
+	r := codec.NewReader(x.text[e.text:])
+	r.Bytes()
+	return r.Bytes()
+}
+
+// hashed is a key with its hash, which is the same on every node.
+type hashed struct {
+	key  []byte
+	hash uint64
+}
+
+func hashOf(key string) uint64 { return xxhash.Sum64String(key) }
+
+func hashOfBytes(key []byte) uint64 { return xxhash.Sum64(key) }
+
+func hashedKey(key string) hashed { return hashed{[]byte(key), hashOf(key)} }
 
 var errMalformed = errors.New("trace: malformed data")
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -22,7 +22,19 @@ type model struct {
 // The keys include ones that begin with another, and a zero byte.
 var modelKeys = []string{"a", "a\x00", "a\x00b", "ab", "b", "c1", "c2", "c3", "c4", "c5", "é", "z"}
 
-func newModel(seed uint64, events int) *model {
+func newModel(seed uint64, events int) *model { return newScanningModel(seed, events, 0) }
+
+// someScan returns a scan as of a time below a version, and usually not far below.
+func someScan(rng *rand.Rand, version hlc.Timestamp) change.Scan {
+	bound := func() string { return []string{"", modelKeys[rng.IntN(len(modelKeys))]}[rng.IntN(2)] }
+	return change.Scan{
+		Prefix: []string{"", "a", "a\x00", "c", "c3", "d", "é"}[rng.IntN(7)], After: bound(), Through: bound(),
+		AsOf: version - 1 - hlc.Timestamp(rng.IntN(1+rng.IntN(int(version-1)))),
+	}
+}
+
+// newScanningModel has that percentage of the edits declare scans.
+func newScanningModel(seed uint64, events, scanning int) *model {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	m := &model{world: newWorld(1+rng.IntN(5), 1+rng.IntN(20), seed), byKey: map[string][]*entry{}, taint: map[change.Ref]bool{}}
 	keys := modelKeys[:1+rng.IntN(len(modelKeys))]
@@ -61,6 +73,12 @@ func newModel(seed uint64, events int) *model {
 				read.Version = someVersion(read.Key) + hlc.Timestamp(rng.IntN(5)/4) // an odd version never existed
 				e.Reads = append(e.Reads, read)
 			}
+			if scanning > 0 && rng.IntN(100) < scanning {
+				e.Reads = e.Reads[:len(e.Reads)/2]
+				for range 1 + rng.IntN(2) {
+					e.Scans = append(e.Scans, someScan(rng, e.Version))
+				}
+			}
 		}
 		m.add(e)
 		m.byKey[key] = append(m.byKey[key], e)
@@ -71,9 +89,9 @@ func newModel(seed uint64, events int) *model {
 	return m
 }
 
-func (e *entry) is(kinds ...Kind) bool { return slices.Contains(kinds, e.kind&^AfterCut) }
+func (e *entry) is(kinds ...Kind) bool { return slices.Contains(kinds, e.kind.plain()) }
 
-func (e *entry) isDecision() bool { return e.is(Conflict, Overtaken, Revertible, AlreadyUndone) }
+func (e *entry) isDecision() bool { return e.kind.plain() >= Conflict }
 
 func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Version} }
 
@@ -82,6 +100,13 @@ func (m *model) cause(e *entry) *change.Ref {
 	reads := e.Reads
 	if e.is(Edit) {
 		reads = append([]change.Ref{{Key: e.Key, Version: e.Prev}}, reads...)
+	}
+	for _, scan := range e.Scans {
+		for _, key := range m.keys() {
+			if strings.HasPrefix(key, scan.Prefix) && key > scan.After && (scan.Through == "" || key <= scan.Through) {
+				reads = append(slices.Clip(reads), change.Ref{Key: key, Version: m.versionAt(key, scan.AsOf)})
+			}
+		}
 	}
 	if i := slices.IndexFunc(reads, m.tainted); i >= 0 {
 		return &reads[i]

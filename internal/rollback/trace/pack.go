@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
@@ -20,8 +20,9 @@ const (
 	directoryRows = "d" // + a pack's name
 	blockRows     = "b" // + a pack's name + a span row's name
 	blockBytes    = 3500
-	// maxPacks bounds the seeks in a look-up. Later saves are loose, however large.
-	maxPacks = 24
+	// A look-up seeks in every pack. So once there are manyPacks, only a save of largePack times the usual
+	// least makes another. Loose, such a save would take minutes on a busy node.
+	manyPacks, largePack = 24, 8
 )
 
 func packName(after, upTo hlc.Timestamp) string {
@@ -92,7 +93,7 @@ type cursor struct {
 	name, value []byte
 }
 
-const maxFetchedRows = 256
+const firstBlocks, maxFetchedRows = 6, 64
 
 func (c *cursor) fetch() error {
 	for row, err := range c.rows.Scan(c.prefix, c.from) {
@@ -100,7 +101,7 @@ func (c *cursor) fetch() error {
 			return err
 		}
 		if c.fetched = append(c.fetched, row); len(c.fetched) == c.batch {
-			c.from, c.batch = row.Key+"\x00", min(4*c.batch, maxFetchedRows)
+			c.from, c.batch = row.Key+"\x00", min(2*c.batch, maxFetchedRows)
 			return nil
 		}
 	}
@@ -136,6 +137,10 @@ func (c *cursor) next() (ok bool, err error) {
 // the prefix and are at or above from, which must not be below the prefix.
 func scanSpans(rows Rows, packs []string, prefix, from []byte, visit func(name, value []byte) bool) error {
 	var queue []*cursor // by descending name
+	blocks := firstBlocks
+	if bytes.HasSuffix(prefix, []byte{0}) { // it is one key's
+		blocks = 1
+	}
 	advance := func(c *cursor) error {
 		ok, err := c.next()
 		for ok && bytes.Compare(c.name, from) < 0 {
@@ -151,7 +156,7 @@ func scanSpans(rows Rows, packs []string, prefix, from []byte, visit func(name, 
 		return err
 	}
 	for _, pack := range packs {
-		if err := advance(&cursor{rows: rows, prefix: blockRows + pack, from: blockRows + pack + string(from), packed: true, batch: 1}); err != nil {
+		if err := advance(&cursor{rows: rows, prefix: blockRows + pack, from: blockRows + pack + string(from), packed: true, batch: blocks}); err != nil {
 			return err
 		}
 	}

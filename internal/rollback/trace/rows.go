@@ -6,28 +6,31 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
-	"strings"
+	"slices"
+	"unsafe"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
-// Rows is the durable, ordered space that one trace has to itself.
+// Rows is the durable, ordered space that one part, or one driver, has to itself.
 type Rows interface {
 	// Scan yields the rows that have the prefix and are at or above from, in order.
 	Scan(prefix, from string) iter.Seq2[store.Row, error]
 	// Save returns once all the rows are durable and visible to Scan. If it fails, any of them may be.
 	Save(ctx context.Context, rows []store.Row) error
+	// Raise saves one row, unless it is there with a value that sorts no lower.
+	Raise(ctx context.Context, row store.Row) error
 }
 
 // A span row holds a run of consecutive spans of one key, and is named by the key, the first
 // span's version and the run's length. Spans depend on history alone, so a name always has the
 // same content. That is why saving needs no atomicity and no fence: whatever an interrupted or
-// deposed sweep leaves behind is true, and readers only have to skip the overlap between runs.
+// deposed leader leaves behind is true, and readers only have to skip the overlap between runs.
 const (
 	checkpointRow = "c"
+	cutRow        = "k" // a plan's checkpoint at the cut
 	spanRows      = "s"
 	maxRunSpans   = 64
 	runSuffixLen  = 1 + 8 + 1
@@ -51,12 +54,11 @@ func appendRowKey[T string | []byte](buf []byte, key T) []byte {
 }
 
 func recordKey(escaped []byte) string {
-	var key strings.Builder
-	key.Grow(len(escaped))
-	for _, b := range escaped {
-		key.WriteByte(b - 1)
+	key := make([]byte, len(escaped))
+	for i, b := range escaped {
+		key[i] = b - 1
 	}
-	return key.String()
+	return unsafe.String(unsafe.SliceData(key), len(key))
 }
 
 // appendRun appends the name and the value of the row for a run of one key's spans.
@@ -84,16 +86,36 @@ func appendRun(name, value []byte, run []unsaved) (_, _ []byte) {
 	return name, value
 }
 
-func encodeRun(key []byte, spans []span) store.Row {
-	run := make([]unsaved, len(spans))
-	for i, s := range spans {
-		run[i] = unsaved{from: s.from, other: max(s.restores, s.because.Version), state: s.state, jumps: s.jumps, key: key, because: []byte(s.because.Key)}
-	}
-	name, value := appendRun(nil, nil, run)
-	return store.Row{Key: string(name), Value: value}
+// runEncoder turns histories back into rows. The zero value is ready for use.
+type runEncoder struct {
+	name, value, text []byte
+	run               []unsaved
 }
 
-// addRun appends those of a row's spans that are new and at or below asOf.
+// each yields a key's rows, each as a name and a value that last until the next, and reports whether to go on.
+func (e *runEncoder) each(h *History, yield func(name, value []byte) bool) bool {
+	for spans := range slices.Chunk(h.spans, maxRunSpans) {
+		e.text, e.run = append(e.text[:0], h.Key...), e.run[:0]
+		for _, s := range spans {
+			at := len(e.text)
+			e.text = append(e.text, s.because.Key...)
+			e.run = append(e.run, unsaved{
+				from: s.from, other: max(s.restores, s.because.Version), state: s.state, jumps: s.jumps, key: e.text[:len(h.Key)], because: e.text[at:],
+			})
+		}
+		if e.name, e.value = appendRun(e.name[:0], e.value[:0], e.run); !yield(e.name, e.value) {
+			return false
+		}
+	}
+	return true
+}
+
+// Rows returns the rows that hold the key's spans.
+func (h *History) Rows() []store.Row {
+	return slices.Collect(loose(func(yield func(name, value []byte) bool) { new(runEncoder).each(h, yield) }))
+}
+
+// addRun appends those of a row's spans that are new and at or below asOf. A cause on the key itself is left with no key.
 func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) error {
 	r := codec.NewReader(value)
 	for from := first; r.More(); {
@@ -104,10 +126,8 @@ func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) 
 		case jumpSpan:
 			s.jumps, s.restores = true, from-hlc.Timestamp(r.Uvarint())
 		case becauseSpan:
-			s.because = change.Ref{Key: h.Key, Version: from - hlc.Timestamp(r.Uvarint())}
-			if other := r.Bytes(); len(other) > 0 {
-				s.because.Key = string(other)
-			}
+			s.because.Version = from - hlc.Timestamp(r.Uvarint())
+			s.because.Key = string(r.Bytes())
 		default:
 			r.Fail()
 		}
@@ -124,13 +144,26 @@ func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) 
 // Histories yields, in key order, each key with the prefix and at or above from that has a span at
 // or below asOf. The trace must have been saved through asOf. The History is reused between steps.
 func Histories(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+	return historiesWith(rows, prefix, from, asOf, false)
+}
+
+// Listed is Histories for the keys in the conflict list. It also yields one in every keysPerLook of the others,
+// so that its caller can rest or stop.
+func Listed(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+	return historiesWith(rows, prefix, from, asOf, true)
+}
+
+// keysPerLook take a few microseconds to pass over.
+const keysPerLook = 32
+
+func historiesWith(rows Rows, prefix, from string, asOf hlc.Timestamp, onlyListed bool) iter.Seq2[*History, error] {
 	return func(yield func(*History, error) bool) {
 		packs, err := listPacks(rows)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		histories(rows, packs, appendRowKey(nil, prefix), appendRowKey(nil, max(prefix, from)), asOf)(yield)
+		histories(rows, packs, appendRowKey(nil, prefix), appendRowKey(nil, max(prefix, from)), asOf, onlyListed)(yield)
 	}
 }
 
@@ -145,7 +178,7 @@ func HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
 
 func historyOf(rows Rows, packs []string, key string, asOf hlc.Timestamp) (*History, error) {
 	prefix := append(appendRowKey(nil, key), 0)
-	for h, err := range histories(rows, packs, prefix, prefix, asOf) {
+	for h, err := range histories(rows, packs, prefix, prefix, asOf, false) {
 		return h, err
 	}
 	return &History{Key: key}, nil
@@ -160,19 +193,31 @@ func splitName(name []byte) (escapedKey []byte, first hlc.Timestamp, err error) 
 	return name[len(spanRows):end], hlc.Timestamp(binary.BigEndian.Uint64(name[end+1:])), nil
 }
 
-func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestamp, onlyListed bool) iter.Seq2[*History, error] {
 	return func(yield func(*History, error) bool) {
 		var h History
 		var current []byte
 		var malformed error
-		wanted := true
+		wanted, passed := true, 0
+		flush := func() bool {
+			if passed++; len(h.spans) == 0 || onlyListed && !h.spans[len(h.spans)-1].state.listed() && passed%keysPerLook != 0 {
+				return true
+			}
+			h.Key = recordKey(current)
+			for i := range h.spans {
+				if because := &h.spans[i].because; because.Version != 0 && because.Key == "" {
+					because.Key = h.Key
+				}
+			}
+			return yield(&h, nil)
+		}
 		err := scanSpans(rows, packs, prefix, from, func(name, value []byte) bool {
 			escaped, first, err := splitName(name)
 			if err == nil && !bytes.Equal(escaped, current) {
-				if wanted = len(h.spans) == 0 || yield(&h, nil); !wanted {
+				if wanted = flush(); !wanted {
 					return false
 				}
-				current, h.Key, h.spans = append(current[:0], escaped...), recordKey(escaped), h.spans[:0]
+				current, h.spans = append(current[:0], escaped...), h.spans[:0]
 			}
 			if malformed = err; err == nil {
 				malformed = h.addRun(first, value, asOf)
@@ -181,36 +226,43 @@ func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestam
 		})
 		if err = cmp.Or(err, malformed); err != nil {
 			yield(nil, err)
-		} else if wanted && len(h.spans) > 0 {
-			yield(&h, nil)
+		} else if wanted {
+			flush()
 		}
 	}
 }
 
-// Progress is how far a trace has come.
-type Progress struct {
-	// Through is the watermark: every event at or below it is accounted for, and no other.
-	Through hlc.Timestamp
-	// LastFlag is the newest tainted change that is not a target.
-	LastFlag hlc.Timestamp
-	Counts
-}
-
-// Checkpoint returns the saved progress, which is zero if the trace has never been saved.
-func Checkpoint(rows Rows) (p Progress, err error) {
-	for row, err := range rows.Scan(checkpointRow, checkpointRow) {
-		if err == nil {
-			_, err = binary.Decode(row.Value, binary.BigEndian, &p)
+// historiesOf visits the spans of n ascending keys, which may have none, in one pass over all the rows.
+func historiesOf(rows Rows, packs []string, n int, keyAt func(i int) []byte, asOf hlc.Timestamp, pace func(), visit func(i int, spans []span)) error {
+	if n == 0 {
+		return nil
+	}
+	var h History
+	var malformed error
+	i, visits, wanted := 0, 0, append(appendRowKey(nil, keyAt(0)), 0)
+	next := func() {
+		visit(i, h.spans)
+		if i, h.spans = i+1, h.spans[:0]; i < n {
+			wanted = append(appendRowKey(wanted[:0], keyAt(i)), 0)
 		}
-		return p, err
 	}
-	return p, nil
-}
-
-func saveCheckpoint(ctx context.Context, rows Rows, p Progress) error {
-	value, err := binary.Append(nil, binary.BigEndian, p)
-	if err != nil {
-		return err
+	err := scanSpans(rows, packs, []byte(spanRows), bytes.Clone(wanted), func(name, value []byte) bool {
+		if visits++; visits%visitsPerPace == 0 {
+			pace()
+		}
+		for ; i < n && bytes.Compare(name, wanted) >= 0; next() {
+			if bytes.HasPrefix(name, wanted) {
+				var first hlc.Timestamp
+				if _, first, malformed = splitName(name); malformed == nil {
+					malformed = h.addRun(first, value, asOf)
+				}
+				break
+			}
+		}
+		return i < n && malformed == nil
+	})
+	for err = cmp.Or(err, malformed); err == nil && i < n; {
+		next()
 	}
-	return rows.Save(ctx, []store.Row{{Key: checkpointRow, Value: value}})
+	return err
 }

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -216,4 +216,29 @@ func (c *Counts) move(from, to state) {
 			*n++
 		}
 	}
+}
+
+// Open reports whether the key has an open conflict at a moment.
+func (h *History) Open(asOf hlc.Timestamp) bool {
+	now := h.at(asOf)
+	return now.listed() && now.open()
+}
+
+// FirstTainted returns the first flagged change on the line that is tainted, or zero.
+func (h *History) FirstTainted(asOf hlc.Timestamp) hlc.Timestamp {
+	for s := range h.line(asOf) {
+		if s.because.Version != 0 {
+			return s.from
+		}
+	}
+	return 0
+}
+
+// TaintedSince returns the start of the unbroken run of tainted versions that a version is in, or
+// zero if it is not tainted.
+func (h *History) TaintedSince(version hlc.Timestamp) (since hlc.Timestamp) {
+	for n := h.upTo(version); n > 0 && h.spans[n-1].state.has(tainted); n-- {
+		since = h.spans[n-1].from
+	}
+	return since
 }

@@ -7,14 +7,21 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// EachKey takes apart one stored row of a copy of the conflict list, and visits each span row in it
-// with its key. Those rows make a copy with no packs. That is how a copy is divided: a pack cannot be,
-// because a delivery that was cut short goes on adding blocks to it.
-func EachKey(stored store.Row, visit func(key string, row store.Row)) error {
-	c := cursor{fetched: []store.Row{stored}, packed: strings.HasPrefix(stored.Key, blockRows)}
-	if strings.HasPrefix(stored.Key, directoryRows) {
+// Divide shares one of a part's stored rows among the heirs of its group. A pack is taken apart into span rows.
+// The first heir gets a checkpoint's counts, and all get its watermark.
+func Divide(stored store.Row, heirs int, heirOf func(key string) int, give func(heir int, row store.Row)) error {
+	switch {
+	case strings.HasPrefix(stored.Key, directoryRows):
 		return nil
+	case stored.Key == checkpointRow, stored.Key == cutRow:
+		whole, err := decodeCheckpoint(stored.Value)
+		give(0, stored)
+		for heir := 1; heir < heirs; heir++ {
+			give(heir, store.Row{Key: stored.Key, Value: checkpoint{Progress: Progress{Through: whole.Through}}.encode()})
+		}
+		return err
 	}
+	c := cursor{fetched: []store.Row{stored}, packed: strings.HasPrefix(stored.Key, blockRows)}
 	for {
 		ok, err := c.next()
 		if !ok || err != nil {
@@ -24,6 +31,6 @@ func EachKey(stored store.Row, visit func(key string, row store.Row)) error {
 		if err != nil || !bytes.HasPrefix(c.name, []byte(spanRows)) {
 			return errMalformed
 		}
-		visit(recordKey(escaped), store.Row{Key: string(c.name), Value: c.value})
+		give(heirOf(recordKey(escaped)), store.Row{Key: string(c.name), Value: c.value})
 	}
 }

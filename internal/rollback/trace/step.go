@@ -1,52 +1,137 @@
 package trace
 
 import (
-	"github.com/harbor-mutual/recant/internal/hlc"
-	"github.com/harbor-mutual/recant/internal/store/codec"
-	"github.com/harbor-mutual/recant/recantpb"
+	"context"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/bloom"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// A step ends once it has keysPerStep keys, read or written. Their slots fit in the nearest cache.
-const keysPerStep = 128
-
-// step is the sweep's next few events, with every key hashed once.
+// step is a group's part in one step, while it learns which of its versions in a range are tainted.
+//
+// Invariant: each tainted version that some change in the range may have read has been mentioned to the
+// driver, or is in fresh, or is in unsettled.
 type step struct {
-	events []event
-	reads  []read
-	hashes []uint64
+	part *Part
+	id   uint64
+	turn uint32 // of the last request
+	store.Range
+	*events
+	finder finder
+
+	// tainted is by event. reached has the keys of those that are, in a window.
+	tainted []bool
+	reached bloom.Filter
+	// causes has each event's first declared read that is known to be tainted.
+	causes map[uint32]cause
+
+	unsettled []uint32 // tainted events that the finder has yet to see
+	fresh     mentions
+	// judged are the scans that any group's events declared, once the driver has sent them.
+	judged judged
 }
 
-// event is a decoded event. Its keys point into the batch.
-type event struct {
-	hashed
-	version, follows hlc.Timestamp
-	kind             Kind
-	reads            []read
+// finder is one of the two ways to come by a step's events.
+type finder interface {
+	// begin taints what it can without hearing from any other group.
+	begin(ctx context.Context) error
+	// findReaders blames each read of some versions, of which there is at least one.
+	findReaders(ctx context.Context, of *sought) error
+	// settle empties unsettled. It makes sure of those keys' later changes, and adds to fresh.
+	settle(ctx context.Context) error
 }
 
-type read struct {
-	hashed
+// cause is a tainted version that an event read.
+type cause struct {
+	// place is in the order of the event's reads, and then of its scans.
+	place   int
+	key     []byte
 	version hlc.Timestamp
 }
 
-// fill overwrites the step with the merger's next events.
-func (s *step) fill(m *merger, t *table) error {
-	s.events, s.reads, s.hashes = s.events[:0], s.reads[:0], s.hashes[:0]
-	for m.more() && len(s.hashes) < keysPerStep {
-		version, body := m.pop()
-		r := codec.NewReader(body)
-		e := event{version: version, kind: Kind(r.Byte()), hashed: t.hashed(r.Bytes()), follows: hlc.Timestamp(r.Uint64())}
-		s.hashes = append(s.hashes, e.hash)
-		reads, firstRead := codec.NewReader(r.Bytes()), len(s.reads)
-		for reads.More() {
-			read := read{t.hashed(reads.Bytes()), hlc.Timestamp(reads.Uint64())}
-			s.reads, s.hashes = append(s.reads, read), append(s.hashes, read.hash)
+func rangeOf(req *pb.StepRequest) store.Range {
+	return store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: hlc.Timestamp(req.GetUpTo())}
+}
+
+// taint marks an event, and all that inherit from it.
+func (s *step) taint(number uint32) {
+	next := len(s.unsettled)
+	for s.mark(number); next < len(s.unsettled); next++ {
+		for f := s.list[s.unsettled[next]].follower; f != 0; f = s.list[f].sibling {
+			s.mark(f)
 		}
-		if r.Failed() || reads.Failed() || len(e.key) > recantpb.MaxKeyBytes {
-			return errMalformed
-		}
-		e.reads = s.reads[firstRead:]
-		s.events = append(s.events, e)
 	}
-	return nil
+}
+
+func (s *step) mark(number uint32) {
+	if e := &s.list[number]; !s.tainted[number] && e.version <= s.UpTo {
+		s.tainted[number], s.unsettled, s.judged.stale = true, append(s.unsettled, number), true
+		if s.reached != nil {
+			s.reached.Add(e.hash)
+		}
+	}
+}
+
+// blame taints an event for one of its reads.
+func (s *step) blame(number uint32, c cause) {
+	if known, ok := s.causes[number]; !ok || c.place <= known.place {
+		s.causes[number] = c
+	}
+	s.taint(number)
+}
+
+// round takes the other groups' news.
+func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	if len(req.GetTainted()) > 0 {
+		of, err := decodeSought(req.GetTainted(), s.part.pace(ctx))
+		if err != nil {
+			return nil, err
+		}
+		if err := s.finder.findReaders(ctx, of); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.hearOfScans(ctx, req); err != nil {
+		return nil, err
+	}
+	resp, err := s.news(ctx, req)
+	if err == nil && req.GetJudge() {
+		resp.Verdicts, err = s.judgeScans(ctx)
+	}
+	return resp, err
+}
+
+// news returns the oldest of the tainted versions that have not been mentioned. It has none only if there are none.
+func (s *step) news(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	if err := s.finder.settle(ctx); err != nil {
+		return nil, err
+	}
+	s.fresh.sort(s.part.pace(ctx))
+	return &pb.StepResponse{Tainted: s.fresh.take(max(int(req.GetMaxTainted()), 1))}, nil
+}
+
+// ordered returns the events above a time that can change or count for something, by version.
+func (s *step) ordered(after hlc.Timestamp, pace func()) (order []radix.Item) {
+	known := s.part.table.keys
+	if s.reached == nil || s.part.table.used > len(s.list) { // a search wants all, and a long trace many
+		order = make([]radix.Item, 0, len(s.list))
+	}
+	for number := range s.list {
+		if number%visitsPerPace == 0 {
+			pace()
+		}
+		e := &s.list[number]
+		if e.text != 0 && e.version > after && e.version <= s.UpTo &&
+			(s.reached == nil || e.kind&^Unconditional > Undo || s.reached.MayHave(e.hash) || known.MayHave(e.hash)) {
+			order = append(order, radix.Item{Digits: uint64(e.version), Place: uint32(number)})
+		}
+	}
+	if !slices.IsSortedFunc(order, radix.Compare) {
+		radix.ByDigits(order, pace)
+	}
+	return order
 }

@@ -1,19 +1,20 @@
 package trace
 
 import (
-	"context"
+	"errors"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// take applies one event. Everything that it read or followed has been taken before it.
-func (t *Trace) take(ctx context.Context, e *event) error {
+// take applies one of the step's events. Its key's earlier ones have been taken.
+func (p *Part) take(number uint32, k hashed) error {
+	e := &p.step.list[number]
 	if e.kind&AfterCut != 0 {
-		t.progress.AfterCut++
+		p.progress.AfterCut++
 	}
-	kind := e.kind &^ AfterCut
-	s, err := t.slotOf(e.hashed)
+	kind := e.kind.plain()
+	s, err := p.slotOf(k)
 	if err != nil {
 		return err
 	}
@@ -21,12 +22,18 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 	if s != nil {
 		was = s.state
 	}
-	next := unsaved{from: e.version, state: was, key: e.key}
+	if e.kind&Unconditional != 0 && was.has(aimed|reverted) {
+		p.progress.unconditional.Add(string(p.step.actorOf(e)), 1)
+	}
+	next := unsaved{from: e.version, state: was, key: k.key}
 	switch kind {
 	case Target:
-		t.progress.Targets++
+		p.progress.Targets++
 		next.state |= tainted | targeted | unsettled | aimed
 	case Resolve:
+		if s == nil || s.first == 0 {
+			return nil // only a listed key can be resolved, and a search finds the changes of no others
+		}
 		next.state = was&^(tainted|unsettled|trailing) | resolved
 	case Conflict:
 		next.state |= edited
@@ -40,7 +47,7 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 		if s == nil || s.first == 0 {
 			return nil
 		}
-		restored, err := t.stateAt(s, e.key, e.follows)
+		restored, err := p.stateAt(s, k.key, e.follows)
 		if err != nil {
 			return err
 		}
@@ -49,21 +56,19 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 			next.state = next.state&^aimed | reverted // without aimed, the edits that follow need no span
 		}
 	case Edit, Overwrite:
-		causeKey, cause := e.key, e.follows
+		c := cause{key: k.key, version: e.follows}
 		if kind == Overwrite || !was.has(tainted) {
-			if causeKey, cause, err = t.taintedRead(ctx, e); err != nil {
-				return err
-			}
+			c = p.step.causes[number]
 		}
 		next.state &^= tainted
 		if was.has(aimed) && !was.has(targeted|resolved) {
 			next.state |= trailing
 		}
-		if cause != 0 {
+		if c.version != 0 {
 			next.state |= tainted | flagged | unsettled
-			t.progress.LastFlag = e.version
+			p.progress.LastFlag = e.version
 			if !was.has(flagged) {
-				next.because, next.other = causeKey, cause
+				next.because, next.other = c.key, c.version
 			}
 		}
 	default:
@@ -72,9 +77,9 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 
 	if next.state != was || next.jumps {
 		if s == nil {
-			s = t.table.add(e.hashed, nil)
+			s = p.table.add(k, nil)
 		}
-		t.begin(s, &next)
+		p.startSpan(s, &next)
 	}
 	if s != nil && kind < Conflict {
 		s.head = e.version
@@ -82,70 +87,52 @@ func (t *Trace) take(ctx context.Context, e *event) error {
 	return nil
 }
 
-// begin starts a new span for a key.
-func (t *Trace) begin(s *slot, next *unsaved) {
-	t.progress.move(s.state, next.state)
+// startSpan begins a new span for a key.
+func (p *Part) startSpan(s *slot, next *unsaved) {
+	p.progress.move(s.state, next.state)
 	if s.first == 0 {
 		s.first, s.firstState = next.from, next.state
+		p.table.spanned++
 	}
 	// Otherwise newest may be left over from an earlier backlog, and the rows have the line's state.
-	if s.since > t.saved.Through {
+	if s.since > p.saved.Through {
 		next.older = s.newest
 	}
 	if (s.state^next.state)&^ofKey != 0 {
 		s.prior, s.priorState, s.since = s.since, s.state, next.from
 	}
-	s.state, s.newest = next.state, t.backlog.add(next)
+	s.state, s.newest = next.state, p.backlog.add(next)
+	if p.scans != nil && p.scans.follows(next.key) {
+		p.scans.note(next)
+	}
 }
 
-// taintedRead returns the first of an event's declared reads that is tainted, or a zero version.
-func (t *Trace) taintedRead(ctx context.Context, e *event) ([]byte, hlc.Timestamp, error) {
-	for _, r := range e.reads {
-		if bad, err := t.isTainted(ctx, r.hashed, r.version); bad || err != nil {
-			return r.key, r.version, err
-		}
-	}
-	return nil, 0, nil
-}
-
-func (t *Trace) isTainted(ctx context.Context, k hashed, version hlc.Timestamp) (bool, error) {
-	s, err := t.slotOf(k)
-	if s == nil {
-		return false, err
-	}
-	if then, err := t.stateAt(s, k.key, version); !then.has(tainted) {
-		return false, err
-	}
-	if version == s.head || version == s.first {
-		return true, nil
+// isTainted is for a version at or below the watermark.
+func (p *Part) isTainted(k hashed, version hlc.Timestamp) (bool, error) {
+	inSpan, certain, err := p.inTaintedSpan(k, version)
+	if !inSpan || certain {
+		return inSpan, err
 	}
 	// Nothing checks a declared read when it is written, so it may name a version that never was.
-	ref := change.Ref{Key: string(k.key), Version: version}
-	exists, asked := t.exists[ref]
-	if !asked {
-		t.pacer.Pause()
-		if exists, err = t.source.Exists(ctx, ref); err != nil {
-			return false, err
-		}
-		remember(t.exists, ref, exists)
+	c, err := p.Source.Change(version)
+	if errors.Is(err, store.ErrNoVersion) {
+		return false, nil
 	}
-	return exists, nil
+	return err == nil && c.Key == string(k.key), err
 }
 
-// slotOf returns the key's slot, or nil if the key certainly has no span.
-func (t *Trace) slotOf(k hashed) (*slot, error) {
-	if s := t.table.find(k); s != nil || !t.table.maybeEvicted(k) {
-		return s, nil
+// inTaintedSpan reports whether a version is tainted if it exists, and whether it is known to exist.
+func (p *Part) inTaintedSpan(k hashed, version hlc.Timestamp) (inSpan, certain bool, err error) {
+	s, err := p.slotOf(k)
+	if s == nil {
+		return false, false, err
 	}
-	h, err := historyOf(t.rows, t.packs, string(k.key), t.saved.Through)
-	if err != nil {
-		return nil, err
-	}
-	return t.table.add(k, h.spans), nil
+	then, err := p.stateAt(s, k.key, version)
+	return then.has(tainted), version == s.head || version == s.first, err
 }
 
 // stateAt returns the state of a key's line at one of its versions.
-func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, error) {
+func (p *Part) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, error) {
 	switch {
 	case version >= s.since:
 		return s.state, nil
@@ -155,18 +142,18 @@ func (t *Trace) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, erro
 		return 0, nil
 	case version == s.first:
 		return s.firstState, nil
-	case version > t.saved.Through:
-		if then, ok := t.backlog.at(s.newest, version); ok {
+	case version > p.saved.Through:
+		if then, ok := p.backlog.at(s.newest, version); ok {
 			return then, nil
 		}
 	}
-	h := t.histories[string(key)]
+	h := p.histories[string(key)]
 	if h == nil {
 		var err error
-		if h, err = historyOf(t.rows, t.packs, string(key), t.saved.Through); err != nil {
+		if h, err = historyOf(p.Rows, p.packs, string(key), p.saved.Through); err != nil {
 			return 0, err
 		}
-		remember(t.histories, h.Key, h)
+		remember(p.histories, h.Key, h)
 	}
 	return h.at(version), nil
 }

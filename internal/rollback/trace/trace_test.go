@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,29 +9,32 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/change"
-	"github.com/harbor-mutual/recant/internal/cluster"
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const plenty = 1 << 30
-
-func open(t testing.TB, c Config) *Trace {
-	t.Helper()
-	trace, err := Open(c)
-	if err != nil {
-		t.Fatal(err)
+// seeds are fewer under -short.
+func seeds(n uint64) uint64 {
+	if testing.Short() {
+		return max(n/10, 4)
 	}
-	return trace
+	return n
 }
 
-func saveThrough(ctx context.Context, trace *Trace, upTo hlc.Timestamp) error {
-	if err := trace.Advance(ctx, upTo, func() {}); err != nil {
-		return err
+func checkMarks(t *testing.T, w *world, asOf hlc.Timestamp) {
+	t.Helper()
+	want := map[string]bool{}
+	for _, h := range w.histories(t, "", "", asOf) {
+		if h.Open(asOf) {
+			want[h.Key] = true
+		}
 	}
-	return trace.Save(ctx)
+	if !maps.Equal(w.open, want) {
+		t.Fatalf("as of %d the marks are on %v, want %v", asOf, w.open, want)
+	}
 }
 
 // checkList compares the saved rows with the model.
@@ -40,16 +42,27 @@ func checkList(t *testing.T, m *model, prefix, from string, asOf hlc.Timestamp) 
 	t.Helper()
 	var got, want []*recantpb.Conflict
 	outcomes := map[string]recantpb.Outcome{}
-	for h, err := range Histories(m, prefix, from, asOf) {
-		if err != nil {
-			t.Fatal(err)
-		}
+	for _, h := range m.histories(t, prefix, from, asOf) {
 		if c := h.Conflict(asOf); c != nil {
 			got = append(got, c)
 		}
 		if outcome := h.Outcome(asOf); outcome != 0 {
 			outcomes[h.Key] = outcome
 		}
+	}
+	listed := 0
+	for _, g := range m.groups {
+		for h, err := range Listed(g.rows, prefix, from, asOf) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if h.Conflict(asOf) != nil {
+				listed++
+			}
+		}
+	}
+	if listed != len(got) {
+		t.Fatalf("as of %d, %d keys are listed, of %v", asOf, listed, got)
 	}
 	for _, key := range m.keys() {
 		if f := m.finding(key, asOf); f.conflict != nil && strings.HasPrefix(key, prefix) && key >= from {
@@ -68,10 +81,7 @@ func checkList(t *testing.T, m *model, prefix, from string, asOf hlc.Timestamp) 
 func checkDetail(t *testing.T, m *model, want finding, asOf hlc.Timestamp) {
 	t.Helper()
 	key := want.conflict.GetKey()
-	h, err := HistoryOf(m, key, asOf)
-	if err != nil {
-		t.Fatal(err)
-	}
+	h := m.historyOf(t, key, asOf)
 	var flagged []hlc.Timestamp
 	for _, r := range h.Flagged(asOf) {
 		for _, e := range m.past(key, r.UpTo) {
@@ -89,29 +99,39 @@ func checkDetail(t *testing.T, m *model, want finding, asOf hlc.Timestamp) {
 }
 
 // Whatever the memory, the batches, the failures and the restarts, the answers are the model's.
-func TestSweepMatchesModel(t *testing.T) {
-	for seed := range uint64(600) {
+func TestWindowsMatchModel(t *testing.T) { traceModels(t, 600, 0, 0) }
+
+func TestWindowsMatchModelWithScans(t *testing.T) {
+	t.Run("few", func(t *testing.T) { traceModels(t, 200, 5, 0) })
+	t.Run("many", func(t *testing.T) { traceModels(t, 400, 70, 0) })
+}
+
+func traceModels(t *testing.T, n uint64, scanning int, length int64) {
+	for seed := range seeds(n) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 2))
-			m := newModel(seed, []int{20, 60, 400}[seed%3])
-			config := m.config([]int{0, 300, plenty}[rng.IntN(3)])
-			if seed%10 == 0 {
-				config.MaxKeys = 1 + rng.IntN(4)
+			m := newScanningModel(seed, []int{20, 60, 400}[seed%3], scanning)
+			m.length = length
+			m.maxBacklogBytes, m.packFrom = []int{0, 300, plenty}[rng.IntN(3)], []int{0, 20, plenty}[seed/3%3]
+			if seed%5 == 0 {
+				m.memory.Keys = 1 + rng.Int64N(4)
 			}
-			config.PackFrom = []int{0, 20, plenty}[seed/3%3]
-			m.failOneIn = 40 * rng.IntN(2)
-			trace := open(t, config)
+			m.failOneIn, m.loseOneIn = 40*rng.IntN(2), 100*rng.IntN(2)
+			d := m.driver(t)
 			for upTo := hlc.Timestamp(1); upTo < m.end; {
 				upTo += 1 + hlc.Timestamp(rng.IntN(int(m.end)/3))
+				if rng.IntN(8) == 0 {
+					m.split(t, 2*rng.Uint32N(m.shards/2))
+				}
 				for err := errInjected; err != nil; {
-					if err = saveThrough(t.Context(), trace, upTo); err != nil && !errors.Is(err, errInjected) {
+					if err = d.Advance(t.Context(), upTo, true, func() {}); err != nil && !errors.Is(err, errInjected) {
 						t.Fatal(err)
 					}
 					if err != nil && rng.IntN(2) == 0 {
-						trace, upTo = open(t, config), upTo-hlc.Timestamp(rng.IntN(int(min(upTo, 30))))
+						d, upTo = m.driver(t), upTo-hlc.Timestamp(rng.IntN(int(min(upTo, 30))))
 					}
 				}
-				saved := trace.Saved()
+				saved := d.Saved()
 				if want := m.counts(saved.Through); saved.Through < upTo || saved.Counts != want {
 					t.Fatalf("asked for %d, saved %+v, want %+v", upTo, saved, want)
 				}
@@ -122,19 +142,17 @@ func TestSweepMatchesModel(t *testing.T) {
 	}
 }
 
-func TestQuietSweepWritesNothing(t *testing.T) {
+func TestAQuietTraceWritesNothing(t *testing.T) {
 	m := newModel(1, 60)
-	trace := open(t, m.config(plenty))
-	if err := saveThrough(t.Context(), trace, m.end); err != nil {
-		t.Fatal(err)
-	}
+	d := m.saveThrough(t, m.end)
 	saves := m.saves
-	if err := saveThrough(t.Context(), trace, m.end+100); err != nil {
+	if err := d.Advance(t.Context(), m.end+100, true, func() {}); err != nil {
 		t.Fatal(err)
 	}
-	if m.saves != saves || trace.Saved().Through != m.end+100 {
-		t.Errorf("%d more saves and readable through %d, want none and %d", m.saves-saves, trace.Saved().Through, m.end+100)
+	if m.saves != saves || d.Saved().Through != m.end+100 {
+		t.Errorf("%d more saves and readable through %d, want none and %d", m.saves-saves, d.Saved().Through, m.end+100)
 	}
+	checkMarks(t, m.world, m.end)
 }
 
 func TestHotKeyIsTwoSpans(t *testing.T) {
@@ -144,12 +162,9 @@ func TestHotKeyIsTwoSpans(t *testing.T) {
 	for v := hlc.Timestamp(3); v <= end; v++ {
 		w.add(&entry{Change: change.Change{Key: "hot", Version: v, Prev: v - 1}})
 	}
-	if err := saveThrough(t.Context(), open(t, w.config(plenty)), end); err != nil {
-		t.Fatal(err)
-	}
-	h, err := HistoryOf(w, "hot", end)
-	if err != nil || len(h.spans) != 2 || h.Flagged(end)[1] != (store.Range{After: 2, UpTo: end}) {
-		t.Errorf("got %+v, %v", h, err)
+	w.saveThrough(t, end)
+	if h := w.historyOf(t, "hot", end); len(h.spans) != 2 || h.Flagged(end)[1] != (store.Range{After: 2, UpTo: end}) {
+		t.Errorf("got %+v", h)
 	}
 }
 
@@ -169,20 +184,14 @@ func TestPacksReadLikeLooseRows(t *testing.T) {
 		plain.add(e)
 	}
 	for w, packFrom := range map[*world]int{packs: 0, plain: plenty} {
-		config := w.config(200_000)
-		config.PackFrom = packFrom
-		if err := saveThrough(t.Context(), open(t, config), end); err != nil {
-			t.Fatal(err)
-		}
+		w.maxBacklogBytes, w.packFrom = 70_000, packFrom
+		w.saveThrough(t, end)
 	}
-	if names, err := listPacks(packs); len(names) < 3 || packs.rows.Len() > plain.rows.Len()/20 || err != nil {
-		t.Fatalf("%d packs in %d rows, against %d loose rows; %v", len(names), packs.rows.Len(), plain.rows.Len(), err)
+	if names, err := listPacks(packs.groups[0].rows); len(names) < 3 || packs.groups[0].rows.Len() > plain.groups[0].rows.Len()/20 || err != nil {
+		t.Fatalf("%d packs in %d rows, against %d loose rows; %v", len(names), packs.groups[0].rows.Len(), plain.groups[0].rows.Len(), err)
 	}
 	read := func(w *world, prefix, from string) (keys, spans []string) {
-		for h, err := range Histories(w, prefix, from, end) {
-			if err != nil {
-				t.Fatal(err)
-			}
+		for _, h := range w.histories(t, prefix, from, end) {
 			keys, spans = append(keys, h.Key), append(spans, fmt.Sprint(h))
 		}
 		return keys, spans
@@ -201,34 +210,62 @@ func TestPacksReadLikeLooseRows(t *testing.T) {
 	}
 }
 
-// canned is a source whose batches were encoded beforehand, by group and start.
-type canned struct {
-	*world
-	batches []map[hlc.Timestamp]Batch
+// With room for a few of the keys, they are read back both one at a time and in passes over the rows.
+func TestLittleMemoryChangesNothing(t *testing.T) {
+	for _, windowEvents := range []int{4, 400} {
+		const end = 8000
+		ample, tight := newWorld(2, plenty, 0), newWorld(2, windowEvents, 0)
+		rng := rand.New(rand.NewPCG(1, 6))
+		for v := hlc.Timestamp(2); v <= end; v++ {
+			key, read := claim(rng.IntN(3000)), claim(rng.IntN(3000))
+			e := &entry{Change: change.Change{Key: key, Version: v, Prev: ample.versionAt(key, v)}, kind: []Kind{Target, Edit, Overwrite, Overwrite}[rng.IntN(4)]}
+			e.Reads = []change.Ref{{Key: read, Version: ample.versionAt(read, v-hlc.Timestamp(rng.IntN(int(v))))}}
+			ample.add(e)
+			tight.add(e)
+		}
+		tight.memory.Keys, tight.loseOneIn = 200, 300
+		tight.intercept = func(_ *group, req *pb.StepRequest) {
+			if held := tight.memory.keys.Load(); req.GetDo() == pb.StepRequest_READ && held > 200 {
+				t.Fatalf("%d keys are held between steps", held)
+			}
+		}
+		if got, want := traced(t, tight, end), swept(t, ample, end); !slices.Equal(got, want) {
+			t.Errorf("with windows of %d, the %d keys' spans are not the oracle's %d", windowEvents, len(got), len(want))
+		}
+	}
 }
 
-func (c canned) Pull(_ context.Context, g cluster.GroupID, r store.Range) (Batch, error) {
-	return c.batches[g][r.After], nil
-}
-
-func FuzzEvents(f *testing.F) {
-	m := newModel(5, 60)
-	batch, _ := m.Pull(f.Context(), 0, store.Range{UpTo: m.end})
-	f.Add(batch.Events)
-	f.Fuzz(func(t *testing.T, events []byte) {
-		const end = 1 << 20
-		w := newWorld(1, 0, 0)
-		config := w.config(plenty)
-		config.Source = canned{w, []map[hlc.Timestamp]Batch{{1: {events, end}}}}
-		trace := open(t, config)
-		if err := trace.Advance(t.Context(), end, func() {}); (err == nil) != (trace.Progress().Through == end) {
-			t.Errorf("came to %d with the error %v", trace.Progress().Through, err)
+// FuzzRequests puts arbitrary bytes where a step has encoded ones.
+func FuzzRequests(f *testing.F) {
+	var some mentions
+	some.add(12, hashOf("a"))
+	f.Add(some.take(1))
+	f.Add([]byte("\x0a\x00\x00\x00\x00\x00\x00\x00\x01a"))
+	f.Add(checkpoint{unconditional: map[string]uint64{"ann": 1}}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := decodeCheckpoint(data); err == nil {
+			if again, err := decodeCheckpoint(c.encode()); err != nil || again.Progress != c.Progress {
+				t.Errorf("%+v came back as %+v, %v", c, again, err)
+			}
+		}
+		m := newScanningModel(5, 60, 30)
+		m.roundBytes = plenty
+		m.intercept = func(_ *group, req *pb.StepRequest) {
+			if req.GetDo() == pb.StepRequest_BEGIN && len(data)%2 == 0 {
+				req.Reads = []*pb.Reads{{Reads: data}}
+			} else if len(req.GetTainted()) > 0 {
+				req.Tainted = data
+			}
+		}
+		d := m.driver(t)
+		if err := d.Advance(t.Context(), m.end, true, func() {}); (err == nil) != (d.Saved().Through == m.end) {
+			t.Errorf("came to %d with the error %v", d.Saved().Through, err)
 		}
 	})
 }
 
 func FuzzRows(f *testing.F) {
-	row := encodeRun([]byte("k"), []span{{from: 5, state: flagged, because: change.Ref{Key: "j", Version: 2}}, {from: 9, jumps: true, restores: 5}})
+	row := (&History{"k", []span{{from: 5, state: flagged, because: change.Ref{Key: "j", Version: 2}}, {from: 9, jumps: true, restores: 5}}}).Rows()[0]
 	f.Add(row.Key, row.Value)
 	for block := range packed("p", func(yield func(name, value []byte) bool) { yield([]byte(row.Key), row.Value) }) {
 		f.Add(block.Key, block.Value)
@@ -237,7 +274,7 @@ func FuzzRows(f *testing.F) {
 		w := newWorld(1, 0, 0)
 		w.rows.Set(key, value)
 		w.rows.Set(directoryRows+"p", []byte{1})
-		for h, err := range Histories(w, "", "", hlc.Max) {
+		for h, err := range Histories(w.rows, "", "", hlc.Max) {
 			if err == nil && len(h.Flagged(hlc.Max)) > len(h.spans) {
 				t.Errorf("%+v has more flagged ranges than spans", h)
 			}
@@ -245,19 +282,19 @@ func FuzzRows(f *testing.F) {
 	})
 }
 
-// BenchmarkSweep has the drill's shape: a million records in 12 groups, 300,000 targets among the
+// BenchmarkWindows has the drill's shape: a million records in 12 groups, 300,000 targets among the
 // first 3 million changes, their reverts, and a declared read on 30% of changes.
 // In the late case there are 10,000 targets, and 50 times as much history after them as among them.
-func BenchmarkSweep(b *testing.B) {
-	b.Run("drill", func(b *testing.B) { benchmarkSweep(b, 3_000_000, 3_000_000, 3_600_000) })
-	b.Run("late", func(b *testing.B) { benchmarkSweep(b, 100_000, 5_100_000, 5_120_000) })
+func BenchmarkWindows(b *testing.B) {
+	b.Run("drill", func(b *testing.B) { benchmarkWindows(b, 3_000_000, 3_000_000, 3_600_000) })
+	b.Run("late", func(b *testing.B) { benchmarkWindows(b, 100_000, 5_100_000, 5_120_000) })
 }
 
-func benchmarkSweep(b *testing.B, jobEnd, undoStart, changes int) {
+func benchmarkWindows(b *testing.B, jobEnd, undoStart, changes int) {
 	const records = 1_000_000
 	end := hlc.Timestamp(changes + 1)
 	rng := rand.New(rand.NewPCG(1, 1))
-	w := newWorld(12, 8000, 0)
+	w := newWorld(12, 60_000, 0)
 	heads, good := make([]hlc.Timestamp, records), map[int]hlc.Timestamp{}
 	name := func(i int) string { return fmt.Sprintf("policy/%08d", i) }
 	var toRevert []int
@@ -277,96 +314,64 @@ func benchmarkSweep(b *testing.B, jobEnd, undoStart, changes int) {
 			e.Reads = []change.Ref{{Key: fmt.Sprint("rates/", n%64), Version: 1}}
 		}
 		e.Key, e.Version, e.Prev = name(i), hlc.Timestamp(2+n), heads[i]
-		heads[i], w.groups[i%12] = e.Version, append(w.groups[i%12], e)
+		g := w.groupOf(e.Key)
+		heads[i], g.entries = e.Version, append(g.entries, e)
 	}
-	source := canned{world: w}
-	for g := range w.groups {
-		batches := map[hlc.Timestamp]Batch{}
-		for r := (store.Range{After: 1, UpTo: end}); r.After < r.UpTo; r.After = batches[r.After].Through {
-			batches[r.After], _ = w.Pull(b.Context(), cluster.GroupID(g), r)
-		}
-		source.batches = append(source.batches, batches)
-	}
-	config := w.config(plenty)
-	config.Source, w.groups = source, nil
-	for b.Loop() {
-		w.rows.Clear()
-		if err := open(b, config).Advance(b.Context(), end, func() {}); err != nil {
+	for w.cut = end; b.Loop(); w.forget() {
+		if err := w.driver(b).Advance(b.Context(), end, false, func() {}); err != nil {
 			b.Fatal(err)
 		}
 	}
 	b.ReportMetric(float64(b.N*changes)/b.Elapsed().Seconds(), "changes/s")
 }
 
-// Deliveries are loose or packed, and some are cut short and then repeated to a later moment.
-func TestACopyHasTheSpansOfEveryKeyEverListed(t *testing.T) {
-	for seed := range uint64(100) {
-		rng, m, docket := rand.New(rand.NewPCG(seed, 4)), newModel(seed, 400), newWorld(1, 1, seed)
-		if err := saveThrough(t.Context(), open(t, m.config(plenty)), m.end); err != nil {
-			t.Fatal(err)
+// BenchmarkSpread has each of a tenth of the keys be a target, and all the others be built on one that is tainted.
+// Every key is then edited once more. The nodes have room for a part of the keys.
+func BenchmarkSpread(b *testing.B) {
+	for _, keys := range []int{1_000_000, 4_000_000} {
+		rng, w := rand.New(rand.NewPCG(1, 1)), newWorld(6, 80_000, 0)
+		names, end := rng.Perm(keys), hlc.Timestamp(2*keys+1)
+		for n := range 2 * keys {
+			e := &entry{Change: change.Change{Key: claim(names[n%keys]), Version: hlc.Timestamp(2 + n)}}
+			switch {
+			case n >= keys:
+				e.Prev = e.Version - hlc.Timestamp(keys)
+			case n%10 == 0:
+				e.kind = Target
+			default:
+				read := rng.IntN(n)
+				e.kind, e.Reads = Overwrite, []change.Ref{{Key: claim(names[read]), Version: hlc.Timestamp(2 + read)}}
+			}
+			g := w.groupOf(e.Key)
+			g.entries = append(g.entries, e)
 		}
-		for filed := hlc.Timestamp(0); filed < m.end; {
-			span := store.Range{After: filed, UpTo: filed + 1 + hlc.Timestamp(rng.IntN(30))}
-			var rows []store.Row
-			var want []string
-			for h, err := range Histories(m, "", "", span.UpTo) {
-				if rows = append(rows, h.CopyAfter(filed)...); err != nil {
-					t.Fatal(err)
+		for _, part := range []int{1, 2, 8} {
+			b.Run(fmt.Sprintf("%d keys/room for 1 in %d", keys, part), func(b *testing.B) {
+				for w.cut, w.memory.Keys, w.maxBacklogBytes, w.packFrom = end, int64(keys/part), 32<<20, 1<<12; b.Loop(); w.forget() {
+					if d := w.saveThrough(b, end); d.Saved().Derived != uint64(keys) {
+						b.Fatalf("%+v", d.Saved())
+					}
+					clear(w.open)
 				}
-				if len(h.CopyAfter(0)) > 0 {
-					want = append(want, fmt.Sprint(h))
-				}
-			}
-			whole := rng.IntN(4) > 0
-			for round := range slices.Chunk(rows, 3) {
-				var err error
-				if seed%4 > 0 {
-					round, err = PackCopies(docket, span, round)
-				}
-				if whole || rng.IntN(2) == 0 {
-					err = errors.Join(err, docket.Save(t.Context(), round))
-				}
-				if err != nil {
-					t.Fatal(err)
-				}
-			}
-			if !whole {
-				continue
-			}
-			var got []string
-			for h, err := range Histories(docket, "", "", span.UpTo) {
-				if err != nil {
-					t.Fatal(err)
-				}
-				if len(h.CopyAfter(0)) > 0 { // an unfinished delivery may have brought a key that is listed later
-					got = append(got, fmt.Sprint(h))
-				}
-			}
-			if packs, _ := listPacks(docket); !slices.Equal(got, want) || len(packs) > maxPacks {
-				t.Fatalf("seed %d: as of %d, %d packs hold\n%v, want\n%v", seed, span.UpTo, len(packs), got, want)
-			}
-			filed = span.UpTo
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
+			})
 		}
 	}
 }
 
-// Each hop is in a group that the sieve has already been through, so each needs another sifting.
-func TestAChainOfAnyLengthInOneWindowIsFollowed(t *testing.T) {
-	for hops := range 3 * maxSiftings {
-		w := newWorld(3*maxSiftings, plenty, 0)
-		var last change.Ref
-		for hop := range hops + 1 {
-			e := &entry{Change: change.Change{Key: string(rune(2*len(w.groups) - 1 - hop)), Version: hlc.Timestamp(2 + 2*hop)}, kind: Target}
-			if hop > 0 {
-				e.kind, e.Reads = Overwrite, []change.Ref{last}
-			}
-			w.add(e)
-			w.add(&entry{Change: change.Change{Key: fmt.Sprint("other", hop), Version: e.Version + 1, Reads: []change.Ref{{Key: "rates", Version: 1}}}})
-			last = e.ref()
+func TestAChainInOneWindowIsFollowed(t *testing.T) {
+	const hops = 50
+	w := newWorld(7, plenty, 0)
+	var last change.Ref
+	for hop := range hops + 1 {
+		e := &entry{Change: change.Change{Key: claim(hop), Version: hlc.Timestamp(2 + 2*hop)}, kind: Target}
+		if hop > 0 {
+			e.kind, e.Reads = Overwrite, []change.Ref{last}
 		}
-		trace := open(t, w.config(plenty))
-		if err := saveThrough(t.Context(), trace, last.Version); err != nil || trace.Saved().Derived != uint64(hops) {
-			t.Errorf("after %d hops: %+v, %v", hops, trace.Saved(), err)
-		}
+		w.add(e)
+		last = e.ref()
+	}
+	if d := w.saveThrough(t, last.Version); d.Saved().Derived != hops || w.calls > hops+5 {
+		t.Errorf("after %d calls: %+v", w.calls, d.Saved())
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Make returns n zero values of a type that has no pointers. They last as long as owner is
@@ -17,11 +15,11 @@ import (
 func Make[T, Owner any](owner *Owner, n int) []T {
 	var zero T
 	size := n * int(unsafe.Sizeof(zero))
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	memory, err := reserve(size)
 	if err != nil {
 		panic(fmt.Sprintf("cannot reserve %d bytes for a cache: %v", size, err))
 	}
 	advisePages(memory, false)
-	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	runtime.AddCleanup(owner, release, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }

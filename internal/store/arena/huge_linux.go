@@ -1,6 +1,12 @@
 package arena
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbor-mutual/recant/internal/sched/cpu"
+)
 
 // advisePages asks for huge or small pages, whatever the kernel's default. One without huge pages is only slower.
 func advisePages(memory []byte, huge bool) {
@@ -15,4 +21,6 @@ func advisePages(memory []byte, huge bool) {
 }
 
 // populate backs memory with pages and leaves its content alone. If it cannot, the first write does.
-func populate(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
+func populate(memory []byte) {
+	_, _ = cpu.Block(unix.SYS_MADVISE, uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(len(memory)), unix.MADV_POPULATE_WRITE, 0, 0)
+}

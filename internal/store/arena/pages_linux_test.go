@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/harbor-mutual/recant/internal/store/arena"
@@ -25,6 +26,32 @@ func TestOnlyALogAsksForHugePages(t *testing.T) {
 	}
 	if !slices.Contains(flagsOf(t, log.Bytes), "hg") {
 		t.Error("a log does not ask for huge pages")
+	}
+}
+
+func TestATableAsksForHugePagesOnceItFillsAndKeepsItsContent(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
+		t.Skip("this kernel has no huge pages to ask for")
+	}
+	const size, page = 8 << 20, 4 << 10
+	table := arena.NewTable[byte](size)
+	defer runtime.KeepAlive(table)
+	for at := 0; at < size; at += page {
+		if at == size/2 && slices.Contains(flagsOf(t, table.Items), "hg") {
+			t.Fatal("it asked before it had filled")
+		}
+		table.Items[at] = byte(at / page)
+		table.Added()
+	}
+	for deadline := time.Now().Add(time.Minute); !slices.Contains(flagsOf(t, table.Items), "hg"); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it never asked")
+		}
+	}
+	for at := 0; at < size; at += page {
+		if table.Items[at] != byte(at/page) {
+			t.Fatalf("byte %d has changed", at)
+		}
 	}
 }
 

@@ -4,9 +4,9 @@
 // Blocks and segments are cut by raw byte counts alone, so replicas that append the same records
 // hold the same files. A column has no recovery of its own: its owner stores a State once a
 // later Sync has returned, and Open ignores everything written after that. A read returns
-// the bytes that were appended or an error that wraps codec.ErrDamaged.
+// the bytes that were appended, an error that wraps codec.ErrDamaged, or the archive's own error.
 //
-// One goroutine at a time may call Append, State, Install and Close. Reads, Writeback and Sync are
+// One goroutine at a time may call Append, State, Evict, Install and Close. Reads, Writeback and Sync are
 // safe beside them. Append never touches the disk.
 package column
 
@@ -20,13 +20,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minlz"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 const (
 	// MaxSegmentBytes bounds Options.SegmentBytes.
 	MaxSegmentBytes = 256 << 20
+	// defaultRecentSegments take under 2 KB of a State, and Open checks them in well under a millisecond.
+	defaultRecentSegments = 64
 	// maxRecordOverhead is the most that a block adds to a record: a version and a length.
 	maxRecordOverhead = binary.MaxVarintLen64 + binary.MaxVarintLen32
 )
@@ -39,13 +41,19 @@ type Options struct {
 	BlockBytes int
 	// SegmentBytes is the count of raw bytes at which a segment is sealed.
 	SegmentBytes int64
-	Compress     bool
-	Cache        *Cache
-	Files        *Files
+	// RecentSegments is how many segments a State describes. The catalog has the others.
+	RecentSegments int
+	// TidyLater has Open leave the folder, which may be large, to Tidy.
+	TidyLater bool
+	Compress  bool
+	Cache     *Cache
+	Files     *Files
 	// Bypass, while it is set and true, has Gather and long scans read past the system's cache.
 	Bypass *atomic.Bool
 	// Arrivals, if set, returns received segments by number. Those of the next generation are not strays.
 	Arrivals func() map[int]Segment
+	// Archived finds the last evicted segment that starts at or below a version, or else the first.
+	Archived func(version hlc.Timestamp) (Entry, Remote, error)
 }
 
 // Column is one sequence of records.
@@ -57,10 +65,21 @@ type Column struct {
 	mu         sync.RWMutex
 	cacheID    uint64
 	generation uint64
-	segments   []*segment
 	index      []blockRef // of the open segment
 	tail       []byte
 	tailFirst  hlc.Timestamp
+
+	// These are read and changed under mu.
+	// Invariant: segments[i] has the number extent.Listed+i, and segments is empty only if no block was ever stored.
+	segments []*segment
+	// older has handles for some of the segments before those, in order. olderKept survived its last pruning.
+	older     []*segment
+	olderKept int
+	// Reads go by extent. stated is what States give, and runs ahead until Sync and DropEvicted.
+	extent, stated Extent
+	// The segments below synced are sealed and durable.
+	synced         int
+	catalogDamaged bool
 
 	// Only the appender uses these.
 	last          hlc.Timestamp
@@ -109,7 +128,7 @@ func (c *Column) storeTail() error {
 	defer c.mu.Unlock()
 	seg := c.openSegment()
 	if seg == nil {
-		seg = c.newSegment(len(c.segments), Segment{First: c.tailFirst, Generation: c.generation})
+		seg = c.newSegment(c.extent.Listed+len(c.segments), Segment{First: c.tailFirst, Generation: c.generation})
 		seg.extend([]byte(fileHeader))
 		c.segments = append(c.segments, seg)
 	}
@@ -118,7 +137,7 @@ func (c *Column) storeTail() error {
 	seg.extend(c.frame)
 	if c.rawBytes += int64(len(c.tail)); c.rawBytes >= c.opts.SegmentBytes {
 		seg.IndexAt = seg.Size
-		seg.extend(appendFrame(nil, seg.First, packedPlain, appendIndex(nil, c.index)))
+		seg.extend(footer(seg.First, c.index))
 		c.index, c.rawBytes = make([]blockRef, 0, len(c.index)), 0
 	}
 	return nil
@@ -132,25 +151,43 @@ func (c *Column) openSegment() *segment {
 	return nil
 }
 
+func footer(first hlc.Timestamp, index []blockRef) []byte {
+	return appendFrame(nil, first, packedPlain, appendIndex(nil, index))
+}
+
+func (c *Column) pathOf(number int, generation uint64) string {
+	return c.fs.PathJoin(c.opts.Dir, fmt.Sprintf("%s-%06d-%d.seg", c.opts.Name, number, generation))
+}
+
 func (c *Column) newSegment(number int, desc Segment) *segment {
-	name := fmt.Sprintf("%s-%06d-%d.seg", c.opts.Name, number, desc.Generation)
-	return &segment{Segment: desc, path: c.fs.PathJoin(c.opts.Dir, name), files: c.opts.Files, written: desc.Size}
+	return &segment{Segment: desc, number: number, path: c.pathOf(number, desc.Generation), files: c.opts.Files, written: desc.Size}
+}
+
+func describe(segments []*segment) []Segment {
+	descs := make([]Segment, len(segments))
+	for i, seg := range segments {
+		descs[i] = seg.Segment
+	}
+	return descs
 }
 
 // State returns the column as it is now, which is good to open it with once a later Sync has returned.
 func (c *Column) State() State {
-	state := State{Generation: c.generation, RawBytes: c.rawBytes, Tail: slices.Clone(c.tail), Segments: make([]Segment, len(c.segments))}
-	for i, seg := range c.segments {
-		state.Segments[i] = seg.Segment
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	segments := describe(c.segments)
+	c.stated = c.listing(c.stated, segments[c.stated.Listed-c.extent.Listed:])
+	return State{
+		Generation: c.generation, RawBytes: c.rawBytes, Tail: slices.Clone(c.tail),
+		Extent: c.stated, Segments: segments[c.stated.Listed-c.extent.Listed:],
 	}
-	return state
 }
 
-// StoredBytes returns the size of the segments and the tail.
+// StoredBytes returns the size of the local segments and the tail.
 func (c *Column) StoredBytes() int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	total := int64(len(c.tail))
+	total := int64(len(c.tail)) + c.extent.ListedBytes - c.extent.EvictedBytes
 	for _, seg := range c.segments {
 		total += seg.Size
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -23,7 +23,7 @@ func check(t testing.TB, err error) {
 
 func open(t testing.TB, fs vfs.FS, state State) *Column {
 	c, err := Open(Options{
-		Name: "test", Dir: "/", BlockBytes: 128, SegmentBytes: 1024, Compress: true,
+		Name: "test", Dir: "/", BlockBytes: 128, SegmentBytes: 1024, RecentSegments: 4, Compress: true,
 		Cache: NewCache(1024, 128), Files: NewFiles(fs, 2),
 	}, state)
 	check(t, err)
@@ -42,8 +42,9 @@ func fill(t testing.TB, c *Column, after, upTo hlc.Timestamp) State {
 		_, err := c.Append(version, recordOf(version))
 		check(t, err)
 	}
+	state := c.State()
 	check(t, c.Sync())
-	return c.State()
+	return state
 }
 
 // verify returns the first error, and fails the test on any wrong answer.
@@ -97,7 +98,7 @@ func TestEveryByteOfASegmentIsChecked(t *testing.T) {
 	fs := vfs.NewMem()
 	c := open(t, fs, State{})
 	state := fill(t, c, 0, 60)
-	for number, desc := range state.Segments {
+	for number := range state.Segments {
 		file, err := fs.OpenReadWrite(c.segments[number].path, vfs.WriteCategoryUnspecified)
 		check(t, err)
 		good, err := io.ReadAll(file)
@@ -111,7 +112,7 @@ func TestEveryByteOfASegmentIsChecked(t *testing.T) {
 			if err := verify(t, c, 60); !errors.Is(err, codec.ErrDamaged) && at >= len(fileHeader) {
 				t.Fatalf("segment %d, byte %d: reads gave %v", number, at, err)
 			}
-			if err := c.Check(number, desc, func() error { return nil }); !errors.Is(err, codec.ErrDamaged) || !c.Damaged() {
+			if err := c.Check(state, number, func() error { return nil }); !errors.Is(err, codec.ErrDamaged) || !c.Damaged() {
 				t.Fatalf("segment %d, byte %d: Check gave %v", number, at, err)
 			}
 		}
@@ -145,7 +146,8 @@ func (f countedFile) Close() error {
 func TestOpenFilesAreBounded(t *testing.T) {
 	fs := &countingFS{FS: vfs.NewMem()}
 	c := open(t, fs, State{})
-	segments := len(fill(t, c, 0, 600).Segments)
+	state := fill(t, c, 0, 600)
+	segments := state.Listed + len(state.Segments)
 	check(t, verify(t, c, 600))
 	reading := fs.open.Load()
 	check(t, c.Close())

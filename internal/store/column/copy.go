@@ -14,51 +14,92 @@ const (
 	writebackBytes = 1 << 20
 )
 
-// Intact returns the sealed segments in which no damage has been found.
+// Intact returns the local sealed segments in which no damage has been found.
 func (c *Column) Intact() []Segment {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
+	k, recent, damaged := catalog{c.extent, c, c.cacheID, c.generation}, describe(c.segments), map[int]bool{}
+	for _, seg := range slices.Concat(c.older, c.segments) {
+		damaged[seg.number] = seg.damaged.Load()
+	}
+	c.mu.RUnlock()
 	var intact []Segment
-	for _, seg := range c.segments {
-		if seg.Sealed() && !seg.damaged.Load() {
-			intact = append(intact, seg.Segment)
+	add := func(number int, desc Segment) {
+		if desc.Sealed() && !damaged[number] {
+			intact = append(intact, desc)
 		}
+	}
+	_ = k.each(k.Held(), k.Listed, func(e Entry) { add(e.Number, e.Segment) }) // what it cannot read is copied again
+	for i, desc := range recent {
+		add(k.Listed+i, desc)
 	}
 	return intact
 }
 
-// Damaged reports whether damage has been found in any segment.
+// Recent returns the segments that are not in the catalog.
+func (c *Column) Recent() []Segment {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return describe(c.segments)
+}
+
+// CarryCatalog durably copies the catalog for the next generation, whose Fold then adds to it. The caller syncs the directory.
+func (c *Column) CarryCatalog() error {
+	k := c.catalog()
+	if k.Listed == k.Held() {
+		return nil
+	}
+	return k.use(func(vfs.File) error { // which takes a missing one for damage
+		return vfs.Copy(c.fs, c.catalogPath(k.generation), c.catalogPath(k.generation+1))
+	})
+}
+
+// Damaged reports whether damage has been found in any segment, or in the catalog.
 func (c *Column) Damaged() bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return slices.ContainsFunc(c.segments, func(seg *segment) bool { return seg.damaged.Load() })
+	damaged := func(seg *segment) bool { return seg.damaged.Load() }
+	return c.catalogDamaged || slices.ContainsFunc(c.segments, damaged) || slices.ContainsFunc(c.older, damaged)
 }
 
-// segmentAt returns the numbered segment and its description now, or nil.
+// segmentAt returns the numbered segment and its description now, or nil if it is not among the recent ones.
 func (c *Column) segmentAt(number int) (*segment, Segment) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if number >= len(c.segments) {
+	i := number - c.extent.Listed
+	if i < 0 || i >= len(c.segments) {
 		return nil, Segment{}
 	}
-	return c.segments[number], c.segments[number].Segment
+	return c.segments[i], c.segments[i].Segment
 }
 
 // Send passes the bytes of a segment from a synced State to emit, in chunks. It checks them against
 // desc.Sum only at the end, so the chunks count for nothing unless it returns nil.
 func (c *Column) Send(number int, desc Segment, emit func(chunk []byte) error) error {
-	seg, now := c.segmentAt(number)
-	if seg == nil || now.Generation != desc.Generation {
-		return errReplaced
+	var seg *segment
+	read := func(chunk []byte, offset int64) (err error) {
+		for ; ; seg = nil { // a handle may be pruned at any time
+			if seg == nil {
+				var now Segment
+				if seg, now, err = c.local(number); err != nil {
+					return err
+				} else if now.Generation != desc.Generation || c.catalog().id == closedID {
+					return errReplaced
+				}
+			}
+			if c.bypassing() && seg.readPast(chunk, offset) {
+				return nil
+			}
+			if err = seg.readAt(chunk, offset); !errors.Is(err, errReplaced) {
+				return err
+			}
+		}
 	}
 	var sum uint32
 	buf := make([]byte, min(chunkBytes, desc.Size))
 	for offset := int64(0); offset < desc.Size; offset += chunkBytes {
 		chunk := buf[:min(chunkBytes, desc.Size-offset)]
-		if !c.bypassing() || !seg.readPast(chunk, offset) {
-			if err := seg.readAt(chunk, offset); err != nil {
-				return err
-			}
+		if err := read(chunk, offset); err != nil {
+			return err
 		}
 		sum = crc32.Update(sum, crc32.IEEETable, chunk)
 		if err := emit(chunk); err != nil {
@@ -71,10 +112,10 @@ func (c *Column) Send(number int, desc Segment, emit func(chunk []byte) error) e
 	return nil
 }
 
-// Receive durably writes the file for a segment of a State that is yet to be installed. Its
-// generation must be above the column's. The caller syncs the directory.
+// Receive durably writes the file for a segment that is missing, or is of a State that is yet to be
+// installed, and then has a generation above the column's. The caller syncs the directory.
 func (c *Column) Receive(number int, desc Segment, next func() (chunk []byte, err error)) (err error) {
-	file, err := c.fs.Create(c.newSegment(number, desc).path, vfs.WriteCategoryUnspecified)
+	file, err := c.fs.Create(c.pathOf(number, desc.Generation), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -105,15 +146,18 @@ func (c *Column) Generation() uint64 {
 	return c.generation
 }
 
-// Check reads a segment from a synced State, and calls step after each chunk. It opens the file
+// Check reads a local segment of a synced State, and calls step after each chunk. It opens the file
 // afresh, so it also notices one that was deleted while it was open.
-func (c *Column) Check(number int, desc Segment, step func() error) error {
-	if seg, _ := c.segmentAt(number); seg != nil {
-		seg.release()
+func (c *Column) Check(state State, number int, step func() error) error {
+	seg, desc, err := c.local(number)
+	if err == nil && c.Generation() == state.Generation {
+		if seg.release(); number >= state.Listed {
+			desc = state.Segments[number-state.Listed]
+		}
+		err = c.Send(number, desc, func([]byte) error { return step() })
 	}
-	err := c.Send(number, desc, func([]byte) error { return step() })
 	if errors.Is(err, errReplaced) {
-		return nil // its replacement was checked as it arrived
+		return nil // it has been evicted, or its replacement was checked as it arrived
 	}
 	return err
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/direct"
 )
 
@@ -62,6 +62,10 @@ type wantedBlock struct {
 // a cache, unless that is nil.
 func (c *Column) runsOf(versions []hlc.Timestamp, unless *Cache) (runs []run) {
 	slices.Sort(versions)
+	if x := c.Extent(); x.Missing > 0 {
+		versions = slices.DeleteFunc(slices.Clone(versions), func(v hlc.Timestamp) bool { return v >= x.LocalFrom && v < x.HeldFrom })
+	}
+	c.prefetchIndexes(versions)
 	var blocks []wantedBlock
 	for from, to := 0, 0; from < len(versions); from = to {
 		p, err := c.locate(versions[from], func([]byte) {})
@@ -86,6 +90,24 @@ func (c *Column) runsOf(versions []hlc.Timestamp, unless *Cache) (runs []run) {
 	return runs
 }
 
+// prefetchIndexes asks the archive for the indexes that some ascending versions need, so that they share one wait.
+func (c *Column) prefetchIndexes(versions []hlc.Timestamp) {
+	var next hlc.Timestamp
+	below, _ := slices.BinarySearch(versions, c.LocalFrom())
+	for _, version := range versions[:below] {
+		if version < next {
+			continue
+		}
+		p, _, err := c.locateSegment(version, func([]byte) {})
+		if err != nil || p.seg == nil {
+			return
+		}
+		if next = p.next; p.seg.remote != nil && p.seg.index.Load() == nil {
+			p.seg.prefetch(p.seg.IndexAt, p.seg.Size)
+		}
+	}
+}
+
 // readBlocks visits those of the wanted blocks that it can read, in any order.
 func readBlocks(runs []run, bypass bool, visit func(id blockID, raw []byte, wanted []hlc.Timestamp)) {
 	b := bufferPool.Get().(*buffers)
@@ -107,7 +129,11 @@ func readRuns(runs []run, bypass bool, visit direct.Visitor) {
 		return
 	}
 	for _, r := range runs {
-		r.seg.ready(bypass)
+		if r.seg.remote != nil { // Get waits for it
+			r.seg.prefetch(r.offset, r.end)
+		} else {
+			r.seg.ready(bypass)
+		}
 	}
 	// Several files are held at once from here on, so nothing may wait for one.
 	ranges, held := make([]direct.Range, 0, len(runs)), make([]int, 0, len(runs))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -105,7 +105,7 @@ func TestReadsPastTheSystemsCacheNoticeDamage(t *testing.T) {
 	for seed := range uint64(50) {
 		gatherSome(t, c, rand.New(rand.NewPCG(seed, 0)), last)
 	}
-	for _, err := range []error{scanAll(t, c, last), c.Check(0, state.Segments[0], func() error { return nil })} {
+	for _, err := range []error{scanAll(t, c, last), c.Check(state, 0, func() error { return nil })} {
 		if !errors.Is(err, codec.ErrDamaged) {
 			t.Errorf("got %v, want ErrDamaged", err)
 		}

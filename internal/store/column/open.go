@@ -1,20 +1,25 @@
 package column
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
-// Open returns the column as it was at state, and deletes any later files. Missing, short or bad
-// files do not fail it: they show in Damaged.
+// Open returns the column as it was at state. Missing, short or bad files do not fail it: they show
+// in Damaged. It deletes any later files, unless that is left to Tidy.
 func Open(opts Options, state State) (*Column, error) {
-	c := &Column{opts: opts, fs: opts.Files.fs, output: output{turn: make(chan struct{}, 1)}}
-	if err := c.Install(state); err != nil {
+	opts.RecentSegments = cmp.Or(opts.RecentSegments, defaultRecentSegments)
+	c := &Column{opts: opts, fs: opts.Files.fs, output: output{held: make(chan struct{}, 1)}}
+	err := c.adopt(state)
+	if err == nil && !opts.TidyLater {
+		err = c.RemoveStrays()
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -23,20 +28,22 @@ func Open(opts Options, state State) (*Column, error) {
 // Install switches the column to a state whose files are in place, and deletes all its other files.
 // Reads that are under way start again on the new ones. The segments that it keeps must be synced.
 func (c *Column) Install(state State) error {
+	if err := c.adopt(state); err != nil {
+		return err
+	}
+	return c.RemoveStrays()
+}
+
+func (c *Column) adopt(state State) error {
 	c.output.lock()
 	defer c.output.unlock()
 	if err := c.output.closeFiles(); err != nil {
 		return err
 	}
-	old := c.segments
 	segments := make([]*segment, len(state.Segments))
 	var index []blockRef
 	for i, desc := range state.Segments {
-		if i < len(old) && desc.Sealed() && old[i].Segment == desc {
-			segments[i] = old[i]
-			continue
-		}
-		seg := c.newSegment(i, desc)
+		seg := c.newSegment(state.Listed+i, desc)
 		segments[i] = seg
 		err := seg.checkSize()
 		if !desc.Sealed() {
@@ -48,8 +55,14 @@ func (c *Column) Install(state State) error {
 	}
 
 	c.mu.Lock()
+	old := slices.Concat(c.older, c.segments)
 	c.cacheID, c.generation, c.rawBytes = cacheIDs.Add(1), state.Generation, state.RawBytes
-	c.segments, c.index = segments, index
+	c.segments, c.index, c.older, c.olderKept = segments, index, nil, 0
+	c.extent, c.stated, c.catalogDamaged = state.Extent, state.Extent, false
+	if c.synced = state.Listed + len(segments); c.openSegment() != nil {
+		c.synced--
+	}
+	c.output.next = c.synced
 	c.tail, c.tailFirst, c.last = slices.Clone(state.Tail), 0, 0
 	for rs := recordsOf(c.tail); rs.next(); c.last = rs.version {
 		if c.tailFirst == 0 {
@@ -58,15 +71,16 @@ func (c *Column) Install(state State) error {
 	}
 	c.mu.Unlock()
 
-	for i, seg := range old {
-		if i >= len(segments) || segments[i] != seg {
-			seg.retire()
+	for _, seg := range old {
+		seg.retire()
+		if !seg.damaged.Load() {
+			continue
+		}
+		if kept, desc, err := c.local(seg.number); err == nil && desc == seg.Segment {
+			kept.damaged.Store(true)
 		}
 	}
-	if c.output.next = len(segments); c.openSegment() != nil {
-		c.output.next--
-	}
-	return c.RemoveStrays()
+	return nil
 }
 
 func (s *segment) checkSize() error {
@@ -104,38 +118,13 @@ func (s *segment) rebuildIndex() ([]blockRef, error) {
 	return index, nil
 }
 
-// RemoveStrays deletes the files that bear the column's name and are not part of it, such as those
-// of an abandoned copy. It must not run beside Append.
-func (c *Column) RemoveStrays() error {
-	names, err := c.fs.List(c.opts.Dir)
-	if err != nil {
-		return err
-	}
-	live := make(map[string]bool, len(c.segments))
-	for _, seg := range c.segments {
-		live[seg.path] = true
-	}
-	if c.opts.Arrivals != nil {
-		for number, desc := range c.opts.Arrivals() {
-			if desc.Generation == c.generation+1 {
-				live[c.newSegment(number, desc).path] = true
-			}
-		}
-	}
-	for _, name := range names {
-		if path := c.fs.PathJoin(c.opts.Dir, name); strings.HasPrefix(name, c.opts.Name+"-") && !live[path] {
-			err = errors.Join(err, c.fs.Remove(path))
-		}
-	}
-	return err
-}
-
 // Close closes the files, without syncing them. Later reads fail.
 func (c *Column) Close() error {
 	c.mu.Lock()
 	c.cacheID = closedID
+	segments := slices.Concat(c.older, c.segments)
 	c.mu.Unlock()
-	for _, seg := range c.segments {
+	for _, seg := range segments {
 		seg.retire()
 	}
 	c.output.lock()

@@ -6,14 +6,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 )
+
+// maxUnsynced bounds the finished files that a column keeps open for the next Sync.
+const maxUnsynced = 16
 
 // output takes what has been appended to the files. Even a write to the kernel's cache can wait for
 // the disk, or for memory to be freed, and the appender is the loop that serves all Raft groups.
 type output struct {
-	// turn is the lock on the rest. It is held across I/O, so it is no mutex.
-	turn chan struct{}
+	// held is the lock on the rest. It is held across I/O, so it is no mutex.
+	held chan struct{}
 	// The segments before next are whole in their files. file is the next one's, once it is open.
 	next     int
 	file     vfs.File
@@ -23,8 +26,8 @@ type output struct {
 	err error
 }
 
-func (o *output) lock()   { o.turn <- struct{}{} }
-func (o *output) unlock() { <-o.turn }
+func (o *output) lock()   { o.held <- struct{}{} }
+func (o *output) unlock() { <-o.held }
 
 // extend adds whole frames to a segment, with its column locked.
 func (s *segment) extend(data []byte) {
@@ -86,7 +89,11 @@ func (c *Column) writeSegments() (err error) {
 		seg.unwrittenMu.Lock()
 		seg.unwritten = nil
 		seg.unwrittenMu.Unlock()
-		o.unsynced, o.file = append(o.unsynced, o.file), nil
+		if o.unsynced, o.file = append(o.unsynced, o.file), nil; len(o.unsynced) > maxUnsynced {
+			if err := o.syncFinished(); err != nil {
+				return err
+			}
+		}
 	}
 }
 
@@ -104,23 +111,42 @@ func (c *Column) Writeback() error {
 
 // Sync makes the files durable, as far as any State returned before it.
 func (c *Column) Sync() error {
-	if err := c.Writeback(); err != nil {
-		return err
-	}
 	o := &c.output
 	o.lock()
 	defer o.unlock()
-	for _, file := range o.unsynced {
-		o.err = errors.Join(o.err, file.SyncData(), file.Close())
+	c.mu.RLock()
+	stated := c.stated
+	c.mu.RUnlock()
+	if o.err == nil {
+		o.err = c.writeSegments()
 	}
+	if o.err != nil {
+		return o.err
+	}
+	o.err = o.syncFinished()
 	if o.file != nil {
 		o.err = errors.Join(o.err, o.file.SyncData())
+	}
+	if o.err == nil {
+		o.err = c.list(stated)
 	}
 	if o.newFiles {
 		o.err = errors.Join(o.err, durable.SyncDir(c.fs, c.opts.Dir))
 	}
-	o.unsynced, o.newFiles = nil, false
+	if o.newFiles = false; o.err == nil {
+		c.mu.Lock()
+		c.synced = o.next
+		c.mu.Unlock()
+	}
 	return o.err
+}
+
+func (o *output) syncFinished() (err error) {
+	for _, file := range o.unsynced {
+		err = errors.Join(err, file.SyncData(), file.Close())
+	}
+	o.unsynced = nil
+	return err
 }
 
 // closeFiles does not sync them.

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/harbor-mutual/recant/internal/hlc"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // closedID is the cacheID of a closed column.
@@ -25,34 +25,13 @@ type place struct {
 // locate finds the last block that starts at or below version, or else the first block. If that is
 // the tail, it calls inTail with the column locked.
 func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, error) {
-	c.mu.RLock()
-	p := place{id: blockID{c.cacheID, c.tailFirst}}
-	if c.cacheID == closedID {
-		c.mu.RUnlock()
-		return p, fs.ErrClosed
+	p, index, err := c.locateSegment(version, inTail)
+	if err != nil || p.seg == nil {
+		return p, err
 	}
-	// A segment that has just been started for the tail may have no block yet.
-	segments := c.segments
-	if n := len(segments); n > 0 && segments[n-1].First == c.tailFirst {
-		segments = segments[:n-1]
-	}
-	if version >= c.tailFirst || len(segments) == 0 {
-		inTail(c.tail)
-		c.mu.RUnlock()
-		return p, nil
-	}
-	i := max(sort.Search(len(segments), func(i int) bool { return segments[i].First > version })-1, 0)
-	p.seg, p.next = segments[i], c.tailFirst
-	if i+1 < len(segments) {
-		p.next = segments[i+1].First
-	}
-	index, sealed := c.index, p.seg.Sealed()
-	p.end = p.seg.Size
-	c.mu.RUnlock()
-
 	var block, next blockRef
 	var more bool
-	if sealed {
+	if index == nil {
 		packed, err := p.seg.sealedIndex()
 		if err != nil {
 			return p, err
@@ -60,7 +39,7 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 		p.end = p.seg.IndexAt
 		block, next, more = packed.find(version)
 	} else {
-		i = blockAt(index, version)
+		i := blockAt(index, version)
 		if block, more = index[i], i+1 < len(index); more {
 			next = index[i+1]
 		}
@@ -69,6 +48,48 @@ func (c *Column) locate(version hlc.Timestamp, inTail func(raw []byte)) (place, 
 		p.next, p.end = next.first, next.offset
 	}
 	return p, nil
+}
+
+// locateSegment is the first half of locate. It returns the segment's index if that is the open one.
+func (c *Column) locateSegment(version hlc.Timestamp, inTail func(raw []byte)) (_ place, openIndex []blockRef, err error) {
+	c.mu.RLock()
+	p := place{id: blockID{c.cacheID, c.tailFirst}}
+	if c.cacheID == closedID {
+		c.mu.RUnlock()
+		return p, nil, fs.ErrClosed
+	}
+	// A segment that has just been started for the tail may have no block yet.
+	segments := c.segments
+	if n := len(segments); n > 0 && segments[n-1].First == c.tailFirst {
+		segments = segments[:n-1]
+	}
+	if version >= c.tailFirst || len(segments)+c.extent.Listed == 0 {
+		inTail(c.tail)
+		c.mu.RUnlock()
+		return p, nil, nil
+	}
+	if c.extent.Listed > 0 && version < c.segments[0].First {
+		k := catalog{c.extent, c, c.cacheID, c.generation}
+		p.seg = c.loadedOlder(version)
+		c.mu.RUnlock()
+		if p.seg == nil {
+			if p.seg, err = c.loadOlder(k, version); err != nil {
+				return p, nil, err
+			}
+		}
+		p.next = p.seg.next
+		return p, nil, nil
+	}
+	defer c.mu.RUnlock()
+	i := max(sort.Search(len(segments), func(i int) bool { return segments[i].First > version })-1, 0)
+	p.seg, p.next, p.end = segments[i], c.tailFirst, segments[i].Size
+	if i+1 < len(segments) {
+		p.next = segments[i+1].First
+	}
+	if p.seg.Sealed() {
+		return p, nil, nil
+	}
+	return p, c.index, nil
 }
 
 // load reads a stored block, unless it is given its frame. The result lies in that, or in b.
@@ -121,7 +142,12 @@ func (c *Column) get(dst []byte, version hlc.Timestamp) (_ []byte, found bool, e
 // if the column is empty.
 func (c *Column) BlockOf(version hlc.Timestamp) (hlc.Timestamp, error) {
 	for {
-		p, err := c.locate(version, func([]byte) {})
+		// An audit from the beginning of time need not read the first segment's index, which may be in the archive.
+		p, _, err := c.locateSegment(version, func([]byte) {})
+		if err == nil && p.seg != nil && version <= p.seg.First {
+			return p.seg.First, nil
+		}
+		p, err = c.locate(version, func([]byte) {})
 		if !errors.Is(err, errReplaced) {
 			return p.id.first, err
 		}

@@ -7,12 +7,13 @@ import (
 )
 
 // A cursor that goes from block to block reads as far ahead as it has come, within these bounds.
-const minAheadBytes, maxAheadBytes = 32 << 10, 128 << 10
+const minAheadBytes, maxAheadBytes, maxRemoteAheadBytes = 32 << 10, 128 << 10, 2 << 20
 
 // prefetch has the system start to read a part of the file into its cache.
 func (s *segment) prefetch(offset, end int64) {
-	// A segment with nothing written has no file yet, which a read would take for damage.
-	if s.isWritten(offset) {
+	if s.remote != nil {
+		s.remote.Prefetch(offset, min(end, s.Size))
+	} else if s.isWritten(offset) { // one with nothing written has no file yet, which a read would take for damage
 		_ = s.withFile(func(file vfs.File) error { return file.Prefetch(offset, end-offset) })
 	}
 }
@@ -33,10 +34,13 @@ func (r *readahead) before(p place, bypass bool) []byte {
 		return nil
 	}
 	r.end = p.end
-	if bypass && r.end-r.start > maxAheadBytes {
+	limit := int64(maxAheadBytes)
+	if p.seg.remote != nil {
+		limit = maxRemoteAheadBytes
+	} else if bypass && r.end-r.start > limit {
 		return r.fromWindow(p)
 	}
-	if ahead := min(max(r.end-r.start, minAheadBytes), maxAheadBytes); r.asked < r.end+ahead/2 {
+	if ahead := min(max(r.end-r.start, minAheadBytes), limit); r.asked < r.end+ahead/2 {
 		from := max(r.asked, p.offset)
 		r.asked, r.window = from+ahead, r.window[:0]
 		p.seg.prefetch(from, r.asked)

@@ -2,26 +2,33 @@ package column
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // fileHeader starts every segment. Its last byte is the format version.
 const fileHeader = "RECANTS\x01"
 
-// errReplaced tells a reader that Install took its segment away, and that it must look again.
+// errReplaced tells a reader that its segment's handle was retired, and that it must look again.
 var errReplaced = errors.New("the segment was replaced")
 
 // segment is a Segment's file, opened for reading on demand.
 type segment struct {
 	Segment // guarded by the column's lock, and constant once sealed
+	number  int
 	path    string
 	files   *Files
+	// next is Entry.Next, once the segment is among the column's older ones, and then constant.
+	next hlc.Timestamp
+	// remote stands in for the file of an evicted segment.
+	remote Remote
 
 	damaged  atomic.Bool
 	replaced atomic.Bool
@@ -45,6 +52,9 @@ func (s *segment) damage(cause error) error {
 	if s.replaced.Load() {
 		return errReplaced
 	}
+	if s.remote != nil { // no other replica could cure it
+		return fmt.Errorf("the archive's copy of %s: %w", s.path, cause)
+	}
 	s.damaged.Store(true)
 	return codec.Damaged("%s: %w", s.path, cause)
 }
@@ -57,6 +67,9 @@ func (s *segment) touch() {
 
 // readAt fills buf. Every failed read counts as damage, since another replica can cure it.
 func (s *segment) readAt(buf []byte, offset int64) error {
+	if s.remote != nil {
+		return s.remote.ReadAt(buf, offset)
+	}
 	if s.readUnwritten(buf, offset) {
 		return nil
 	}
@@ -109,6 +122,10 @@ func (s *segment) open() error {
 func (s *segment) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.closeFiles()
+}
+
+func (s *segment) closeFiles() {
 	for _, file := range []vfs.File{s.file, s.direct} {
 		if file != nil {
 			_ = file.Close() // it was only read
@@ -123,6 +140,17 @@ func (s *segment) retire() {
 	s.release()
 }
 
+// tryRetire is retire, unless that would wait for a read.
+func (s *segment) tryRetire() bool {
+	if !s.mu.TryLock() {
+		return false
+	}
+	defer s.mu.Unlock()
+	s.replaced.Store(true)
+	s.closeFiles()
+	return true
+}
+
 // sealedIndex returns the index in the footer.
 func (s *segment) sealedIndex() (*packedIndex, error) {
 	if index := s.index.Load(); index != nil {
@@ -133,15 +161,17 @@ func (s *segment) sealedIndex() (*packedIndex, error) {
 	if err := s.readAt(b.stored, s.IndexAt); err != nil {
 		return nil, err
 	}
-	footer, err := b.unpack(b.stored, s.First)
+	packed, err := b.unpack(b.stored, s.First)
 	if err != nil {
 		return nil, s.damage(err)
 	}
-	index, err := parseIndex(footer, s.IndexAt)
+	index, err := parseIndex(packed, s.IndexAt)
 	if err != nil {
 		return nil, s.damage(err)
 	}
-	s.index.Store(index)
+	if s.index.Swap(index) == nil && s.remote != nil {
+		s.files.admit(s) // as a local one was when its file was opened
+	}
 	return index, nil
 }
 

@@ -28,9 +28,9 @@ type Visitor func(index int, data []byte)
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// ReadAll asks for all the ranges before it waits for any. It leaves out those that cannot be read whole.
+// ReadAll asks for many ranges before it waits for any. It leaves out those that cannot be read whole.
 func ReadAll(ranges []Range, visit Visitor) {
-	rest := readDirectly(ranges, visit)
+	rest := readInTurns(ranges, visit)
 	buf := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buf)
 	roomFor := func(r Range) []byte {

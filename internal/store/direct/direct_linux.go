@@ -1,23 +1,25 @@
 package direct
 
 import (
+	"os"
 	"runtime"
 	"sync/atomic"
+	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/harbor-mutual/recant/internal/sched/cpu"
 	"github.com/harbor-mutual/recant/internal/store/arena"
 )
 
 const (
-	// sectorBytes is what offsets, lengths and memory must be multiples of, on any usual disk.
-	sectorBytes = 4 << 10
 	// A queue has queueReads in flight at most, within queueBytes.
 	queueReads, queueBytes = 64, 4 * MaxBytes
-	// maxQueues keep any disk busy. A process never closes them, since that takes tens of milliseconds.
-	maxQueues = 16
+	// maxQueues are more than the batches in flight and the people who wait at once. A process never closes them, since that takes tens of milliseconds.
+	maxQueues = 48
 )
 
 // Open opens a file for Range.Direct alone. It returns nil if the file cannot be read that way.
@@ -26,13 +28,20 @@ func Open(fs vfs.FS, path string) vfs.File {
 	if err != nil {
 		return nil
 	}
-	if fd := file.Fd(); fd != vfs.InvalidFd {
-		if _, err := unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT); err == nil {
-			return file
-		}
+	if bypassCache(file) {
+		return file
 	}
 	_ = file.Close() // it was not used
 	return nil
+}
+
+// bypassCache makes a file's reads and writes direct, and reports whether it could.
+func bypassCache(file vfs.File) bool {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
 }
 
 // readCached fills data if that takes no wait for the disk.
@@ -52,8 +61,12 @@ type request struct {
 	fd             uint32
 	buffer, length uint64
 	offset         int64
-	_              [16]byte
+	_              [8]byte
+	flags, bell    uint32
 }
+
+// ringsBell is IOCB_FLAG_RESFD.
+const ringsBell = 1
 
 // outcome is Linux's struct io_event.
 type outcome struct {
@@ -63,7 +76,10 @@ type outcome struct {
 
 // queue is a context of Linux's asynchronous I/O. Containers often forbid the newer io_uring, which was no faster.
 type queue struct {
-	context  uintptr
+	context uintptr
+	// bell is an eventfd that each read rings as it ends. Go's poller reports every ring, so it is never read, and no thread waits for the disk.
+	bell     syscall.RawConn
+	bellFd   uint32
 	memory   []byte
 	requests [queueReads]request
 	pointers [queueReads]*request
@@ -85,8 +101,15 @@ func takeQueue() *queue {
 	if queuesMade.Add(1) > maxQueues {
 		return nil
 	}
-	q := new(queue)
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueReads, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	q, bell := &queue{bellFd: uint32(fd)}, os.NewFile(uintptr(fd), "reads")
+	q.bell, _ = bell.SyscallConn() // it fails only for a nil file
+	// A file that the poller has not taken has no deadlines.
+	if bell.SetDeadline(time.Time{}) != nil || !q.setUp() {
+		_ = bell.Close() // it was not used
 		return nil
 	}
 	q.memory = arena.Make[byte](q, queueBytes)
@@ -94,6 +117,11 @@ func takeQueue() *queue {
 		q.pointers[i] = &q.requests[i]
 	}
 	return q
+}
+
+func (q *queue) setUp() bool {
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueReads, uintptr(unsafe.Pointer(&q.context)), 0)
+	return errno == 0
 }
 
 // readDirectly returns the indexes of the ranges that it did not read.
@@ -121,6 +149,7 @@ func readDirectly(ranges []Range, visit Visitor) (rest []int) {
 		q.requests[len(wave)] = request{
 			id: uint64(len(wave)), fd: uint32(r.Direct.Fd()), offset: start,
 			buffer: uint64(uintptr(unsafe.Pointer(&q.memory[used]))), length: uint64(length),
+			flags: ringsBell, bell: q.bellFd,
 		}
 		wave, used = append(wave, i), used+length
 	}
@@ -138,14 +167,7 @@ func (q *queue) read(ranges []Range, wave []int, visit Visitor) (failed []int) {
 	if errno != 0 {
 		sent = 0
 	}
-	for ended := uintptr(0); ended < sent; {
-		n, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, sent-ended, sent-ended, uintptr(unsafe.Pointer(&q.outcomes[ended])), 0, 0)
-		if errno == 0 {
-			ended += n
-		} else if errno != unix.EINTR {
-			panic("direct: cannot wait for reads that are under way: " + errno.Error())
-		}
-	}
+	q.await(sent)
 	for _, o := range q.outcomes[:sent] {
 		i, asked := wave[o.id], &q.requests[o.id]
 		from, to := ranges[i].Offset-asked.offset, ranges[i].End-asked.offset
@@ -156,4 +178,35 @@ func (q *queue) read(ranges []Range, wave []int, visit Visitor) (failed []int) {
 		visit(i, q.memory[asked.buffer-q.requests[0].buffer:][from:to])
 	}
 	return append(failed, wave[sent:]...)
+}
+
+// await fills in the outcomes of the reads that are under way. Their memory cannot be used again before that, so it cannot give up.
+func (q *queue) await(sent uintptr) {
+	var ended uintptr
+	var noWait unix.Timespec
+	err := q.bell.Read(func(uintptr) bool {
+		if ended < sent {
+			n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, sent-ended, uintptr(unsafe.Pointer(&q.outcomes[ended])), uintptr(unsafe.Pointer(&noWait)), 0)
+			if errno == 0 {
+				ended += n
+			} else if errno != unix.EINTR { // which it gives only if none had ended
+				panic("direct: cannot wait for reads that are under way: " + errno.Error())
+			}
+		}
+		return ended == sent
+	})
+	if err != nil {
+		panic("direct: cannot wait for reads that are under way: " + err.Error())
+	}
+}
+
+// writeDirectly is WriteAt for a file that bypasses the cache, where each write waits for the disk. It leaves
+// any error for the plain write to meet and describe.
+func writeDirectly(file vfs.File, data []byte, offset int64) (int, error) {
+	from := &unix.Iovec{Base: &data[0]}
+	from.SetLen(len(data))
+	if n, errno := cpu.Block(unix.SYS_PWRITEV, file.Fd(), uintptr(unsafe.Pointer(from)), 1, uintptr(offset), uintptr(offset>>32)); errno == 0 && int(n) == len(data) {
+		return len(data), nil
+	}
+	return file.WriteAt(data, offset)
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 )
 
 // More readers than there are queues ask for ranges of any size and alignment, some past the file's end.
@@ -37,7 +37,7 @@ func TestReadAllGivesEachRangeOnce(t *testing.T) {
 			}
 			t.Logf("direct reads on %s: %v", runtime.GOOS, bypass != nil)
 			var readers sync.WaitGroup
-			for seed := range uint64(40) {
+			for seed := range uint64(64) {
 				readers.Go(func() { readAtRandom(t, rand.New(rand.NewPCG(seed, 0)), file, bypass, content) })
 			}
 			readers.Wait()

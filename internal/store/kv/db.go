@@ -55,6 +55,7 @@ type DB struct {
 	tables   atomic.Uint64
 	behind   atomic.Bool
 	unpaced  atomic.Bool
+	hurried  atomic.Int32
 
 	// Pebble panics when it is used during or after Close, so Close waits for its users.
 	mu     sync.RWMutex
@@ -105,7 +106,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
 	db.unpaced.Store(o.Unpaced)
-	opts.FS = pacedFS{manifestFS{opts.FS}, db}
+	opts.FS = pacedFS{manifestFS{tablesFS{opts.FS}}, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {
 		return nil, err

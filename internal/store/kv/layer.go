@@ -69,18 +69,13 @@ func (l *Layer) text(ref textRef) (key, value string) {
 	return both[:ref.keyBytes], both[ref.keyBytes:]
 }
 
-func (l *Layer) key(ref textRef) string {
-	key, _ := l.text(ref)
-	return key
-}
-
 // all yields the rows in order, the deferred ones too. It calls pace while it sorts.
 func (l *Layer) all(pace func()) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		rows := l.rows.Iter()
 		valid := rows.First()
-		for _, item := range l.sortDeferred(pace) {
-			key, value := l.text(item.ref)
+		for ref := range l.sortDeferred(pace) {
+			key, value := l.text(ref)
 			for ; valid && rows.Key() <= key; valid = rows.Next() {
 				if rows.Key() != key && !yield(rows.Key(), rows.Value()) {
 					return

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/durable"
+	"github.com/harbor-mutual/recant/internal/base/durable"
 )
 
 // manifestFS makes a new manifest's name durable at once. Pebble 2.1 syncs the folder only after it has

@@ -30,6 +30,12 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
+// Hurry has tables written without rests until done is called. It is for work that callers are waiting for.
+func (db *DB) Hurry() (done func()) {
+	db.hurried.Add(1)
+	return func() { db.hurried.Add(-1) }
+}
+
 // A pacer is for one goroutine, and Pebble writes a table in one of its own.
 type pacer struct {
 	db    *DB
@@ -40,7 +46,7 @@ func (db *DB) newPacer() *pacer { return &pacer{db, time.Now()} }
 
 // pace rests if a burst is over.
 func (p *pacer) pace() {
-	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced.Load() && !p.db.behind.Load() {
+	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced.Load() && !p.db.behind.Load() && p.db.hurried.Load() == 0 {
 		time.Sleep(restPerBurst * min(worked, 2*burstLength))
 		p.began = time.Now()
 	}

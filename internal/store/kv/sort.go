@@ -1,80 +1,32 @@
 package kv
 
 import (
-	"cmp"
-	"encoding/binary"
-	"slices"
+	"bytes"
+	"iter"
+
+	"github.com/harbor-mutual/recant/internal/base/radix"
 )
 
-const (
-	wordBytes = 8
-	// stepsPerPace take about 100 µs.
-	stepsPerPace = 8192
-)
-
-// sortItem carries one word of its key, so that comparing two reads no other memory.
-type sortItem struct {
-	word uint64
-	ref  textRef
-}
-
-// sorter sorts by one word of the keys at a time, and then each run that shares it by the next.
-type sorter struct {
-	layer *Layer
-	pace  func()
-	steps int
-}
-
-// sortDeferred returns each deferred key's last row, in order.
-func (l *Layer) sortDeferred(pace func()) []sortItem {
-	items := make([]sortItem, 0, len(l.deferred)*refsPerChunk)
+// sortDeferred sorts the deferred rows, and returns each key's last, in order.
+func (l *Layer) sortDeferred(pace func()) iter.Seq[textRef] {
+	items := make([]radix.Item, 0, len(l.deferred)*refsPerChunk)
 	for _, refs := range l.deferred {
-		for _, ref := range refs {
-			items = append(items, sortItem{ref: ref})
+		for range refs {
+			items = append(items, radix.Item{Place: uint32(len(items))})
 		}
 	}
-	s := sorter{layer: l, pace: pace}
-	return s.appendSorted(items[:0], items, 0)
-}
-
-func (s *sorter) step() {
-	if s.steps++; s.steps%stepsPerPace == 0 {
-		s.pace()
+	refAt := func(place uint32) textRef { return l.deferred[place/refsPerChunk][place%refsPerChunk] }
+	keyAt := func(place uint32) []byte {
+		ref := refAt(place)
+		return l.chunks[ref.chunk][ref.offset:][:ref.keyBytes]
 	}
-}
-
-// appendSorted takes items whose keys share their first depth bytes. done may end where they begin.
-func (s *sorter) appendSorted(done, items []sortItem, depth int) []sortItem {
-	for i := range items {
-		s.step()
-		var word [wordBytes]byte
-		copy(word[:], s.layer.key(items[i].ref)[depth:])
-		items[i].word = binary.BigEndian.Uint64(word[:])
-	}
-	// Zeros pad a key that ends within the word, so its length counts too.
-	length := func(item sortItem) int { return min(int(item.ref.keyBytes)-depth, wordBytes+1) }
-	compare := func(a, b sortItem) int {
-		if s.step(); a.word != b.word {
-			return cmp.Compare(a.word, b.word)
+	radix.ByKeys(items, keyAt, pace)
+	return func(yield func(textRef) bool) {
+		for i, item := range items {
+			replaced := i+1 < len(items) && bytes.Equal(keyAt(item.Place), keyAt(items[i+1].Place))
+			if !replaced && !yield(refAt(item.Place)) {
+				return
+			}
 		}
-		return length(a) - length(b)
 	}
-	slices.SortFunc(items, compare)
-	for len(items) > 0 {
-		n := 1
-		for n < len(items) && compare(items[0], items[n]) == 0 {
-			n++
-		}
-		if n > 1 && length(items[0]) > wordBytes {
-			done = s.appendSorted(done, items[:n], depth+wordBytes)
-		} else {
-			done = append(done, slices.MaxFunc(items[:n], inWritingOrder))
-		}
-		items = items[n:]
-	}
-	return done
-}
-
-func inWritingOrder(a, b sortItem) int {
-	return cmp.Or(cmp.Compare(a.ref.chunk, b.ref.chunk), cmp.Compare(a.ref.offset, b.ref.offset))
 }

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Edits that race for a record lose most of their runs, and each winner takes a read and a commit. So once
+// an edit has lost a race, edits read that record as Update does: in turn, and with the saves that are in flight.
+// Its next run asks for a turn twice as long as it has taken, so that quicker edits cannot starve it. A client that
+// keeps winning learns from the leader that it has saved out of turn, and takes turns too.
+//
+// Such a record may never commit. A save of it that carries the turn proves it. Before a run does anything
+// else that could outlast it, the leader is asked, and if the record was not real the run is dropped.
+
+// busyFor is how long after a lost race, or a save in or out of turn, a key counts as busy.
+const busyFor = 2 * time.Second
+
+// busyKeys remembers a few busy keys. One that is forgotten costs another lost race.
+type busyKeys [256]atomic.Pointer[busyKey]
+
+type busyKey struct {
+	key   string
+	until time.Time
+}
+
+var busySeed = maphash.MakeSeed()
+
+func (b *busyKeys) slot(key string) *atomic.Pointer[busyKey] {
+	return &b[maphash.String(busySeed, key)%uint64(len(b))]
+}
+
+func (b *busyKeys) add(key string)    { b.slot(key).Store(&busyKey{key, time.Now().Add(busyFor)}) }
+func (b *busyKeys) remove(key string) { b.slot(key).Store(nil) }
+
+func (b *busyKeys) has(key string) bool {
+	busy := b.slot(key).Load()
+	return busy != nil && busy.key == key && time.Now().Before(busy.until)
+}
+
+// readPresent is GetMany, in turn for the first busy key that a run reads. One turn at a time keeps runs from waiting for each other.
+func (e *Editor) readPresent(keys []string) ([]Record, error) {
+	if i := slices.IndexFunc(keys, e.client.busy.has); i >= 0 && !e.tookTurn && !e.saves.any() {
+		if _, known := e.read.baseOf(keys[i]); !known {
+			var err error
+			if e.offer, err = e.client.getOne(e.ctx, purpose{forUpdate: true, alone: true, turn: e.turn}, keys[i]); CodeOf(err) == CodeForbidden {
+				return e.client.GetMany(e.ctx, keys) // it may not save either, but need not want to
+			} else if err != nil {
+				return nil, err
+			}
+			if e.tookTurn, e.began = true, time.Now(); len(keys) == 1 {
+				return []Record{recordOf(e.offer)}, nil
+			}
+		}
+	}
+	// These are read after the offer, so they have all its causes.
+	records, err := e.client.GetMany(e.ctx, keys)
+	for i, record := range records {
+		if e.offer != nil && record.Key == e.offer.Key && record.Version < Version(e.offer.Version) {
+			records[i] = recordOf(e.offer)
+		}
+	}
+	return records, err
+}
+
+// proveOffer ends the run's turn, if it has one, and returns nil once the record that came with it is known to have been real.
+func (e *Editor) proveOffer() error {
+	if e.offer == nil {
+		return nil
+	}
+	_, err := e.client.getOne(e.ctx, purpose{declinedTurn: e.offer.Turn, alone: true}, e.offer.Key)
+	if err == nil {
+		e.client.busy.remove(e.offer.Key) // or edits that only read it would queue too
+		e.offer = nil
+	} else if raced(err) {
+		e.outrunOn = e.offer.Key
+	}
+	return err
+}
+
+// send makes a save, with the run's turn if that is for its key.
+func (e *Editor) send(w Write) (Version, error) {
+	if e.offer == nil || e.offer.Key != w.Key {
+		if err := e.proveOffer(); err != nil {
+			return 0, err
+		}
+		return e.client.writeOne(e.ctx, w.Op, w)
+	}
+	w.Actor = actorOf(e.ctx)
+	result := e.client.writeChain(e.ctx, e.offer, true, []Write{w})[0]
+	if result.Err == nil {
+		e.client.busy.add(w.Key)
+		e.offer = nil
+	}
+	return result.Version, result.Err
+}

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// ReadSet is opaque text that stands for what a read showed. Keep it with a form or a session, and
+// give it in the ReadSets of a later write, from any client.
+type ReadSet string
+
+// ReadSetOf returns the read set of records from [Client.Get] or [Client.GetMany], absent ones
+// included. For a scan use [Snapshot.ReadSet], which covers the deletions that a scan hides.
+func ReadSetOf(records ...Record) ReadSet {
+	messages := make([]*recantpb.Record, len(records))
+	for i, record := range records {
+		messages[i] = &recantpb.Record{Key: record.Key, Version: uint64(record.Version)}
+	}
+	return ReadSet(readset.OfRecords(messages))
+}
+
+// ReadSet returns the read set of the records or, for a page of a scan, of the page's whole range of keys.
+func (s Snapshot) ReadSet() ReadSet {
+	if s.Range == nil {
+		return ReadSetOf(s.Records...)
+	}
+	return ReadSet(readset.OfScan(s.Range.proto()))
+}
+
+// ScanRange is a declared scan. It reads, for each key in its range, the version that was current
+// at AsOf, deletions included.
+type ScanRange struct {
+	// The range has the keys with Prefix that are above After and at or below Through.
+	// An empty bound leaves that end open.
+	Prefix, After, Through string
+	AsOf                   Version
+}
+
+func (r ScanRange) proto() *recantpb.ScanRange {
+	return &recantpb.ScanRange{Prefix: r.Prefix, After: r.After, Through: r.Through, AsOf: uint64(r.AsOf)}
+}
+
+// rangeOf returns the keys that a page of a scan speaks for. If the page's read set does not say, as from
+// a node that is not yet upgraded, the range has no time, and a write that declares it is refused.
+func rangeOf(page *recantpb.ScanResponse) *ScanRange {
+	set, _ := readset.Decode(page.ReadSet)
+	return &ScanRange{Prefix: set.Scan.GetPrefix(), After: set.Scan.GetAfter(), Through: set.Scan.GetThrough(), AsOf: Version(set.Scan.GetAsOf())}
+}

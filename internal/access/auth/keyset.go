@@ -1,0 +1,195 @@
+package auth
+
+import (
+	"context"
+	"crypto"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+)
+
+const (
+	providerTimeout  = 3 * time.Second
+	maxProviderBytes = 1 << 20
+	// Each unknown signature asks for the keys again, so bad tokens could flood the provider.
+	providerRequestGap   = 250 * time.Millisecond
+	providerRequestBurst = 4
+	// While tokens are in use, the keys are fetched every renewEvery and nobody waits for that. After a
+	// pause of rediscoverEvery, the next caller does wait. So that bounds how long a withdrawn key works.
+	renewEvery      = time.Minute
+	rediscoverEvery = 5 * time.Minute
+)
+
+// algorithms are those with a public key.
+var algorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.ES256, jose.ES384, jose.ES512, jose.PS256, jose.PS384, jose.PS512, jose.EdDSA,
+}
+
+// keySet is a node's copy of one issuer's signing keys. Only a list that was read whole replaces the
+// last. The library's own set cannot be renewed without losing its keys, nor asked whether it still has one.
+type keySet struct {
+	issuer string
+	now    func() time.Time
+	client *http.Client
+
+	fetching singleflight.Group
+	known    atomic.Pointer[published]
+}
+
+// published is what the provider last said. It does not change.
+type published struct {
+	discovery
+	keys []providerKey
+	// triedAt is when the keys were last asked for, whatever came of it.
+	triedAt time.Time
+}
+
+type discovery struct {
+	KeysURL    string   `json:"jwks_uri"`
+	Algorithms []string `json:"id_token_signing_alg_values_supported"`
+	readAt     time.Time
+}
+
+// thumbprint stands for a public key. A provider may give one ID to one key after another.
+type thumbprint string
+
+type providerKey struct {
+	jose.JSONWebKey
+	thumbprint thumbprint
+}
+
+func newKeySet(issuer string, now func() time.Time) *keySet {
+	line := providerLine{rate.NewLimiter(rate.Every(providerRequestGap), providerRequestBurst)}
+	s := &keySet{issuer: issuer, now: now, client: &http.Client{Transport: line, Timeout: providerTimeout}}
+	s.known.Store(&published{})
+	return s
+}
+
+// current returns the keys to go by, which in the provider's outage are the last that it gave.
+func (s *keySet) current() *published {
+	known := s.known.Load()
+	if age := s.now().Sub(known.triedAt); age >= rediscoverEvery {
+		<-s.renew()
+		return s.known.Load()
+	} else if age >= renewEvery {
+		s.renew()
+	}
+	return known
+}
+
+// has reports whether the provider still publishes a key.
+func (s *keySet) has(key thumbprint) bool {
+	return slices.ContainsFunc(s.current().keys, func(k providerKey) bool { return k.thumbprint == key })
+}
+
+func (s *keySet) renew() <-chan singleflight.Result {
+	return s.fetching.DoChan("", func() (_ any, err error) {
+		next := *s.known.Load()
+		defer func() { next.triedAt = s.now(); s.known.Store(&next) }()
+		if s.now().Sub(next.readAt) >= rediscoverEvery {
+			if found, err := s.discover(); err == nil {
+				next.discovery = found
+			} else if next.KeysURL == "" {
+				return nil, err
+			}
+		}
+		keys, err := s.fetch(next.KeysURL)
+		if err == nil {
+			next.keys = keys
+		}
+		return nil, err
+	})
+}
+
+func (s *keySet) discover() (found discovery, err error) {
+	provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), s.client), s.issuer)
+	if err == nil {
+		err = provider.Claims(&found)
+	}
+	found.readAt = s.now()
+	return found, err
+}
+
+func (s *keySet) fetch(url string) (keys []providerKey, err error) {
+	req, err := http.NewRequest(http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Cache-Control", "no-cache")
+	resp, err := s.client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	var list struct{ Keys []json.RawMessage }
+	if err := json.NewDecoder(resp.Body).Decode(&list); err != nil || resp.StatusCode != http.StatusOK || list.Keys == nil {
+		return nil, fmt.Errorf("%s answered %s, with no list of keys", url, resp.Status)
+	}
+	for _, text := range list.Keys {
+		var key jose.JSONWebKey
+		// RFC 7517 has a reader ignore the keys that it does not understand.
+		if key.UnmarshalJSON(text) != nil || !key.IsPublic() || key.Use == "enc" {
+			continue
+		}
+		if sum, err := key.Thumbprint(crypto.SHA256); err == nil {
+			keys = append(keys, providerKey{key, thumbprint(sum)})
+		}
+	}
+	return keys, nil
+}
+
+var errUnknownKey = errors.New("none of the provider's keys signed it")
+
+// signerOf returns the key that signed a token, and what was signed. It asks for the keys again if none did.
+func (s *keySet) signerOf(token string) (key thumbprint, payload []byte, err error) {
+	signed, err := jose.ParseSignedCompact(token, algorithms)
+	if err != nil {
+		return "", nil, err
+	}
+	if key, payload = s.current().signerOf(signed); key != "" {
+		return key, payload, nil
+	}
+	if (<-s.renew()).Err != nil {
+		return "", nil, errProviderDown
+	}
+	if key, payload = s.known.Load().signerOf(signed); key == "" {
+		return "", nil, errUnknownKey
+	}
+	return key, payload, nil
+}
+
+func (p *published) signerOf(signed *jose.JSONWebSignature) (thumbprint, []byte) {
+	for _, key := range p.keys {
+		if id := signed.Signatures[0].Header.KeyID; id == "" || id == key.KeyID {
+			if payload, err := signed.Verify(key.JSONWebKey); err == nil {
+				return key.thumbprint, payload
+			}
+		}
+	}
+	return "", nil
+}
+
+// providerLine carries every request to the provider, redirects included.
+type providerLine struct{ pace *rate.Limiter }
+
+func (l providerLine) RoundTrip(req *http.Request) (resp *http.Response, err error) {
+	if err := CheckProviderURL(req.URL.String()); err != nil {
+		return nil, err
+	}
+	if err := l.pace.Wait(req.Context()); err != nil {
+		return nil, err
+	}
+	if resp, err = http.DefaultTransport.RoundTrip(req); err == nil {
+		resp.Body = http.MaxBytesReader(nil, resp.Body, maxProviderBytes)
+	}
+	return resp, err
+}

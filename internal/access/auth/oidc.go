@@ -1,0 +1,60 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxProviderLead is how far the provider's clock may be ahead. A revocation reaches this far forward,
+// and a token that is dated later still is refused.
+const maxProviderLead = time.Minute
+
+// errProviderDown goes to callers who are not yet known, so it says nothing of the network.
+var errProviderDown = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node cannot get the identity provider's keys")
+
+// Reach checks that the provider answers, and calls itself by the name that the settings give.
+func (p *Provider) Reach() error {
+	_, err := newKeySet(p.Issuer, time.Now).discover()
+	return err
+}
+
+// checkedPayload is an oidc.KeySet for one token whose signature has been checked.
+type checkedPayload []byte
+
+func (p checkedPayload) VerifySignature(context.Context, string) ([]byte, error) { return p, nil }
+
+// verify checks one of the provider's tokens.
+func (p *Provider) verify(token string, keys *keySet) (*Claims, error) {
+	key, payload, err := keys.signerOf(token)
+	if errors.Is(err, errProviderDown) {
+		return nil, err
+	}
+	var verified *oidc.IDToken
+	if err == nil {
+		config := &oidc.Config{ClientID: p.Audience, Now: keys.now, SupportedSigningAlgs: keys.known.Load().Algorithms}
+		verified, err = oidc.NewVerifier(p.Issuer, checkedPayload(payload), config).Verify(context.Background(), token)
+	}
+	var said map[string]any
+	if err == nil {
+		err = verified.Claims(&said)
+	}
+	if err != nil {
+		return nil, unauthenticatedf("the identity provider's token is refused: %.200s", err)
+	}
+	if verified.IssuedAt.After(keys.now().Add(maxProviderLead)) {
+		return nil, unauthenticatedf("the token was issued in the future; check the identity provider's clock")
+	}
+	if err := p.checkClient(said["azp"], verified.Audience); err != nil {
+		return nil, err
+	}
+	claims, err := p.claims(said, verified.IssuedAt, verified.Expiry)
+	if err == nil {
+		claims.providerKeys, claims.providerKey = keys, key
+	}
+	return claims, err
+}

@@ -1,0 +1,144 @@
+package auth
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// PolicyKey is the system record that holds the Policy. It is one record, so that a change to it is
+// atomic and a node learns all of it from one shard.
+const PolicyKey = recantpb.SystemPrefix + "signin"
+
+// Policy says which tokens the cluster accepts. It is kept in history, so it holds nothing secret.
+type Policy struct {
+	Signing  Signing   `json:"signing"`
+	Provider *Provider `json:"provider,omitzero"`
+	// RevokedTokens has, by ID, when each revoked token expires anyway.
+	RevokedTokens map[string]time.Time `json:"revoked_tokens,omitempty"`
+	// RevokedSubjects has, for a subject, the moment up to which its tokens are void.
+	RevokedSubjects map[string]time.Time `json:"revoked_subjects,omitempty"`
+}
+
+// Signing lists the keys that may sign the cluster's own tokens. Generation 0 is the key in every
+// node's folder. In each later one, a node that is asked for a token makes a key of its own, which
+// never leaves its memory.
+type Signing struct {
+	// Cluster is whose keys these are. A cluster restored from another's history starts afresh.
+	Cluster    string    `json:"cluster"`
+	Generation uint32    `json:"generation"`
+	Began      time.Time `json:"began,omitzero"`
+	// Oldest is the first generation that has not been retired.
+	Oldest uint32 `json:"oldest"`
+	// Keys has the generation of each public key.
+	Keys map[string]uint32 `json:"keys,omitempty"`
+}
+
+// ParsePolicy decodes a value of PolicyKey. An absent one is the policy of a new cluster.
+func (s *Signer) ParsePolicy(value []byte) (*Policy, error) {
+	p := &Policy{RevokedTokens: map[string]time.Time{}, RevokedSubjects: map[string]time.Time{}, Signing: Signing{Keys: map[string]uint32{}}}
+	if len(value) > 0 {
+		if err := json.Unmarshal(value, p, json.RejectUnknownMembers(true)); err != nil {
+			return nil, fmt.Errorf("the record %s: %w", PolicyKey, err)
+		}
+	}
+	if p.Signing.Cluster != s.clusterID {
+		p.Signing = Signing{Cluster: s.clusterID, Keys: map[string]uint32{}}
+	}
+	return p, nil
+}
+
+// Encode returns the policy as a value, without the revocations of tokens that have expired by now.
+func (p *Policy) Encode(now time.Time) ([]byte, error) {
+	maps.DeleteFunc(p.RevokedTokens, func(_ string, expires time.Time) bool { return expires.Before(now) })
+	value, err := json.Marshal(p, json.Deterministic(true))
+	if len(value) > recantpb.MaxValueBytes {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+			"the sign-in record would pass %d bytes; rotate the signing keys and retire the old ones, which drops old revocations", recantpb.MaxValueBytes)
+	}
+	return value, err
+}
+
+// Rotate begins a generation of signing keys. Tokens of earlier ones stay good.
+func (p *Policy) Rotate(now time.Time) {
+	p.Signing.Generation++
+	p.Signing.Began = now.UTC()
+}
+
+// Retire voids every generation but the newest.
+func (p *Policy) Retire(now time.Time) error {
+	keys := &p.Signing
+	if keys.Generation == 0 {
+		return recantpb.Invalidf("there are no earlier signing keys to retire; rotate them first")
+	}
+	keys.Oldest = keys.Generation
+	maps.DeleteFunc(keys.Keys, func(_ string, generation uint32) bool { return generation < keys.Oldest })
+	// Whatever these covered has now lost its key, or is too old a token of the provider's.
+	maps.DeleteFunc(p.RevokedSubjects, func(_ string, upTo time.Time) bool {
+		return upTo.Before(keys.Began) && now.Sub(upTo) > maxProviderTokenAge+maxProviderLead
+	})
+	return nil
+}
+
+// Refuses returns why the policy does not accept a token whose signature was good, or nil if it does.
+func (p *Policy) Refuses(c *Claims) error {
+	_, listed := p.Signing.Keys[c.key]
+	_, revoked := p.RevokedTokens[c.ID]
+	upTo, subjectRevoked := p.RevokedSubjects[c.Subject]
+	if c.provider != nil {
+		upTo = upTo.Add(maxProviderLead) // a token from before the revocation may be dated this late
+	}
+	switch {
+	case c.provider != nil && !c.provider.equal(p.Provider):
+		return unauthenticatedf("the identity provider's settings no longer allow the token")
+	case c.provider == nil && c.generation < p.Signing.Oldest:
+		return unauthenticatedf("the key that signed the token has been retired")
+	case c.key != "" && !listed:
+		return errForeign
+	case revoked:
+		return unauthenticatedf("the token has been revoked")
+	case subjectRevoked && !c.issued.After(upTo):
+		return unauthenticatedf("the tokens of %q up to %s have been revoked", c.Subject, upTo.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// adopted is the policy that a signer goes by. It does not change.
+type adopted struct {
+	*Policy
+	version hlc.Timestamp
+	value   []byte
+	// providerKeys is nil if there is no provider.
+	providerKeys *keySet
+}
+
+// Adopt makes the signer go by a version of PolicyKey, unless it has seen a later one.
+func (s *Signer) Adopt(version hlc.Timestamp, value []byte) error {
+	for old := s.policy.Load(); old == nil || old.version < version; old = s.policy.Load() {
+		p, err := s.ParsePolicy(value)
+		if err != nil {
+			return err
+		}
+		next := &adopted{Policy: p, version: version, value: value}
+		switch {
+		case p.Provider == nil:
+		case old != nil && old.Provider != nil && old.Provider.Issuer == p.Provider.Issuer:
+			next.providerKeys = old.providerKeys
+		default:
+			next.providerKeys = newKeySet(p.Provider.Issuer, s.now)
+		}
+		s.policy.CompareAndSwap(old, next)
+	}
+	return nil
+}
+
+// Adopted returns the version of PolicyKey that the signer goes by, and its value.
+func (s *Signer) Adopted() (hlc.Timestamp, []byte) {
+	p := s.policy.Load()
+	return p.version, p.value
+}

@@ -1,0 +1,238 @@
+// Package auth issues and verifies tokens: the cluster's own, which are JWTs signed with an Ed25519
+// key and bound to its ID, and those of an OpenID Connect provider. A token yields a subject, its
+// roles and the key prefixes that it may touch, until it expires or the Policy stops accepting it.
+// What each role may do is decided in package service.
+package auth
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// MaxTokenBytes keeps a token within the header size that common proxies accept.
+const MaxTokenBytes = 8000
+
+// Grant is what a new token allows.
+type Grant struct {
+	Subject string
+	Roles   []Role
+	// Prefixes limits the token to keys that begin with one of them. None means every key.
+	Prefixes []string
+	TTL      time.Duration
+	// ID and Issued are for signing a token again. Without them it gets a new ID, and the present.
+	ID     string
+	Issued time.Time
+}
+
+// Claims is what a token says. It is shared between requests and must not be changed.
+type Claims struct {
+	// ID is empty for a provider's token.
+	ID       string
+	Subject  string
+	Roles    []Role
+	Prefixes []string
+	Expires  time.Time
+
+	issued time.Time
+	// Either provider mapped the token to these claims, or the key of a generation signed it.
+	provider   *Provider
+	key        string
+	generation uint32
+	// A provider's token is good only while providerKeys has the key that signed it.
+	providerKeys *keySet
+	providerKey  thumbprint
+	// acceptedAt is one more than the version of the last policy that accepted it.
+	acceptedAt atomic.Uint64
+}
+
+// Generation returns that of the key that signed one of the cluster's own tokens.
+func (c *Claims) Generation() uint32 { return c.generation }
+
+// Has reports whether the token holds role, or one that implies it.
+func (c *Claims) Has(role Role) bool {
+	return slices.Contains(c.Roles, role) || role == Reader && slices.Contains(c.Roles, Writer)
+}
+
+// Limited reports whether there are keys that the token may not touch.
+func (c *Claims) Limited() bool { return !c.Covers("") }
+
+// Covers reports whether the token may touch key, and so also every key that begins with it.
+func (c *Claims) Covers(key string) bool {
+	for _, prefix := range c.Prefixes {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return len(c.Prefixes) == 0
+}
+
+// payload is Claims as a JWT carries them. The audience is the cluster's ID.
+type payload struct {
+	jwt.RegisteredClaims
+	Roles    []Role   `json:"roles"`
+	Prefixes []string `json:"prefixes,omitempty"`
+	// IssuedNS is finer than "iat", so that a subject can get a new token right after a revocation.
+	IssuedNS   int64  `json:"issued_ns"`
+	Generation uint32 `json:"generation,omitempty"`
+}
+
+// Signer issues and verifies one cluster's tokens. It is safe for concurrent use.
+type Signer struct {
+	// Refresh adopts the newest policy, or says why it cannot be sure of having it. Set it before use.
+	Refresh func() error
+
+	// key is generation 0's. It seals cursors even after it is retired.
+	key       ed25519.PrivateKey
+	clusterID string
+	now       func() time.Time
+	verified  cache
+	policy    atomic.Pointer[adopted]
+	signing   atomic.Pointer[SigningKey]
+}
+
+// NewSigner returns a Signer that judges expiry by now, which should be the cluster's agreed time,
+// so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
+func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
+	s := &Signer{Refresh: func() error { return nil }, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	s.signing.Store(&SigningKey{private: key})
+	_ = s.Adopt(0, nil) // there is nothing to decode
+	return s
+}
+
+// Now returns the time by which tokens are judged.
+func (s *Signer) Now() time.Time { return s.now() }
+
+// Issue returns a new token and what it says. The expiry is rounded up to a whole second.
+func (s *Signer) Issue(g Grant) (string, *Claims, error) {
+	if g.Subject == "" || len(g.Roles) == 0 || g.TTL <= 0 {
+		return "", nil, recantpb.Invalidf("a token needs a subject, at least one role and a lifetime")
+	}
+	key, now := s.signing.Load(), cmp.Or(g.Issued, s.now())
+	p := payload{
+		RegisteredClaims: jwt.RegisteredClaims{
+			ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, Audience: jwt.ClaimStrings{s.clusterID},
+			ExpiresAt: jwt.NewNumericDate(now.Add(g.TTL).Add(time.Second - 1)),
+		},
+		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation,
+	}
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
+	if key.id != "" {
+		unsigned.Header["kid"] = key.id
+	}
+	token, err := unsigned.SignedString(key.private)
+	if err != nil {
+		return "", nil, fmt.Errorf("signing a token: %w", err)
+	}
+	if len(token) > MaxTokenBytes {
+		return "", nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+			"the token would be %d bytes, and the limit is %d; use fewer or shorter prefixes", len(token), MaxTokenBytes)
+	}
+	return token, p.claims(key.id), nil
+}
+
+// Verify returns what token says. Its error has the code "unauthenticated"; or "forbidden" if a
+// provider's token earns no role; or "unavailable" if the key to judge it by cannot be had.
+func (s *Signer) Verify(token string) (*Claims, error) {
+	if claims := s.verified.get(token); claims != nil {
+		// Under other settings, a provider's token may still be good for other roles.
+		if err := s.Check(claims); err == nil || claims.provider == nil || claims.provider.equal(s.policy.Load().Provider) {
+			return orError(claims, err)
+		}
+	}
+	claims, err := s.parse(token)
+	if err == nil {
+		err = s.Check(claims)
+	}
+	if err == nil {
+		s.verified.put(token, claims)
+	}
+	return orError(claims, err)
+}
+
+func orError(claims *Claims, err error) (*Claims, error) {
+	if err != nil {
+		return nil, err
+	}
+	return claims, nil
+}
+
+// Check returns an error with the code "unauthenticated" once claims have expired or been revoked, or their key withdrawn.
+// It is for connections that outlast the call to Verify.
+func (s *Signer) Check(claims *Claims) error {
+	if !s.now().Before(claims.Expires) {
+		return unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
+	}
+	if p := s.policy.Load(); claims.acceptedAt.Load() != uint64(p.version)+1 {
+		if err := p.Refuses(claims); err != nil {
+			return err
+		}
+		claims.acceptedAt.Store(uint64(p.version) + 1)
+	}
+	if claims.provider != nil && !claims.providerKeys.has(claims.providerKey) {
+		return unauthenticatedf("the identity provider has withdrawn the key that signed the token")
+	}
+	return nil
+}
+
+// Stale reports whether the policy has changed since it last accepted claims.
+func (s *Signer) Stale(claims *Claims) bool {
+	return claims.acceptedAt.Load() != uint64(s.policy.Load().version)+1
+}
+
+var errForeign = unauthenticatedf("the token is damaged, or was issued by neither this cluster nor its identity provider")
+
+// parse checks a token's signature and form. Whether its key is trusted is for Check to say.
+func (s *Signer) parse(token string) (*Claims, error) {
+	if len(token) > MaxTokenBytes {
+		return nil, unauthenticatedf("the token is longer than %d bytes", MaxTokenBytes)
+	}
+	if policy := s.policy.Load(); policy.Provider != nil && issuerOf(token) == policy.Provider.Issuer {
+		return policy.Provider.verify(token, policy.providerKeys)
+	}
+	var p payload
+	var key string
+	_, err := jwt.ParseWithClaims(token, &p, func(t *jwt.Token) (any, error) {
+		key, _ = t.Header["kid"].(string)
+		return s.publicKey(key)
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	switch {
+	case err != nil || !slices.Contains(p.Audience, s.clusterID):
+		return nil, errForeign
+	case p.ID == "" || p.Subject == "" || p.ExpiresAt == nil:
+		return nil, unauthenticatedf("the token lacks an ID, a subject or an expiry")
+	}
+	claims := p.claims(key)
+	return claims, s.awaitKey(claims)
+}
+
+// issuerOf returns who a token says that it is from, unverified. The cluster's own name nobody.
+func issuerOf(token string) string {
+	var said jwt.RegisteredClaims
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &said) // a damaged token is refused either way
+	return said.Issuer
+}
+
+func (p *payload) claims(key string) *Claims {
+	c := &Claims{
+		ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time,
+		issued: time.Unix(0, p.IssuedNS), key: key,
+	}
+	if key != "" { // or the holder of a retired first key could claim a later generation
+		c.generation = p.Generation
+	}
+	return c
+}
+
+func unauthenticatedf(format string, args ...any) error {
+	return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, format, args...)
+}

@@ -1,0 +1,79 @@
+// Calls the public HTTP API of the node that served the page.
+
+import { ApiError, exchange } from './exchange.js';
+import { parseReply, stringify } from './json.js';
+import { query, visitSignal } from './route.js';
+import { signOut, token } from './session.js';
+
+/** The causal token: the largest version seen, so that each page shows what the last one did. */
+let after = '';
+
+/** A node gives up on a request after ten minutes, and a count of a large history can take that long. */
+const READ_LIMIT_MS = 600_000;
+const CHANGE_LIMIT_MS = 30_000;
+
+const notANode = ({ status }) => new ApiError('unreachable', `${location.host} answered with status ${status}, and not as a node does`);
+
+async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_MS }) {
+  const { response, text } = await exchange(path, {
+    method, signal, limitMs, body: body && stringify(body),
+    headers: { Authorization: `Bearer ${token()}`, ...(after && { 'Recant-After': after }), ...headers },
+  });
+  if (response.headers.get('Content-Type') !== 'application/json') throw notANode(response);
+  const seen = response.headers.get('Recant-After');
+  if (seen > after) after = seen;
+  const reply = parseReply(text);
+  if (response.ok) return reply;
+  if (reply.error.code === 'unauthenticated') signOut(reply.error.message);
+  throw new ApiError(reply.error.code, reply.error.message, reply);
+}
+
+/** A read is abandoned when the user leaves the page, or when its own signal aborts. */
+const reading = ({ signal, limitMs }) => ({ signal: AbortSignal.any([visitSignal(), signal].filter(Boolean)), limitMs });
+
+export const get = (path, params = {}, options = {}) => call('GET', path + query(params), reading(options));
+
+/** A POST that changes nothing. */
+export const ask = (path, body, options = {}) => call('POST', path, { body, ...reading(options) });
+
+/** A browser may repeat a request unasked, so even a node's "not applied" speaks only for the last attempt. */
+const UNSETTLED = ['unreachable', 'outcome_unknown', 'unavailable', 'overloaded'];
+
+/**
+ * Returns send(method, path, body) for one thing that the user wants done. It is the only way to change anything.
+ * Its attempts share an idempotency key for as long as one of them may have been applied, and their errors then
+ * have inDoubt. The key does not depend on the body, so a retry with another reason is still a retry.
+ */
+export function sender() {
+  let key;
+  let inDoubt = false;
+  return async (method, path, body) => {
+    key ??= crypto.getRandomValues(new BigUint64Array(2)).join('-');
+    try {
+      const reply = await call(method, path, { body, headers: { 'Idempotency-Key': key }, limitMs: CHANGE_LIMIT_MS });
+      inDoubt = false;
+      return reply;
+    } catch (error) {
+      error.inDoubt = inDoubt ||= UNSETTLED.includes(error.code);
+      throw error;
+    } finally {
+      if (!inDoubt) key = undefined;
+    }
+  };
+}
+
+/** The node's Prometheus text. */
+export async function metrics(options) {
+  const { response, text } = await exchange('/metrics', reading(options));
+  if (!response.ok) throw notANode(response);
+  return text;
+}
+
+/** A recent version, for a token that may read only with as_of. */
+export async function now() {
+  await get('/v1/routes');
+  return after;
+}
+
+/** A tag for paths, which encodes what is put in: path`/v1/rollbacks/${id}`. */
+export const path = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));

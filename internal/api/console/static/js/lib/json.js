@@ -1,0 +1,132 @@
+// Reads JSON without changing it. JSON.parse rounds numbers and moves names such as "2" to the
+// front of an object, so a record's value stays as the text that the node sent.
+
+/** The members of a reply that hold a record's value, a part of one, or a signed document. */
+const DOCUMENTS = new Set(['value', 'before', 'after', 'bad', 'current', 'merged', 'manifest']);
+
+/** Doc is valid, compact JSON text. An absent value is undefined, never a Doc. */
+export class Doc {
+  constructor(text) {
+    this.text = text;
+  }
+
+  /** An object's members in their order, or undefined for any other value. */
+  members() {
+    if (this.text[0] !== '{') return undefined;
+    return new Map(items(this.text).map(splitMember).map(([name, text]) => [name, new Doc(text)]));
+  }
+
+  /** Text that two documents share if they have the same value, however their numbers, strings and members are written. */
+  canonical() {
+    const { text } = this;
+    if (text[0] === '{') return `{${[...this.members()].map(([name, doc]) => `${JSON.stringify(name)}:${doc.canonical()}`).sort()}}`;
+    if (text[0] === '[') return `[${items(text).map((item) => new Doc(item).canonical())}]`;
+    if (text[0] === '"') return JSON.stringify(JSON.parse(text));
+    const [, sign, whole, fraction = '', exponent = 0] = text.match(/^(-?)(\d+)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/) ?? [];
+    if (whole === undefined) return text;
+    const digits = whole + fraction;
+    const first = digits.search(/[1-9]/);
+    let end = digits.length;
+    while (digits[end - 1] === '0') end--;
+    return first < 0 ? '0' : `${sign}0.${digits.slice(first, end)}e${BigInt(exponent) + BigInt(whole.length - first)}`;
+  }
+
+  /** The text, indented, as a list of lines. */
+  lines() {
+    const { text } = this;
+    const lines = [];
+    let line = '';
+    let depth = 0;
+    const breakLine = () => {
+      lines.push(line);
+      line = '  '.repeat(depth);
+    };
+    for (let i = 0; i < text.length; ) {
+      const empty = text.startsWith('{}', i) || text.startsWith('[]', i);
+      const end = text[i] === '"' ? stringEnd(text, i) : i + (empty ? 2 : 1);
+      const token = text.slice(i, end);
+      i = end;
+      if (token === '}' || token === ']') {
+        depth--;
+        breakLine();
+      }
+      line += token === ':' ? ': ' : token;
+      if (token === '{' || token === '[') depth++;
+      if (token === '{' || token === '[' || token === ',') breakLine();
+    }
+    return [...lines, line];
+  }
+}
+
+/** Compares by value, as the nodes compare fields. Either may be absent. */
+export const sameValue = (a, b) => a?.text === b?.text || a?.canonical() === b?.canonical();
+
+function stringEnd(text, start) {
+  let i = start + 1;
+  while (i < text.length && text[i] !== '"') i += text[i] === '\\' ? 2 : 1;
+  return i + 1;
+}
+
+/** Splits an object or an array at its own commas. */
+function items(text) {
+  const found = [];
+  let start = 1;
+  let depth = 0;
+  for (let i = 1; i < text.length - 1; i++) {
+    const c = text[i];
+    if (c === '"') i = stringEnd(text, i) - 1;
+    else if (c === '{' || c === '[') depth++;
+    else if (c === '}' || c === ']') depth--;
+    else if (c === ',' && depth === 0) {
+      found.push(text.slice(start, i));
+      start = i + 1;
+    }
+  }
+  if (text.length > 2) found.push(text.slice(start, -1));
+  return found;
+}
+
+function splitMember(member) {
+  const end = stringEnd(member, 0);
+  return [JSON.parse(member.slice(0, end)), member.slice(end + 1)];
+}
+
+/** Turns a compact reply into plain objects, with a Doc wherever it holds a record's value. */
+export function parseReply(text) {
+  if (text[0] === '[') return items(text).map(parseReply);
+  if (text[0] !== '{') return JSON.parse(text);
+  const members = items(text).map(splitMember);
+  return Object.fromEntries(members.map(([name, value]) => [name, DOCUMENTS.has(name) ? new Doc(value) : parseReply(value)]));
+}
+
+/** The inverse of parseReply. Members that are undefined are left out. */
+export function stringify(value) {
+  if (value instanceof Doc) return value.text;
+  if (Array.isArray(value)) return `[${value.map(stringify)}]`;
+  if (value?.constructor !== Object) return JSON.stringify(value);
+  const members = Object.entries(value).filter(([, member]) => member !== undefined);
+  return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`)}}`;
+}
+
+/** Makes a Doc of what a person typed. It throws unless that is one JSON value. */
+export function typedDoc(text) {
+  try {
+    JSON.parse(text);
+  } catch (error) {
+    throw new Error(`The value is not valid JSON. ${error.message}`);
+  }
+  return new Doc(text.replace(/("[^"\\]*(?:\\.[^"\\]*)*")|\s+/g, '$1'));
+}
+
+/**
+ * Lines up several versions of a record, leaf by leaf. Each row has a leaf's name, as the API writes it, and that leaf
+ * in each version. Arrays are leaves, as they are for a merge.
+ */
+export function align(docs, parts = []) {
+  const objects = docs.map((doc) => (doc ? doc.members() : new Map()));
+  const names = new Set(objects.flatMap((members) => [...(members?.keys() ?? [])]));
+  const emptyOrAbsent = docs.includes(undefined) && docs.some((doc) => doc?.text === '{}');
+  if (objects.includes(undefined) || names.size === 0 || emptyOrAbsent) return [{ path: parts.join('.') || '.', cells: docs }];
+  return [...names].flatMap((name) =>
+    align(objects.map((members) => members.get(name)), [...parts, /^[^."]+$/.test(name) ? name : JSON.stringify(name)]));
+}

@@ -1,0 +1,36 @@
+// Holds the token for this tab. The claims only decide which controls to offer; the nodes enforce them.
+
+const STORED = 'recant.token';
+
+export const token = () => sessionStorage.getItem(STORED);
+
+/** The token's sub, roles, prefixes and exp, or undefined if it is not a JWT. */
+export function claims(jwt = token()) {
+  try {
+    const bytes = atob(jwt.match(/^[\w-]+\.([\w-]+)\.[\w-]+$/)[1].replaceAll('-', '+').replaceAll('_', '/'));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0))));
+  } catch {
+    return undefined;
+  }
+}
+
+/** Only the nodes know what roles an identity provider's token maps to, so it is offered everything. */
+export const fromProvider = () => claims()?.iss !== undefined;
+
+export const hasRole = (...anyOf) => fromProvider() || anyOf.some((role) => claims()?.roles?.includes(role));
+
+/** Why the token may not use a control that needs this role, if it may not. */
+export const whyNot = (role) => !hasRole(role) && `Needs a token with the ${role} role`;
+
+/** The same, for what an operator does to every key. */
+export const whyNotOperator = () => whyNot('operator') || (!fromProvider() && claims()?.prefixes && 'Needs a token that is not limited to key prefixes');
+
+export function signIn(jwt) {
+  sessionStorage.setItem(STORED, jwt);
+}
+
+/** Forgets the token and all else that the tab keeps, and has the sign-in page say why, if there is a reason. */
+export function signOut(reason) {
+  sessionStorage.clear();
+  dispatchEvent(new CustomEvent('signout', { detail: reason }));
+}

@@ -1,0 +1,123 @@
+// One conflict: before, bad and current side by side, how it came about, and the ways to settle it.
+
+import * as api from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { fieldLabel, plural } from '../lib/format.js';
+import { typedDoc } from '../lib/json.js';
+import { versionLink } from '../ui/changes.js';
+import { dialog } from '../ui/dialog.js';
+import { load, paged } from '../ui/load.js';
+import { actions, actor, badge, button, card, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
+import { sideBySide } from '../ui/values.js';
+import { rollbackHeading, stateBadge, statusOf, whyNoResolve } from './rollback.js';
+
+const KINDS = {
+  edited: 'Someone changed this record after the bad change, so the rollback left it alone.',
+  derived: 'This record was built on a bad value that was read from elsewhere or kept from earlier.',
+};
+
+/** What each action does, in words that fit one conflict or many. */
+export const ACTIONS = {
+  keep: 'Keep the current value',
+  restore: 'Restore the value from before, and drop the later edits',
+  merge: 'Merge: put back the bad fields, and keep the later edits',
+};
+
+/** What is easy to overlook about each. */
+export const CAVEATS = {
+  keep: 'Whatever the bad change wrote, or others computed from it, stays in the record.',
+  restore: 'A record that did not exist before is deleted.',
+  merge: 'A later edit that was computed from a bad value stays as it is.',
+};
+
+export function conflictPage({ id = '', key = '' }) {
+  const status = statusOf(id);
+  return [rollbackHeading(id, 'conflicts', { beside: stateBadge(status) }), conflictDetail(id, key, status)];
+}
+
+/** status is a promise of the rollback's. onResolved runs once an attempt here is known to have left the conflict resolved. */
+export function conflictDetail(id, key, status, onResolved) {
+  const fetchPage = (cursor) => api.get(api.path`/v1/rollbacks/${id}/conflicts/${key}`, { limit: 20, cursor });
+  let state;
+  const tried = async (done) => {
+    const reloaded = region.reload();
+    if (!done) await reloaded;
+    if (done || state === 'resolved') onResolved?.();
+  };
+  const region = load(async () => {
+    const [conflict, rollback] = await Promise.all([fetchPage(), status]);
+    state = conflict.state;
+    return [
+      card([recordLink(key), badge(conflict.kind), badge(state)],
+        [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
+      card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
+      conflict.because && card('The path back to the bad change',
+        paged('steps', (cursor) => api.get(api.path`/v1/rollbacks/${id}/path/${key}`, { limit: 20, cursor }), path, h('p.caption', 'None'))),
+    ];
+  });
+  return region;
+}
+
+function comparison(conflict) {
+  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[name] ? time(conflict[`${name}_version`]) : 'No record' });
+  return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
+}
+
+const laterChanges = (changes) => table([
+  { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'Actor', cell: actor, style: 'name' },
+  { title: 'Operation', cell: ({ op }) => badge(op), style: 'tight' },
+  { title: 'Run and reason', cell: ({ run, reason }) => [run, reason].filter(Boolean).join(': ') },
+], changes);
+
+const path = (steps) => h('ol.timeline', steps.map((step) => h('li', { 'data-op': step.target && 'target' },
+  h('div.line', versionLink(step), h('strong', actor(step)), step.target && h('span.badge', { 'data-tone': 'bad' }, 'the bad change')),
+  step.omitted > 0 && h('p.muted', `Through ${plural(step.omitted, 'more version')} of this record`))));
+
+/**
+ * A sender for each version of a conflict that an attempt has failed to resolve. It outlives its dialog, since
+ * that attempt may still arrive after the user has closed it and opened another.
+ */
+const senders = new Map();
+
+/** Whose later work a restore would erase. */
+const losses = ({ actors = [], fields = [], before, current }) => (actors.length > 0 || (current && !before)) &&
+  notice('warn', current && !before ? 'This deletes the record' : 'This erases later work', actors.length > 0 &&
+    h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote', fields.length > 0 && [' to ', h('code', fields.map(fieldLabel).join(', '))], '.'));
+
+/** onTried(done) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
+function choices(id, conflict, refusal, onTried) {
+  const { key, current, current_version: version } = conflict;
+  const resolve = async (action, { reason, value }) => {
+    const name = JSON.stringify([id, key, version]);
+    if (!senders.has(name)) senders.set(name, api.sender());
+    await senders.get(name)('POST', api.path`/v1/rollbacks/${id}/resolve`, {
+      key, action, if_version: version, reason: reason || undefined, value: value === undefined ? undefined : typedDoc(value),
+    });
+    senders.delete(name);
+    toast(`Resolved ${key} by ${action}`);
+  };
+  const ask = (label, action, shortcut, body, disabled) => button(`${label}…`, () => {
+    let done;
+    const box = dialog({
+      title: [label, ' ', h('span.mono', key)], verb: label, wide: action !== 'keep',
+      body: [body(), field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
+      async act(fields) {
+        done = false;
+        await resolve(action, fields);
+        done = true;
+      },
+    });
+    box.addEventListener('close', () => done !== undefined && onTried(done));
+  }, { role: 'resolver', shortcut, disabled: refusal || disabled });
+  const effect = (action) => h('p', ACTIONS[action], '. ', h('span.muted', CAVEATS[action]));
+  const outcome = (action, doc) => () =>
+    [effect(action), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
+  const editor = () => h('label.field', h('span', 'The new value, as JSON'),
+    h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.merged ?? current)?.lines().join('\n') ?? '')));
+  return h('footer.choices', actions(
+    ask('Keep', 'keep', '1', () => effect('keep')),
+    ask('Restore', 'restore', '2', () => [outcome('restore', conflict.before)(), losses(conflict)]),
+    ask('Merge', 'merge', '3', outcome('merge', conflict.merged), conflict.no_merge && `No merge (${conflict.no_merge})`),
+    ask('Set', 'set', '4', editor)));
+}

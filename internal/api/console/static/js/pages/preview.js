@@ -1,0 +1,31 @@
+// What a plan would undo, and whose work it would meet.
+
+import * as api from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { fieldLabel, plural } from '../lib/format.js';
+import { ranking } from '../ui/charts.js';
+import { load } from '../ui/load.js';
+import { badge, card, empty, recordLink, table, time } from '../ui/parts.js';
+import { briefDifferences } from '../ui/values.js';
+
+const names = (list, label) => ranking(list.slice(0, 10).map(({ name, count }) => ({ label: label(name), count })));
+
+const fieldCode = (name) => h('code', fieldLabel(name));
+
+export const preview = (id, isPlan) => load(async () => {
+  const reply = await api.get(api.path`/v1/rollbacks/${id}/preview`);
+  if (reply.samples.length === 0) return h('section.card', empty('Nothing to undo', 'No change matches this selection. Check its spelling and its times in Audit.'));
+  return [
+    h('div.columns',
+      card('Fields that the targets changed', names(reply.target_fields, fieldCode), h('span.muted', `in ${plural(reply.sampled, 'key')}`)),
+      card('Who built on them', names(reply.later_actors, String)),
+      card('Fields changed later', names(reply.later_fields, fieldCode), h('span.muted', `${plural(reply.mergeable, 'conflict')} can merge`))),
+    card('Samples of the targets', table([
+      { title: 'Record', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
+      { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+      { title: 'Actor', cell: ({ actor }) => actor, style: 'name' },
+      { title: 'Outcome', cell: ({ outcome }) => outcome && badge(isPlan && outcome === 'reverted' ? 'would revert' : outcome), style: 'tight' },
+      { title: 'Fields', cell: ({ differences }) => briefDifferences(differences, { lines: 3, chars: 60 }), style: 'rest' },
+    ], reply.samples)),
+  ];
+}, 'Taking samples and counting the conflicts…');

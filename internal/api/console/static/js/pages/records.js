@@ -1,0 +1,87 @@
+// Finds a record, and shows its timeline.
+
+import * as api from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { clip } from '../lib/format.js';
+import { go, href } from '../lib/route.js';
+import { hasRole } from '../lib/session.js';
+import { age } from '../ui/age.js';
+import { load, paged } from '../ui/load.js';
+import { actor, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
+import { wholeValue } from '../ui/values.js';
+import { neverStarted } from './rollback.js';
+import { timeline } from './timeline.js';
+
+/** Calls read(), or read(asOf) if that is forbidden: an auditor who is not also a reader may read only as of a time. */
+const readAsAllowed = (read) =>
+  read().catch(async (error) => (error.code === 'forbidden' && hasRole('auditor') ? read(await api.now()) : Promise.reject(error)));
+
+export function recordsPage({ prefix }) {
+  let asOf;
+  const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, limit: 50, cursor, as_of: (asOf ??= now) }));
+  const timelineLink = prefix && h('a', { href: href('record', { key: prefix }) }, 'open the timeline of this exact key');
+  const draw = (records) => table([
+    { title: 'Key', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
+    { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+    { title: 'By', cell: actor, style: 'name' },
+    { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
+  ], records);
+  const whenEmpty = prefix
+    ? empty('No record has this prefix now', 'A deleted record keeps its history: ', timelineLink, '.')
+    : empty('There are no records yet', 'Write one with ', h('code', 'recant put'), '.');
+  return [
+    heading('Records'),
+    form('card filters', (fields) => go('records', fields), field('Key or key prefix', 'prefix', prefix, { placeholder: 'policy/' }), submitButton('Find')),
+    h('section.card', paged('records', fetchPage, draw, whenEmpty)),
+  ];
+}
+
+export function recordPage({ key = '', from, order }) {
+  const fetchNewest = () => readAsAllowed((asOf) => fetchRecord(key, asOf));
+  return [
+    heading(h('span.mono', key), {
+      crumbs: [h('a', { href: href('records') }, 'Records')],
+      controls: button('Open in Audit', () => go('audit', { key }), { role: 'auditor' }),
+    }),
+    h('div.split',
+      timeline({ key, from, order }, async () => (await fetchNewest()).version),
+      card('Current value', load(async () => currentValue(key, await fetchNewest())))),
+  ];
+}
+
+/** Only a plain GET is marked with its open conflicts. A browser cannot put the keys "." and ".." in a path. */
+async function fetchRecord(key, asOf) {
+  if (asOf || /^\.{0,2}$/.test(key)) return (await api.ask('/v1/read', { keys: [key], as_of: asOf })).records[0];
+  const record = await api.get(api.path`/v1/records/${key}`).catch((error) => (error.code === 'not_found' ? error.reply : Promise.reject(error)));
+  return { open_conflicts: [], ...record };
+}
+
+/** The rollbacks in which a key has an open conflict, from their lists. A key is the first of all that it is a prefix of. */
+async function listedConflicts(key) {
+  const found = [];
+  let page = {};
+  do {
+    page = await api.get('/v1/rollbacks', { cursor: page.cursor });
+    for (const rollback of page.rollbacks) {
+      const { id, state, counts } = rollback;
+      if (neverStarted(rollback) || (state === 'complete' && counts.open === 0)) continue;
+      let listed = {};
+      do listed = await api.get(api.path`/v1/rollbacks/${id}/conflicts`, { prefix: key, state: 'open', limit: 1, cursor: listed.cursor });
+      while (listed.conflicts.length === 0 && listed.cursor);
+      if (listed.conflicts[0]?.key === key) found.push(id);
+    }
+  } while (page.cursor);
+  return found;
+}
+
+function currentValue(key, record) {
+  const warnings = (ids) => ids.map((id) => notice('warn', 'This value may be wrong',
+    h('p', 'It has an ', h('a', { href: href('conflict', { id, key }) }, 'open conflict'), ' in rollback ', rollbackLink(id), '.')));
+  return [
+    record.open_conflicts ? warnings(record.open_conflicts)
+      : hasRole('auditor', 'operator', 'resolver') && load(async () => warnings(await listedConflicts(key)), 'Looking for open conflicts…'),
+    record.version && facts([['Changed (UTC)', time(record.version)], ['By', record.actor], ['Version', h('code', record.version)]]),
+    wholeValue(record.value),
+    age(),
+  ];
+}

@@ -1,0 +1,37 @@
+// The actors that are suspended: all of them, or those that one rollback names.
+
+import * as api from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { hasRole, whyNotOperator } from '../lib/session.js';
+import { dialog } from '../ui/dialog.js';
+import { load } from '../ui/load.js';
+import { actions, button, card, field, notice, table, time } from '../ui/parts.js';
+
+/** A region that shows draw(suspensions, liftButton), if the token may list them and there are any. */
+function suspended(draw) {
+  if (!hasRole('auditor', 'operator')) return undefined;
+  const lift = (actor) => dialog({
+    title: `Let ${actor} write again?`, verb: 'Lift the suspension', body: field('Reason', 'reason'),
+    act: ({ reason }, send) => send('DELETE', api.path`/v1/suspensions/${actor}`, { reason: reason || undefined }).then(region.reload),
+  });
+  const liftButton = (actor) => actions(button('Lift…', () => lift(actor), { disabled: whyNotOperator() }));
+  const region = load(async () => {
+    const list = (await api.get('/v1/suspensions')).suspensions.filter((s) => s.suspended);
+    return list.length > 0 && draw(list, liftButton);
+  }, null);
+  return region;
+}
+
+export const suspensionTable = () => suspended((list, liftButton) => card('Suspended actors', table([
+  { title: 'Actor', cell: ({ actor }) => actor, style: 'name' },
+  { title: 'Since (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'By', cell: ({ by }) => by, style: 'name' },
+  { title: 'Reason', cell: ({ reason }) => reason },
+  { title: '', cell: ({ actor }) => liftButton(actor), style: 'number' },
+], list)));
+
+export const suspensionNotices = (actors) => actors.length > 0 && suspended((list, liftButton) =>
+  list.filter(({ actor }) => actors.includes(actor)).map(({ actor, by, version }) =>
+    notice('warn', [h('bdi', actor), ' is suspended'],
+      h('p', 'It can write nothing. Suspended by ', h('bdi', by), ' at ', time(version), ' UTC. Finishing or cancelling a rollback does not lift that.'),
+      liftButton(actor))));

@@ -1,0 +1,56 @@
+// One record's changes, from either end.
+
+import { h } from '../lib/dom.js';
+import { filterBody } from '../lib/filter.js';
+import { clip, nanosOf, rfc3339 } from '../lib/format.js';
+import { go, href } from '../lib/route.js';
+import { builtOn, changeOpener, fetchChanges, runLink } from '../ui/changes.js';
+import { timeField } from '../ui/filter.js';
+import { paged } from '../ui/load.js';
+import { actor, badge, card, empty, form, rollbackLink } from '../ui/parts.js';
+import { briefFields } from '../ui/values.js';
+
+const PAGE_ROWS = 50;
+
+/**
+ * A page of changes from a version backwards. Audits run only forwards, so this follows each change's `prev`,
+ * over a span of time that doubles while all its changes fit one reply.
+ */
+async function pageBackFrom(key, version) {
+  const changes = [];
+  for (let span = 0n; version && changes.length < PAGE_ROWS; ) {
+    const end = nanosOf(version);
+    const page = await fetchChanges({ keys: [key], from: rfc3339(end > span ? end - span : 1n), to: rfc3339(end + 1n) });
+    if (page.cursor && span > 0n) {
+      span /= 16n;
+      continue;
+    }
+    changes.push(...page.changes.reverse().slice(0, PAGE_ROWS - changes.length));
+    version = page.changes.length > 0 ? changes.at(-1).prev : undefined;
+    if (version) span = 2n * (end - nanosOf(version));
+  }
+  return { changes, cursor: version };
+}
+
+/** newestVersion() resolves to the key's newest version, a deletion's too. */
+export function timeline({ key, from, order }, newestVersion) {
+  const backwards = order === 'newest';
+  const fetchPage = async (cursor) =>
+    (backwards ? pageBackFrom(key, cursor ?? (await newestVersion())) : fetchChanges({ ...filterBody({ from }), keys: [key] }, cursor));
+  const whenEmpty = empty('No changes', from && !backwards ? 'Nothing has changed this record since then.' : 'This key has never been written.');
+  return card(`Timeline, ${backwards ? 'newest' : 'oldest'} first`,
+    paged('changes', fetchPage, (changes) => h('ol.timeline', changes.map(entry)), whenEmpty), [
+      h('a', { href: href('record', { key, order: !backwards && 'newest' }) }, `Jump to the ${backwards ? 'oldest' : 'newest'}`),
+      form('inline', (fields) => go('record', { key, ...fields }), timeField('From (UTC)', 'from', from), h('button', 'Go')),
+    ]);
+}
+
+function entry(change) {
+  const reads = builtOn(change);
+  return h('li', { 'data-op': change.op },
+    h('div.line', changeOpener(change), badge(change.op), h('strong', actor(change)),
+      change.run && h('span.muted', 'run ', runLink(change.run)), change.rollback && h('span.muted', 'rollback ', rollbackLink(change.rollback))),
+    change.reason && h('p.muted', clip(change.reason, 300)),
+    briefFields(change, { lines: 12, chars: 140 }),
+    reads && h('div.reads', h('span.muted', 'Built on'), h('div', reads)));
+}

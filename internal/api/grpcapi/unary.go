@@ -1,0 +1,114 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/grpcserve"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// describe binds the service's calls. The generated handlers are not used, because they decode a
+// request before anything can ask who sent it or how much memory it would take.
+func (a *api) describe() *grpc.ServiceDesc {
+	s := a.service
+	return &grpc.ServiceDesc{
+		ServiceName: recantpb.Recant_ServiceDesc.ServiceName,
+		Metadata:    recantpb.Recant_ServiceDesc.Metadata,
+		Streams:     []grpc.StreamDesc{{StreamName: "Stream", Handler: a.serveStream, ServerStreams: true, ClientStreams: true}},
+		Methods: []grpc.MethodDesc{
+			unary(a, "Get", s.Get),
+			unary(a, "Write", s.Write),
+			unary(a, "Read", s.Read),
+			unary(a, "Scan", s.Scan),
+			unary(a, "Audit", s.Audit),
+			unary(a, "Feed", s.Feed),
+			unary(a, "Summarize", s.Summarize),
+			unary(a, "CreateRollback", s.CreateRollback),
+			unary(a, "ControlRollback", s.ControlRollback),
+			unary(a, "GetRollback", s.GetRollback),
+			unary(a, "ListRollbacks", s.ListRollbacks),
+			unary(a, "ListRollbackKeys", s.ListRollbackKeys),
+			unary(a, "ListConflicts", s.ListConflicts),
+			unary(a, "GetConflict", s.GetConflict),
+			unary(a, "GroupConflicts", s.GroupConflicts),
+			unary(a, "GetConflictPath", s.GetConflictPath),
+			unary(a, "PreviewRollback", s.PreviewRollback),
+			unary(a, "Resolve", s.Resolve),
+			unary(a, "CreateResolution", s.CreateResolution),
+			unary(a, "GetResolution", s.GetResolution),
+			unary(a, "CancelResolution", s.CancelResolution),
+			unary(a, "ListResolutions", s.ListResolutions),
+			unary(a, "ListSkips", s.ListSkips),
+			unary(a, "GetSecondOperator", s.GetSecondOperator),
+			unary(a, "SetSecondOperator", s.SetSecondOperator),
+			unary(a, "SetSuspension", s.SetSuspension),
+			unary(a, "ListSuspensions", s.ListSuspensions),
+			unary(a, "IssueToken", s.IssueToken),
+			unary(a, "Revoke", s.Revoke),
+			unary(a, "RotateKeys", s.RotateKeys),
+			unary(a, "RetireKeys", s.RetireKeys),
+			unary(a, "SetProvider", s.SetProvider),
+			unary(a, "Routes", s.Routes),
+			unary(a, "Status", s.Status),
+			unary(a, "Vouch", s.Vouch),
+			unary(a, "CreateJoinToken", s.CreateJoinToken),
+			unary(a, "ChangeNode", s.ChangeNode),
+			unary(a, "GetNode", s.GetNode),
+			unary(a, "Configure", s.Configure),
+			unary(a, "Finalize", s.Finalize),
+		},
+	}
+}
+
+// unary binds one call. Interceptors are not run.
+func unary[Req any, PReq interface {
+	*Req
+	message
+}, Resp any](a *api, name string, call func(context.Context, service.Caller, PReq) (*Resp, error)) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		wire := ctx.(*grpcserve.Call)
+		defer a.addReplyHeader(wire)
+		caller, err := a.service.Authenticate(wire.Metadata)
+		if err != nil {
+			return nil, a.service.Refuse(err)
+		}
+		req := PReq(new(Req))
+		conn := connOf(wire)
+		in := incoming{message: req, ticket: a.service.Ticket(caller, conn), conn: conn}
+		defer in.ticket.Release()
+		if err := in.ticket.Hold(0); err != nil {
+			return nil, a.service.Refuse(err)
+		}
+		if err := decode(&in); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(in.err, in.ticket.HoldCall(in.size, req)); err != nil {
+			return nil, a.service.Refuse(err)
+		}
+		caller.Ticket = &in.ticket
+		resp, err := call(ctx, caller, req)
+		if err == nil {
+			err = in.ticket.HoldReply(resp)
+		}
+		return resp, err
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+// connOf returns nil if the call did not come through a gate.
+func connOf(call *grpcserve.Call) *admit.Conn {
+	conn, _ := call.Conn().(*admit.Conn)
+	return conn
+}
+
+var afterHeader = strings.ToLower(service.HeaderAfter)
+
+func (a *api) addReplyHeader(call *grpcserve.Call) {
+	call.AddHeader(afterHeader, a.service.After().String())
+}

@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+)
+
+// input is what a request is decoded from.
+type input struct {
+	pathVars
+	query query
+	body  body
+	// bodyTaken says that the call has a body. If it has none, fields sent in one are unknown.
+	bodyTaken bool
+}
+
+// decodeBody reads the body, up to limit bytes, and decodes it.
+func decodeBody[T any](in *input, limit int64, decode func([]byte) (T, error)) (value T, err error) {
+	in.bodyTaken = true
+	data, err := in.body.readAll(limit)
+	if err != nil {
+		return value, err
+	}
+	return decode(data)
+}
+
+// fromBody is the decoder of a call that takes everything in its body.
+func fromBody[Req any](limit int64, decode func([]byte) (Req, error)) func(*input) (Req, error) {
+	return func(in *input) (Req, error) { return decodeBody(in, limit, decode) }
+}
+
+// fromURL is the decoder of a call that takes everything in its path and query.
+func fromURL[Req any](build func(*input) Req) func(*input) (Req, error) {
+	return func(in *input) (Req, error) { return build(in), nil }
+}
+
+// finish refuses whatever the call's decoder did not take.
+func (in *input) finish() error {
+	if err := in.query.finish(); err != nil || in.bodyTaken || in.body.r.ContentLength == 0 {
+		return err
+	}
+	_, err := decodeBody(in, maxEmptyBodyBytes, func(data []byte) (any, error) { return nil, apijson.Decode(data, &struct{}{}) })
+	return err
+}
+
+// bind makes the route for one call. Its body is not read until the caller is known.
+func bind[Req, Resp any](
+	h *handler, method, pattern string,
+	decode func(*input) (Req, error), call func(context.Context, service.Caller, Req) (Resp, error),
+) route {
+	return route{method, pattern, func(w http.ResponseWriter, r *http.Request, vars pathVars) {
+		caller, err := h.service.Authenticate(r.Header.Values)
+		if err != nil {
+			h.fail(w, h.service.Refuse(err))
+			return
+		}
+		conn := admit.ConnAt(r.Context().Value(http.LocalAddrContextKey))
+		in := &input{pathVars: vars, query: parseQuery(r.URL.RawQuery), body: body{w: w, r: r, ticket: h.service.Ticket(caller, conn)}}
+		defer in.body.ticket.Release()
+		if err := in.body.ticket.Hold(0); err != nil {
+			h.fail(w, h.service.Refuse(err))
+			return
+		}
+		req, err := decode(in)
+		if err = cmp.Or(err, in.finish(), in.body.ticket.HoldCall(in.body.read, req)); err != nil {
+			h.fail(w, h.service.Refuse(err))
+			return
+		}
+		caller.Ticket = &in.body.ticket
+		resp, err := call(r.Context(), caller, req)
+		if err == nil {
+			err = in.body.ticket.HoldReply(resp)
+		}
+		if err != nil {
+			h.fail(w, err)
+			return
+		}
+		// The reply stays in memory for as long as the client leaves it unread.
+		conn.Owe(sizeOf(resp))
+		h.respond(sending{w, &in.body.ticket}, resp)
+	}}
+}
+
+// sending ends a read before its reply can wait for the client.
+type sending struct {
+	http.ResponseWriter
+	ticket *admit.Ticket
+}
+
+func (s sending) Write(p []byte) (int, error) {
+	s.ticket.EndRead()
+	return s.ResponseWriter.Write(p)
+}

@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxBodyBytes fits 10,000 of the longest keys, or the largest write with all its reads.
+	maxBodyBytes      = 16 << 20
+	maxBatchBodyBytes = recantpb.MaxMessageBytes
+
+	// maxEmptyBodyBytes is for the calls that take no body.
+	maxEmptyBodyBytes = 64 << 10
+
+	// bodyTimeout frees the share that a stalled upload holds.
+	bodyTimeout = time.Minute
+)
+
+// body is a request's body, which draws on its caller's share as its bytes arrive.
+type body struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	ticket  admit.Ticket
+	limited io.Reader
+	read    int64
+}
+
+// readAll returns the body. It reads nothing if the declared length is over the limit, and
+// otherwise stops at the limit.
+func (b *body) readAll(limit int64) ([]byte, error) {
+	tooLarge := func() error {
+		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the body is over the limit of %d bytes for this call", limit)
+	}
+	if b.r.ContentLength > limit {
+		return nil, tooLarge()
+	}
+	// Setting a deadline fails only on a connection that is closed, and then so does the read.
+	conn := http.NewResponseController(b.w)
+	_ = conn.SetReadDeadline(time.Now().Add(bodyTimeout))
+	b.limited = http.MaxBytesReader(b.w, b.r.Body, limit)
+	data, err := io.ReadAll(b)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Left in place, the deadline would cancel a call that is still running.
+	_ = conn.SetReadDeadline(time.Time{})
+	// Not sooner: a client that is still sending would see a broken connection in place of the refusal.
+	return data, b.ticket.MayDecode(b.read)
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	n, err := b.limited.Read(p)
+	b.read += int64(n)
+	return n, cmp.Or(b.ticket.Hold(b.read), err)
+}

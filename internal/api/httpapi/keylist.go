@@ -1,0 +1,43 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+
+	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// keyList is a list of keys as a person gave it: typed, pasted or in a file.
+type keyList struct {
+	// Data is in base64, as a file need not be UTF-8.
+	Data     string `json:"data"`
+	Template string `json:"template"`
+}
+
+type listedKeys struct {
+	Keys []string `json:"keys"`
+}
+
+func decodeKeyList(body []byte) (list keyList, err error) {
+	err = apijson.Decode(body, &list)
+	return list, err
+}
+
+// readKeyList lends the console the command line's reader of lists, so that one list never means two
+// sets of keys. It looks at nothing but its input, so any valid token may call it.
+func readKeyList(_ context.Context, _ service.Caller, list keyList) (listedKeys, error) {
+	data, err := base64.StdEncoding.DecodeString(list.Data)
+	if err != nil {
+		return listedKeys{}, recantpb.Invalidf("/data: expected a string in base64")
+	}
+	keys, err := intake.Keys(bytes.NewReader(data), intake.KeyOptions{Template: list.Template})
+	if err != nil {
+		failure := recantpb.AsError(err, recantpb.Code_CODE_INVALID)
+		return listedKeys{}, recantpb.Errorf(failure.Code, "the list of keys: %s", failure.Message)
+	}
+	return listedKeys{keys}, nil
+}

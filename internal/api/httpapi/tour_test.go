@@ -1,0 +1,151 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"time"
+)
+
+// visits must make each described call succeed at least once. They run in order, on one cluster.
+var visits = []func(*tour){visitRecords, visitRollbacks, visitPause, visitEvidence, visitOperations, visitSignIn, visitMembership}
+
+func visitRecords(t *tour) {
+	rate := t.call(`PUT /v1/records/rate {"value":null}`)["version"]
+	first := t.call(`PUT /v1/records/a {"value":{"n":1},"run":"load","reason":"new"}`)["version"]
+	t.call(`PATCH /v1/records/a {"patch":{"n":2},"if_version":%q,"reads":[{"key":"rate","version":%q}]}`, first, rate)
+	t.expect(http.StatusConflict, `PUT /v1/records/a {"value":{"n":2},"if_changed":true}`)
+	t.call("GET /v1/records/a?as_of=%s", first)
+	t.call(`DELETE /v1/records/a {"overwrite":true}`)
+	t.expect(http.StatusNotFound, "GET /v1/records/a")
+	t.call(`POST /v1/write {"writes":[{"op":"put","key":"b","value":[1],"actor":"ann","idempotency_key":"1"},{"op":"put","key":"rate","value":1}]}`)
+	t.call(`POST /v1/read {"keys":["a","b","never"]}`)
+	t.call(`PUT /v1/records/total {"value":1,"scans":[{"prefix":"","after":"a","through":"b","as_of":%q}],"read_sets":[%q]}`, rate, t.call("GET /v1/records/b")["read_set"])
+	t.call("GET /v1/records?limit=1&cursor=%s", t.call("GET /v1/records?limit=1")["cursor"])
+	t.call(`POST /v1/audit {"actor":["admin","ann"],"from":"2020-01-01T00:00:00Z","before":true,"fields":true}`)
+	t.call(`POST /v1/audit/feed {"cursor":%q,"wait_ms":1}`, t.call("POST /v1/audit/feed")["cursor"])
+	t.call(`POST /v1/audit/summary {"by":["actor","run","hour","field"],"limit":1}`)
+	t.call(`POST /v1/key-lists {"data":"MQoyCg==","template":"policy/{id}"}`)
+}
+
+// await calls a path until its reply has that state.
+func (t *tour) await(path, state string) {
+	t.Helper()
+	for began := time.Now(); t.call("GET %s", path)["state"] != state; time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%s is not %s after a minute", path, state)
+		}
+	}
+}
+
+func (t *tour) plan(selector string) (path string) {
+	path = fmt.Sprint("/v1/rollbacks/", t.call(`POST /v1/rollbacks {"select":%s,"dry_run":true,"reason":"wrong rates"}`, selector)["id"])
+	t.await(path, "planned")
+	return path
+}
+
+func visitRollbacks(t *tour) {
+	t.call(`PUT /v1/records/edited {"value":{"n":1}}`)
+	bad := t.call(`PATCH /v1/records/edited {"patch":{"n":2},"unconditional":true,"run":"bad"}`)["version"]
+	t.call(`PUT /v1/records/untouched {"value":1,"run":"bad"}`)
+	t.call(`PATCH /v1/records/edited {"patch":{"m":1},"unconditional":true}`)
+	t.call(`PUT /v1/records/derived {"value":1,"reads":[{"key":"edited","version":%q}]}`, bad)
+
+	t.call("POST %s/cancel", t.plan(fmt.Sprintf(`{"changes":[{"key":"edited","version":%q}]}`, bad)))
+	rollback := t.plan(`{"run":"bad"}`)
+	t.call("POST %s/start", rollback)
+	t.await(rollback, "complete")
+	t.call("GET /v1/rollbacks?limit=1")
+	t.call("GET %s/keys?outcome=reverted", rollback)
+	t.call("GET %s/conflicts?state=open", rollback)
+	t.call("GET %s/conflicts/edited", rollback)
+	t.call(`POST /v1/audit {"keys":["untouched"]}`)
+	visitConflicts(t, rollback)
+}
+
+func visitConflicts(t *tour, rollback string) {
+	t.call("GET %s/preview", rollback)
+	t.call("GET %s/groups?by=kind,state,prefix,actors,fields,target_fields,mergeable&actor=admin&match=only", rollback)
+	t.call("GET %s/path/derived", rollback)
+	t.call(`POST %s/resolve {"key":"edited","action":"merge","if_version":%q,"reason":"checked"}`, rollback, t.call("GET /v1/records/edited")["version"])
+
+	resolve := func() string {
+		job := t.call(`POST %s/resolutions {"filter":{"kind":"derived"},"action":"merge","reason":"checked"}`, rollback)
+		return fmt.Sprint(rollback, "/resolutions/", job["id"])
+	}
+	job := resolve()
+	t.await(job, "complete")
+	t.call("GET %s/skipped", job)
+	t.call("GET %s/resolutions", rollback)
+	t.beforeItEnds(resolve, "cancel")
+	t.call(`PUT /v1/settings/second_operator {"required":false,"reason":"a rehearsal"}`)
+	t.call("GET /v1/settings/second_operator")
+}
+
+// beforeItEnds acts on the first job that is not already complete when the action reaches it.
+func (t *tour) beforeItEnds(start func() string, action string) (path string) {
+	for range 50 {
+		path = start()
+		if _, resp, _ := t.send("POST " + path + "/" + action); resp.StatusCode == http.StatusOK { //nolint:bodyclose // send closes it
+			break
+		}
+	}
+	t.call("POST %s/%s", path, action)
+	return path
+}
+
+func visitPause(t *tour) {
+	start := func() string {
+		return fmt.Sprint("/v1/rollbacks/", t.call(`POST /v1/rollbacks {"select":{"run":"none"}}`)["id"])
+	}
+	t.call("POST %s/resume", t.beforeItEnds(start, "pause"))
+}
+
+func visitEvidence(t *tour) {
+	t.call("GET /v1/signing-key")
+	t.call("POST /v1/checkpoints")
+	t.call(`POST /v1/export {"limit":1}`)
+	t.call(`POST /v1/export {"run":"bad"}`)
+	t.call(`POST /v1/export {"run":"bad","format":"csv","zone":"Europe/London","before":true,"fields":true}`)
+	backup := t.call("POST /v1/backups")
+	verified := t.call(`POST /v1/verify {"checkpoint":%s}`, backup.json("checkpoint"))
+	t.call(`POST /v1/backups/rows {"cursor":%q}`, backup["row_cursors"].([]any)[0])
+	t.call(`POST /v1/backups/history {"group":1,"up_to":%q}`, verified["cut"])
+	t.call(`POST /v1/backups/finish {"cut":%q}`, verified["cut"])
+}
+
+func visitOperations(t *tour) {
+	t.call(`PUT /v1/suspensions/job {"reason":"wrong rates"}`)
+	t.call("GET /v1/suspensions")
+	t.call("DELETE /v1/suspensions/job")
+	t.call("POST /v1/nodes/n3/vouch")
+	t.call("POST /v1/vouch")
+	for _, path := range []string{"/v1/status", "/v1/routes", "/healthz", "/readyz", "/metrics"} {
+		t.call("GET %s", path)
+	}
+}
+
+func visitSignIn(t *tour) {
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"issuer":"http://%[1]s","jwks_uri":"http://%[1]s/keys","keys":[]}`, r.Context().Value(http.LocalAddrContextKey))
+	}))
+	defer provider.Close()
+	t.call(`PUT /v1/signin/provider {"issuer":%q,"audience":"recant","rules":[{"claim":"groups","value":"staff","roles":["reader"]}]}`, provider.URL)
+	t.call("DELETE /v1/signin/provider")
+	t.call(`POST /v1/revocations {"id":%q}`, t.call(`POST /v1/tokens {"subject":"leaver","roles":["reader"],"prefixes":["p/"],"ttl_s":60}`)["id"])
+	t.call("POST /v1/signin/rotate")
+	t.token = t.call(`POST /v1/tokens {"subject":"next","roles":["operator"]}`)["token"].(string)
+	t.call("POST /v1/signin/retire")
+}
+
+func visitMembership(t *tour) {
+	t.call(`POST /v1/join-tokens {"ttl_s":60}`)
+	t.call(`PUT /v1/settings {"replace_after_s":600}`)
+	t.call(`POST /v1/finalize {}`)
+	for _, action := range []string{"drain", "undrain", "remove"} {
+		t.call("POST /v1/nodes/n4/%s", action)
+		t.call("GET /v1/status")
+	}
+	t.call("GET /v1/nodes/n2")
+}

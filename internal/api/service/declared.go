@@ -1,0 +1,96 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// readSetGrowth is the most memory that a byte of a read set takes once it is decoded. With the
+	// shortest key, a read is 13 bytes of text and about 80 of message.
+	readSetGrowth = 6
+	// maxBatchReadSetBytes can stand for 1.3 million reads, which is near what a batch may list outright.
+	maxBatchReadSetBytes = 16 << 20
+)
+
+// reserveReadSets bounds a batch's read sets, and holds the memory that they will be decoded into.
+func (c Caller) reserveReadSets(writes []*recantpb.Write) error {
+	size := 0
+	for _, w := range writes {
+		for _, text := range w.GetReadSets() {
+			size += len(text)
+		}
+	}
+	if err := checkCount("bytes of read sets", size, maxBatchReadSetBytes); err != nil || size == 0 || c.Ticket == nil {
+		return err
+	}
+	return c.Ticket.Hold(int64(size) * readSetGrowth)
+}
+
+// prepareReads leaves all that a write declares in its Reads and Scans, and checks it. What came in a
+// read set is trusted no more than the rest.
+func (c Caller) prepareReads(w *recantpb.Write) error {
+	if err := checkCount("read sets", len(w.ReadSets), recantpb.MaxBatchItems); err != nil {
+		return err
+	}
+	if err := readset.Expand(w); err != nil {
+		return about("read_sets", err)
+	}
+	if err := checkEach("scans", w.Scans, recantpb.MaxBatchItems, c.checkScan); err != nil {
+		return err
+	}
+	w.Scans = readset.Join(w.Scans)
+	return cmp.Or(
+		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
+		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),
+	)
+}
+
+func (c Caller) checkScan(scan *recantpb.ScanRange) error {
+	prefix, after, through := scan.GetPrefix(), scan.GetAfter(), scan.GetThrough()
+	return cmp.Or(
+		checkPrefix(prefix), c.checkReach(prefix),
+		checkBound("after", after, prefix), checkBound("through", through, prefix),
+		require(through == "" || after <= through, "after is above through"),
+		require(scan.GetAsOf() != 0, "a scan needs the as_of of its reply"),
+	)
+}
+
+func checkBound(what, key, prefix string) error {
+	if key != "" && !strings.HasPrefix(key, prefix) {
+		return recantpb.Invalidf("%s is %.100q, which does not begin with the prefix %.100q", what, key, prefix)
+	}
+	return recantpb.CheckText(what, key, recantpb.MaxKeyBytes)
+}
+
+// admitReads refuses the writes that declare a read from the future. A write's version is above its
+// reads, so one of them could drag a shard's time ahead for good.
+func (s *Service) admitReads(ctx context.Context, b *batch) {
+	var newest hlc.Timestamp
+	for _, w := range b.writes {
+		newest = max(newest, newestRead(w))
+	}
+	if newest == 0 || s.deps.Clock.Admit(ctx, newest) == nil {
+		return
+	}
+	for i, w := range b.writes {
+		if version := newestRead(w); version != 0 {
+			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))
+		}
+	}
+}
+
+func newestRead(w *recantpb.Write) (newest hlc.Timestamp) {
+	for _, read := range w.GetReads() {
+		newest = max(newest, hlc.Timestamp(read.Version))
+	}
+	for _, scan := range w.GetScans() {
+		newest = max(newest, hlc.Timestamp(scan.AsOf))
+	}
+	return newest
+}

@@ -1,0 +1,77 @@
+package service
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// metrics are updated a few times for each request, however many items it has.
+type metrics struct {
+	requests, items, refusals *prometheus.CounterVec
+	latency                   *prometheus.HistogramVec
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	return &metrics{
+		requests: counter("recant_requests_total", "Requests served, by call and result.", "call", "code"),
+		items:    counter("recant_items_total", "Items of get and write requests, by call and result.", "call", "code"),
+		refusals: counter("recant_refusals_total", "Requests refused before they became a call: no valid token, malformed, or past the caller's share.", "code"),
+		latency: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "recant_request_seconds", Help: "Time from a decoded request to its reply, by call.",
+			Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+		}, []string{"call"}),
+	}
+}
+
+func (s *Service) exportShares() {
+	factory := promauto.With(s.deps.Registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_requests_in_flight", Help: "Requests and open streams that count against callers' shares."},
+		func() float64 { requests, _ := s.shares.InFlight(); return float64(requests) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_request_bytes_in_flight", Help: "Bytes that count against callers' shares."},
+		func() float64 { _, bytes := s.shares.InFlight(); return float64(bytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_read_bytes_reserved", Help: "Memory reserved for the replies of this node's callers."},
+		func() float64 { bytes, _ := s.shares.Reads.InUse(); return float64(bytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_reads_waiting", Help: "Large reads that are waiting for memory."},
+		func() float64 { _, waiting := s.shares.Reads.InUse(); return float64(waiting) })
+}
+
+// codeLabels saves building a code's name for each request.
+var codeLabels = func() map[recantpb.Code]string {
+	labels := map[recantpb.Code]string{}
+	for number := range recantpb.Code_name {
+		labels[recantpb.Code(number)] = recantpb.Code(number).Name()
+	}
+	labels[recantpb.Code_CODE_UNSPECIFIED] = "ok"
+	return labels
+}()
+
+func (m *metrics) observe(call string, code recantpb.Code, took time.Duration) {
+	m.requests.WithLabelValues(call, codeLabels[code]).Inc()
+	m.latency.WithLabelValues(call).Observe(took.Seconds())
+}
+
+// countItems makes one update for each run of items with the same result.
+func countItems[Item interface{ GetError() *recantpb.Error }](m *metrics, call string, items []Item) {
+	start := 0
+	for i, item := range items {
+		if code := item.GetError().GetCode(); i == len(items)-1 || items[i+1].GetError().GetCode() != code {
+			m.items.WithLabelValues(call, codeLabels[code]).Add(float64(i + 1 - start))
+			start = i + 1
+		}
+	}
+}
+
+// Refuse counts a request that a transport turns away, and returns err with a code.
+func (s *Service) Refuse(err error) *recantpb.Error {
+	e := recantpb.AsError(err, recantpb.Code_CODE_INVALID)
+	s.metrics.refusals.WithLabelValues(codeLabels[e.Code]).Inc()
+	return e
+}

@@ -1,0 +1,159 @@
+// Package service is the one layer that every transport calls. It decides who is calling, what they
+// may do and whether their request is well formed, so the packages behind it can trust their input.
+//
+// A token that is limited to key prefixes neither touches nor learns of a key outside them.
+// Every error that a call returns is a *recantpb.Error. A call may change its request.
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Deps are the parts of a node that the service guards.
+type Deps struct {
+	Signer     *auth.Signer
+	Clock      Clock
+	Router     Router
+	Records    Records
+	Audits     Audits
+	Rollbacks  Rollbacks
+	Cluster    Cluster
+	Membership Membership
+	Evidence   Evidence
+	Backups    Backups
+	// InTouch returns an error while the node cannot hear of revocations. It may be nil.
+	InTouch func() error
+	// Ended is closed when the node waits for no more requests. It may be nil.
+	Ended <-chan struct{}
+	// Registry takes the request metrics. If it is nil, they are not exported.
+	Registry prometheus.Registerer
+}
+
+// Clock is the node's hybrid logical clock.
+type Clock interface {
+	Admit(ctx context.Context, t hlc.Timestamp) error
+	Latest() hlc.Timestamp
+	Outwait(t hlc.Timestamp)
+	Now() hlc.Timestamp
+}
+
+// Router knows where the shards' leaders are.
+type Router interface {
+	Routes() *recantpb.RoutesResponse
+	Epoch() uint64
+}
+
+// Service serves the public calls. It is safe for concurrent use.
+type Service struct {
+	deps    Deps
+	metrics *metrics
+	shares  admit.Shares
+}
+
+// New returns the service over d.
+func New(d Deps) *Service {
+	s := &Service{deps: d, metrics: newMetrics(d.Registry)}
+	s.shares.AdmitLarge = func(caller string) error {
+		return d.Records.AdmitBatch(records.InBulk(context.Background()), budget.Lane{Caller: caller}, 0)
+	}
+	s.exportShares()
+	return s
+}
+
+// After returns the causal token for a reply. Take it once the call has returned.
+func (s *Service) After() hlc.Timestamp {
+	return max(s.deps.Clock.Latest(), 1) // zero is not a version
+}
+
+// RoutesEpoch returns a number that changes whenever the answer of Routes does.
+func (s *Service) RoutesEpoch() uint64 { return s.deps.Router.Epoch() }
+
+// Ready returns nil if the node should be sent traffic.
+func (s *Service) Ready() error {
+	if err := s.deps.Cluster.Ready(); err != nil {
+		return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+	}
+	return nil
+}
+
+// rule is what all requests for one call have in common.
+type rule struct {
+	// name labels the call's metrics.
+	name string
+	// anyOf lists the roles that allow the call. None means that any valid token does.
+	anyOf []auth.Role
+	// changes says that the call may have had an effect even though it failed.
+	changes bool
+	// unordered says that the call ignores the causal token, so that it works on a node that does
+	// not know the time yet.
+	unordered bool
+	// present says that the call reads nothing without a majority's word.
+	present bool
+}
+
+// serve runs call if the rule lets the caller in, gives its error a code, and counts it.
+func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call func() (*Resp, error)) (*Resp, error) {
+	start := time.Now()
+	var resp *Resp
+	unexplained := recantpb.Code_CODE_UNAVAILABLE
+	err := s.letIn(ctx, c, r)
+	if err == nil {
+		if r.changes {
+			unexplained = recantpb.Code_CODE_OUTCOME_UNKNOWN
+		}
+		resp, err = call()
+	}
+	failure := recantpb.AsError(err, unexplained)
+	if !r.unordered {
+		s.deps.Clock.Outwait(s.newestShown(resp, failure))
+	}
+	s.metrics.observe(r.name, failure.GetCode(), time.Since(start))
+	if failure != nil {
+		return nil, failure
+	}
+	return resp, nil
+}
+
+func (s *Service) letIn(ctx context.Context, c Caller, r rule) error {
+	// A node can answer for the past all alone, and must not go on doing so for a token that was revoked.
+	if !r.changes && !r.present && !r.unordered && s.deps.InTouch != nil {
+		if err := s.deps.InTouch(); err != nil {
+			return err
+		}
+	}
+	// A stream's token was verified when it opened, which may be long ago.
+	if err := s.deps.Signer.Check(c.claims); err != nil {
+		return err
+	}
+	if len(r.anyOf) > 0 && !slices.ContainsFunc(r.anyOf, c.claims.Has) {
+		return forbiddenf("%s needs the role %s, and the token of %q has %s",
+			r.name, auth.JoinRoles(r.anyOf, " or "), c.claims.Subject, auth.JoinRoles(c.claims.Roles, ", "))
+	}
+	if r.unordered {
+		return nil
+	}
+	if c.After.CheckUnit() != nil { // only a node that did not know the time gave such a token, and it orders nothing
+		c.After = 0
+	}
+	// Even without a causal token: a node that does not know the time cannot judge the expiry.
+	err := s.deps.Clock.Admit(ctx, c.After)
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID {
+		return about("the causal token", err)
+	}
+	return err
+}
+
+func (c Caller) author() records.Author {
+	return records.Author{Subject: c.claims.Subject, Actor: c.actor, After: c.After, IdempotencyKey: c.IdempotencyKey, Ticket: c.Ticket}
+}

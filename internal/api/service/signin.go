@@ -1,0 +1,200 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	maxRules = 200
+	// maxPolicyRaces is how often an edit of the policy may lose to another before it gives up.
+	maxPolicyRaces = 20
+)
+
+// Revoke voids one token, or all that a subject has been given so far.
+func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequest) (*recantpb.SignInChange, error) {
+	return s.changePolicy(ctx, c, "revoke", req.Reason, &recantpb.RevokeRequest{Id: req.Id, Subject: req.Subject}, func(p *auth.Policy) error {
+		if (req.Id == "") == (req.Subject == "") {
+			return recantpb.Invalidf("give either a token's id or a subject")
+		}
+		if req.Subject != "" {
+			p.RevokedSubjects[req.Subject] = s.deps.Signer.Now().UTC()
+			return checkActor("the subject", req.Subject)
+		}
+		token, err := s.issuedToken(ctx, req.Id)
+		p.RevokedTokens[req.Id] = token.Expires
+		return err
+	})
+}
+
+func (s *Service) issuedToken(ctx context.Context, id string) (token tokenRecord, err error) {
+	if err := recantpb.CheckText("the id", id, recantpb.MaxNameBytes); err != nil {
+		return token, err
+	}
+	record, err := s.systemRead(ctx, tokenKeyPrefix+id, 0)
+	if err != nil {
+		return token, err
+	}
+	if len(record.Value) == 0 {
+		return token, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
+			"no token with the id %.40q is on record; revoke the first admin token, or a provider's, by its subject", id)
+	}
+	err = json.Unmarshal(record.Value, &token, json.RejectUnknownMembers(true))
+	return token, err
+}
+
+// RotateKeys begins a generation of signing keys.
+func (s *Service) RotateKeys(ctx context.Context, c Caller, req *recantpb.RotateKeysRequest) (*recantpb.SignInChange, error) {
+	return s.changePolicy(ctx, c, "rotate_keys", req.Reason, nil, func(p *auth.Policy) error {
+		p.Rotate(s.deps.Signer.Now())
+		return nil
+	})
+}
+
+// RetireKeys voids the tokens of every generation but the newest.
+func (s *Service) RetireKeys(ctx context.Context, c Caller, req *recantpb.RetireKeysRequest) (*recantpb.SignInChange, error) {
+	return s.changePolicy(ctx, c, "retire_keys", req.Reason, nil, func(p *auth.Policy) error { return p.Retire(s.deps.Signer.Now()) })
+}
+
+// SetProvider sets the identity provider, once this node has reached it, or removes it.
+func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetProviderRequest) (*recantpb.SignInChange, error) {
+	return s.changePolicy(ctx, c, "set_provider", req.Reason, req.Provider, func(p *auth.Policy) (err error) {
+		if p.Provider = nil; req.Provider != nil {
+			p.Provider, err = c.providerOf(req.Provider)
+		}
+		return err
+	})
+}
+
+func (c Caller) providerOf(req *recantpb.Provider) (*auth.Provider, error) {
+	p := &auth.Provider{
+		Issuer: req.Issuer, Audience: req.Audience, SubjectClaim: req.SubjectClaim, SubjectPrefix: req.SubjectPrefix,
+		Clients: req.Clients, EmailDomains: req.EmailDomains,
+	}
+	err := cmp.Or(
+		recantpb.CheckRequired("the issuer", p.Issuer, recantpb.MaxKeyBytes), auth.CheckProviderURL(p.Issuer),
+		recantpb.CheckRequired("the audience", p.Audience, recantpb.MaxNameBytes),
+		recantpb.CheckText("subject_claim", p.SubjectClaim, recantpb.MaxNameBytes), recantpb.CheckText("subject_prefix", p.SubjectPrefix, recantpb.MaxNameBytes),
+		checkEach("clients", p.Clients, maxRules, func(client string) error { return recantpb.CheckRequired("a client", client, recantpb.MaxNameBytes) }),
+		checkEach("email_domains", p.EmailDomains, maxRules, checkDomain),
+		require(len(p.EmailDomains) == 0 || p.SubjectClaim == "email", `email_domains goes with the subject_claim "email"`),
+		require(len(req.Rules) > 0, "a provider needs at least one rule"),
+		checkEach("rules", req.Rules, maxRules, func(r *recantpb.RoleRule) error {
+			roles, err := auth.ParseRoles(r.Roles)
+			p.Rules = append(p.Rules, auth.Rule{Claim: r.Claim, Value: r.Value, Roles: roles, Prefixes: r.Prefixes})
+			return cmp.Or(err, require(len(roles) > 0, "a rule needs at least one role"),
+				recantpb.CheckRequired("the claim", r.Claim, recantpb.MaxNameBytes), recantpb.CheckRequired("the value", r.Value, recantpb.MaxNameBytes),
+				checkEach("prefixes", r.Prefixes, maxPrefixes, c.checkGrantedPrefix))
+		}),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.Reach(); err != nil {
+		return nil, recantpb.Invalidf("the provider's discovery document could not be read: %.300s", err)
+	}
+	return p, nil
+}
+
+func checkDomain(domain string) error {
+	return cmp.Or(recantpb.CheckRequired("a domain", domain, recantpb.MaxNameBytes),
+		require(!strings.ContainsAny(domain, "@*/ "), `a domain is a whole name, such as "example.com"; list each of its subdomains too`))
+}
+
+// changePolicy serves a call that edits the policy. what, which may be nil, tells it from others of its name.
+func (s *Service) changePolicy(ctx context.Context, c Caller, name, reason string, what proto.Message, edit func(*auth.Policy) error) (*recantpb.SignInChange, error) {
+	return serve(ctx, s, c, rule{name: name, anyOf: operators, changes: true}, func() (*recantpb.SignInChange, error) {
+		if err := cmp.Or(c.checkUnlimited("changing who may sign in"), checkReason(reason)); err != nil {
+			return nil, err
+		}
+		asked, err := proto.MarshalOptions{Deterministic: true}.Marshal(what)
+		if err != nil {
+			return nil, recantpb.Invalidf("%v", err)
+		}
+		return s.editPolicy(ctx, c, c.author().Request(name, string(asked)), reason, edit)
+	})
+}
+
+// editPolicy applies edit to the newest policy, at most once for a request. This node goes by the result at once.
+// The caller's own token must survive it, so that no edit leaves the cluster without an operator.
+func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Request, reason string, edit func(*auth.Policy) error) (*recantpb.SignInChange, error) {
+	signer := s.deps.Signer
+	for range maxPolicyRaces {
+		old, err := s.systemRead(ctx, auth.PolicyKey, 0)
+		if err != nil {
+			return nil, err
+		}
+		p, err := signer.ParsePolicy(old.Value)
+		if err != nil {
+			return nil, err
+		}
+		// Even if this node has not yet heard that the caller was revoked.
+		if err := p.Refuses(c.claims); err != nil {
+			return nil, err
+		}
+		if err := edit(p); err != nil {
+			return nil, err
+		}
+		if p.Refuses(c.claims) != nil {
+			return nil, recantpb.Invalidf("this would void the token that asks for it; issue a new operator's token, and use that")
+		}
+		value, err := p.Encode(signer.Now())
+		if err != nil {
+			return nil, err
+		}
+		w := c.systemPut(request, auth.PolicyKey, value, reason)
+		w.IfVersion = old.Version
+		switch result := s.deps.Records.Write(ctx, c.author(), []*recantpb.Write{w})[0]; result.Error.GetCode() {
+		case recantpb.Code_CODE_UNSPECIFIED:
+			if request.ID() != 0 { // the version may be another attempt's, with a value of its own
+				written, err := s.systemRead(ctx, auth.PolicyKey, result.Version)
+				if err != nil {
+					return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the change is recorded, but could not be read back (%v); it is safe to ask again", err)
+				}
+				value = written.Value
+			}
+			return s.adoptPolicy(result.Version, value)
+		case recantpb.Code_CODE_EXISTS, recantpb.Code_CODE_VERSION_MISMATCH:
+		default:
+			return nil, result.Error
+		}
+	}
+	return nil, &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "others keep changing who may sign in", RetryAfterMs: 100}
+}
+
+func (s *Service) adoptPolicy(version uint64, value []byte) (*recantpb.SignInChange, error) {
+	p, err := s.deps.Signer.ParsePolicy(value)
+	if err != nil {
+		return nil, err
+	}
+	return &recantpb.SignInChange{Version: version, Generation: p.Signing.Generation}, s.deps.Signer.Adopt(hlc.Timestamp(version), value)
+}
+
+// ensureKey gives this node a signing key of the newest generation.
+func (s *Service) ensureKey(ctx context.Context, c Caller) error {
+	signer := s.deps.Signer
+	// If the policy's shard is down, the generation last heard of will do.
+	_ = signer.Refresh()
+	// A token that has just been revoked must not beget another.
+	if err := signer.Check(c.claims); err != nil || !signer.NeedsKey() {
+		return err
+	}
+	var key *auth.SigningKey
+	_, err := s.editPolicy(ctx, c, records.Request{}, "a node made itself a signing key", func(p *auth.Policy) (err error) {
+		key, err = p.NewKey()
+		return err
+	})
+	if err == nil {
+		signer.SignWith(key)
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"encoding/base32"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	defaultTokenTTL = 24 * time.Hour
+	maxTokenTTL     = 10 * 366 * 24 * time.Hour
+	maxPrefixes     = 100
+
+	tokenKeyPrefix = recantpb.SystemPrefix + "token/"
+)
+
+// tokenRecord is what history keeps of a token. It lacks the signature, so it cannot be used as one.
+type tokenRecord struct {
+	Subject  string      `json:"subject"`
+	Roles    []auth.Role `json:"roles"`
+	Prefixes []string    `json:"prefixes,omitempty"`
+	Expires  time.Time   `json:"expires"`
+	// With these, a repeat of a request that had an idempotency key gets the same token.
+	Issued     time.Time `json:"issued,omitzero"`
+	Generation uint32    `json:"generation,omitzero"`
+}
+
+// IssueToken returns a new token, but only once history holds a record of it.
+func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueTokenRequest) (*recantpb.IssueTokenResponse, error) {
+	return serve(ctx, s, c, rule{name: "issue_token", anyOf: operators, changes: true}, func() (*recantpb.IssueTokenResponse, error) {
+		grant, err := c.grantOf(req)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.ensureKey(ctx, c); err != nil {
+			return nil, about("no token was issued", err)
+		}
+		if request := c.author().Request("token", fmt.Sprintf("%q %q %q %d", grant.Subject, grant.Roles, grant.Prefixes, grant.TTL)); request.ID() != 0 {
+			grant.ID, grant.Issued = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(request[:]), s.deps.Signer.Now().UTC()
+		}
+		token, claims, err := s.deps.Signer.Issue(grant)
+		if err != nil {
+			return nil, err
+		}
+		first, err := recordFirst(ctx, s, c, tokenKeyPrefix+claims.ID,
+			tokenRecord{claims.Subject, claims.Roles, claims.Prefixes, claims.Expires.UTC(), grant.Issued, claims.Generation()}, "")
+		if err != nil {
+			return nil, about("no token was issued, because it could not be recorded", err)
+		}
+		if first != nil {
+			if token, claims, err = s.issueAgain(grant, first); err != nil {
+				return nil, err
+			}
+		}
+		return &recantpb.IssueTokenResponse{Token: token, Id: claims.ID, ExpiresUnixS: claims.Expires.Unix()}, nil
+	})
+}
+
+// issueAgain signs the token that an earlier attempt recorded. Whatever voids that one voids this.
+func (s *Service) issueAgain(grant auth.Grant, first *tokenRecord) (string, *auth.Claims, error) {
+	grant.Issued = first.Issued
+	token, claims, err := s.deps.Signer.Issue(grant)
+	if err == nil && (claims.Generation() != first.Generation || s.deps.Signer.Check(claims) != nil) {
+		err = recantpb.Invalidf("this idempotency key issued the token %s, which has since expired, been revoked or had its signing key rotated; use a new key", grant.ID)
+	}
+	return token, claims, err
+}
+
+func (c Caller) grantOf(req *recantpb.IssueTokenRequest) (auth.Grant, error) {
+	roles, errRoles := auth.ParseRoles(req.Roles)
+	err := cmp.Or(checkActor("the subject", req.Subject), errRoles, checkEach("prefixes", req.Prefixes, maxPrefixes, c.checkGrantedPrefix))
+	if err == nil && len(req.Prefixes) == 0 {
+		err = c.checkUnlimited("a token without prefixes")
+	}
+	if limit := uint64(maxTokenTTL / time.Second); err == nil && req.TtlS > limit {
+		err = recantpb.Invalidf("ttl_s is %d, and the limit is %d, which is ten years", req.TtlS, limit)
+	}
+	ttl := cmp.Or(time.Duration(req.TtlS)*time.Second, defaultTokenTTL)
+	return auth.Grant{Subject: req.Subject, Roles: roles, Prefixes: req.Prefixes, TTL: ttl}, err
+}
+
+func (c Caller) checkGrantedPrefix(prefix string) error {
+	return cmp.Or(recantpb.CheckRequired("a prefix", prefix, recantpb.MaxKeyBytes), c.checkKey(prefix))
+}

@@ -1,0 +1,138 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+var writeRule = rule{name: "write", anyOf: []auth.Role{auth.Writer}, changes: true}
+
+// Write applies each item on its own: one that is refused gets an error, and the others go ahead.
+// If Write itself fails, no item was applied. A nil item stands for one that the transport could
+// not decode; it keeps its place and gets the code "invalid".
+func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteRequest) (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, writeRule, func() (*recantpb.WriteResponse, error) {
+		if err := checkBatch(req.Writes); err != nil {
+			return nil, err
+		}
+		if err := s.deps.Records.AdmitBatch(ctx, budget.Lane{Caller: c.claims.Subject}, len(req.Writes)); err != nil {
+			return nil, err
+		}
+		if err := c.reserveReadSets(req.Writes); err != nil {
+			return nil, err
+		}
+		b := batch{writes: req.Writes}
+		for i, w := range b.writes {
+			b.refuseIf(i, c.prepare(w))
+		}
+		s.admitReads(ctx, &b)
+		for i, w := range b.writes {
+			if w.GetIfPrevious() {
+				b.refuseIf(i, b.checkPrevious(i))
+			}
+		}
+		results := s.deps.Records.Write(ctx, c.author(), b.writes)
+		for i, failure := range b.refused {
+			results[i] = &recantpb.WriteResult{Error: failure}
+		}
+		countItems(s.metrics, "write", results)
+		return &recantpb.WriteResponse{Results: results}, nil
+	})
+}
+
+type batch struct {
+	// Invariant: writes[i] is nil if refused[i] is set, so the others keep their positions.
+	writes  []*recantpb.Write
+	refused map[int]*recantpb.Error
+}
+
+func (b *batch) refuseIf(i int, err error) {
+	if err == nil {
+		return
+	}
+	if b.refused == nil {
+		b.refused = map[int]*recantpb.Error{}
+	}
+	b.writes[i], b.refused[i] = nil, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+}
+
+// checkPrevious is for a write with if_previous.
+func (b *batch) checkPrevious(i int) error {
+	switch refusal := b.refused[i-1]; {
+	case refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE: // both may succeed next time
+		return refusal
+	case refusal != nil:
+		return records.ErrPreviousFailed
+	}
+	return require(i > 0 && b.writes[i-1].Key == b.writes[i].Key, "if_previous needs the item before it to be for the same key")
+}
+
+func checkBatch(writes []*recantpb.Write) error {
+	size := 0
+	for _, w := range writes {
+		size += len(w.GetValue())
+	}
+	return cmp.Or(checkCount("writes", len(writes), recantpb.MaxBatchItems), checkCount("bytes of values", size, recantpb.MaxBatchBytes))
+}
+
+// prepare checks a write, expands its read sets, names its actor and compacts its value.
+func (c Caller) prepare(w *recantpb.Write) error {
+	if w == nil {
+		return recantpb.Invalidf("the write is malformed")
+	}
+	if recantpb.IsSystemKey(w.Key) {
+		return recantpb.Invalidf("keys that begin with %q belong to the system, and cannot be written", recantpb.SystemPrefix)
+	}
+	err := cmp.Or(
+		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w),
+		c.prepareReads(w),
+		recantpb.CheckText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
+	)
+	if err != nil {
+		return err
+	}
+	w.Actor = cmp.Or(w.Actor, c.actor)
+	if w.Op != recantpb.Op_OP_DELETE {
+		w.Value, err = jsondoc.Compact(w.Value)
+	}
+	return err
+}
+
+// checkOp checks that a write has the content and the condition that its op calls for.
+func checkOp(w *recantpb.Write) error {
+	conditional, hasValue := w.IfVersion != 0 || w.IfPrevious, len(w.Value) > 0
+	if w.IfVersion != 0 && (w.Overwrite || w.Unconditional) {
+		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
+	}
+	switch w.Op {
+	case recantpb.Op_OP_PUT:
+		return cmp.Or(
+			require(hasValue, `a put needs "value"`),
+			require(!w.Unconditional, "a put takes overwrite, not unconditional"))
+	case recantpb.Op_OP_PATCH:
+		return cmp.Or(
+			require(hasValue, `a patch needs "patch"`),
+			require(!w.Overwrite, "a patch takes unconditional, not overwrite"),
+			require(conditional || w.Unconditional, "a patch needs if_version, or unconditional to apply to whatever is there"))
+	case recantpb.Op_OP_DELETE:
+		return cmp.Or(
+			require(!hasValue, "a delete takes no value"),
+			require(!w.Unconditional, "a delete takes overwrite, not unconditional"),
+			require(conditional || w.Overwrite, "a delete needs if_version, or overwrite to delete whatever is there"))
+	default:
+		return recantpb.Invalidf("the op must be put, patch or delete")
+	}
+}
+
+func require(ok bool, otherwise string) error {
+	if ok {
+		return nil
+	}
+	return recantpb.Invalidf("%s", otherwise)
+}

@@ -1,0 +1,253 @@
+// Package archiver moves old history from a node's replicas to the archive, and scrubs what is there.
+//
+// store/archived.go has the steps and why they are safe. This package says when they are taken. Nothing else
+// waits for it: while the archive fails, history stays on the replicas, and the node reports the problem.
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/archiver/archiverpb"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/archive"
+)
+
+const (
+	// Rounds that find nothing to do are an eighth of the time that history stays local apart, within these bounds.
+	// The floor is raised at that pace too, but for the upper bound, since that reads all the heads.
+	roundsPerKeep               = 8
+	shortestPause, longestPause = 250 * time.Millisecond, 30 * time.Second
+	longestBetweenFloors        = 6 * time.Hour
+	// raisingShare keeps a replica from spending more than that part of its time on raising its floor.
+	raisingShare = 3
+	// answerWithin is how long a replica has to say what it has read back, and a commit to succeed.
+	answerWithin = 2 * time.Second
+)
+
+// Archiver works on all of a node's replicas, one at a time, so it holds at most two segments in memory, and its scrub two more.
+type Archiver struct {
+	host     *replica.Host
+	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
+
+	mu       sync.Mutex
+	progress map[*replica.Replica]*progress
+}
+
+// progress is what is remembered of one replica.
+type progress struct {
+	// Only the goroutine that moves history uses these.
+	work      *store.Archiving
+	nextFloor time.Time
+	// Only the scrub uses this.
+	rechecked time.Time
+
+	// These need Archiver.mu.
+	readBack              store.SegmentCounts
+	marker                string // of the place that it read from
+	moveError, scrubError error
+}
+
+// New registers its method with the router.
+func New(rt *route.Router, host *replica.Host) *Archiver {
+	a := &Archiver{host: host, progress: map[*replica.Replica]*progress{}}
+	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
+	return a
+}
+
+// Run works until ctx ends.
+func (a *Archiver) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	// Among the exports it would starve, and the disk would fill, once auditors asked enough about old history.
+	loops.Go(func() { a.loop(ctx, budget.Copy, a.move, func(p *progress) *error { return &p.moveError }) })
+	loops.Go(func() { a.loop(ctx, budget.Upkeep, a.scrub, func(p *progress) *error { return &p.scrubError }) })
+	loops.Wait()
+}
+
+// task is one round's work on a replica. It reports whether there is more to do at once.
+type task func(ctx context.Context, job archive.Job, r *replica.Replica, p *progress) (more bool, err error)
+
+func (a *Archiver) loop(ctx context.Context, class budget.Class, do task, outcome func(*progress) *error) {
+	pace := a.host.Budget.Start(class, "archive")
+	job := archive.Job{Step: func() error { return pace.Step(ctx) }, Pause: pace.Pause}
+	for ctx.Err() == nil {
+		layout, newer := a.host.View.Watch()
+		if len(layout.Archive.Locations) == 0 {
+			select {
+			case <-newer:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		again := false
+		for _, r := range a.host.Replicas() {
+			p := a.progressOf(r)
+			if !a.host.Clock.Known() || r.Store().Damaged() || r.Store().Disowned() != nil || !r.Store().Whole() {
+				continue
+			}
+			more, err := do(ctx, job, r, p)
+			pace.Pause()
+			if ctx.Err() != nil || r.Dropped() || errors.Is(err, replica.ErrNotLeader) {
+				err = nil
+			}
+			a.note(r, outcome(p), err)
+			again = again || more
+		}
+		if !again {
+			select {
+			case <-time.After(a.pause()):
+			case <-newer:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (a *Archiver) pause() time.Duration {
+	return min(max(a.host.Layout().Archive.KeepLocal/roundsPerKeep, shortestPause), longestPause)
+}
+
+func (a *Archiver) progressOf(r *replica.Replica) *progress {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.progress[r] == nil {
+		for other := range a.progress {
+			if other.Dropped() {
+				delete(a.progress, other)
+			}
+		}
+		a.progress[r] = &progress{work: r.Store().Archiving()}
+	}
+	return a.progress[r]
+}
+
+// note keeps a round's outcome, and logs the first of a run of failures.
+func (a *Archiver) note(r *replica.Replica, last *error, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil && *last == nil {
+		a.host.Log.Warn("work on the archive has failed, and will be tried again", "shards", r, "error", err)
+	}
+	*last = err
+}
+
+// move takes each step that it can. One that fails does not hold up the others.
+func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica, p *progress) (more bool, _ error) {
+	settings, g := a.host.Layout().Archive, r.Store()
+	now := a.host.Clock.Now()
+	before := now - min(now, hlc.Timestamp(settings.KeepLocal))
+	if settings.Off {
+		before = 0
+	}
+	leads := r.LeadTerm() != 0
+	var uploadErr, releaseErr error
+	if leads {
+		more, uploadErr = a.upload(ctx, job, r, p, before)
+	}
+	floorErr := a.raiseFloor(job, g, p, min(before, g.Applied().Stamp))
+	floor := min(g.Floor(), before)
+	readBack, readErr := p.work.ReadBack(ctx, job, floor)
+	job.Pause()
+	a.mu.Lock()
+	more, p.readBack, p.marker = more || readBack != p.readBack, readBack, p.work.Marker()
+	a.mu.Unlock()
+	if leads {
+		releaseErr = a.release(ctx, r, p, readBack)
+	}
+	evictErr := p.work.Evict(floor)
+	err := cmp.Or(uploadErr, floorErr, readErr, releaseErr, evictErr)
+	return more && err == nil, err
+}
+
+func (a *Archiver) upload(ctx context.Context, job archive.Job, r *replica.Replica, p *progress, before hlc.Timestamp) (more bool, _ error) {
+	bundles, err := p.work.Upload(ctx, job, before)
+	if job.Pause(); len(bundles) == 0 {
+		return false, err
+	}
+	return true, cmp.Or(commit(ctx, r, func(w *store.Writer) error { return w.AddBundles(bundles) }), err)
+}
+
+func commit(ctx context.Context, r *replica.Replica, fn func(*store.Writer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return r.Update(ctx, replica.Foreground, fn)
+}
+
+// raiseFloor raises it if that lets a segment go. It also does so, and at once, for a replica that has
+// lost its live state, and so needs the archive for current values.
+func (a *Archiver) raiseFloor(job archive.Job, g *store.Group, p *progress, to hlc.Timestamp) error {
+	if floor := g.Floor(); floor < g.LocalFrom() {
+		to = max(to, g.LocalFrom())
+	} else if to <= floor || time.Now().Before(p.nextFloor) {
+		return nil
+	} else if awaits, err := p.work.Awaits(floor, to); !awaits || err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := g.RaiseFloor(to, job.Step); err != nil {
+		return fmt.Errorf("copying current values out of old history: %w", err)
+	}
+	p.nextFloor = time.Now().Add(max(min(a.host.Layout().Archive.KeepLocal/roundsPerKeep, longestBetweenFloors), raisingShare*time.Since(began)))
+	return nil
+}
+
+// release commits what every member, and every node that is about to be one, has read back.
+func (a *Archiver) release(ctx context.Context, r *replica.Replica, p *progress, own store.SegmentCounts) error {
+	marks, err := r.Store().ArchiveMarks()
+	if err != nil || !exceeds(own, marks.Released) {
+		return err
+	}
+	all := a.readByAll(ctx, r, own, p.work.Marker())
+	if !exceeds(all, marks.Released) {
+		return nil
+	}
+	return commit(ctx, r, func(w *store.Writer) error { return w.Release(all) })
+}
+
+// readByAll counts nothing for a replica that does not answer, which has alerts of its own.
+func (a *Archiver) readByAll(ctx context.Context, r *replica.Replica, all store.SegmentCounts, marker string) store.SegmentCounts {
+	for _, id := range slices.Concat(r.Voters(), cluster.Without(a.host.Layout().Holders(r.ID()), r.Voters()...)) {
+		ctx, cancel := context.WithTimeout(ctx, answerWithin)
+		reply, err := a.readBack.CallOn(ctx, id, r.ID(), &archiverpb.ReadBackRequest{Marker: marker})
+		if cancel(); err != nil || len(reply.Segments) != len(all) {
+			return store.SegmentCounts{}
+		}
+		for col, count := range reply.Segments {
+			all[col] = min(all[col], int(count))
+		}
+	}
+	return all
+}
+
+// exceeds reports whether some column has more in a than in b.
+func exceeds(a, b store.SegmentCounts) bool {
+	for col := range a {
+		if a[col] > b[col] {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Archiver) serveReadBack(_ context.Context, r *replica.Replica, req *archiverpb.ReadBackRequest) (*archiverpb.ReadBack, error) {
+	p, reply := a.progressOf(r), &archiverpb.ReadBack{}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if p.marker != req.Marker || !r.Store().Whole() {
+		return reply, nil
+	}
+	for _, count := range p.readBack {
+		reply.Segments = append(reply.Segments, uint32(count))
+	}
+	return reply, nil
+}

@@ -1,0 +1,78 @@
+package archiver
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbor-mutual/recant/internal/store/archive"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Report is the state of a node's work on the archive.
+type Report struct {
+	// Bytes and Bad count the bundles of the groups that the node leads, so the nodes' add up to the cluster's.
+	Bytes int64
+	Bad   int
+	// Overdue is how long ago the oldest of their history that is not in the archive should have gone there.
+	Overdue time.Duration
+	// Failing says that the last round failed for some replica.
+	Failing bool
+	// Problem is a sentence about the worst of those, or empty.
+	Problem string
+}
+
+// Report does no work on the archive itself.
+func (a *Archiver) Report() (report Report) {
+	settings, now := a.host.Layout().Archive, a.host.Clock.Now()
+	if len(settings.Locations) == 0 {
+		return report
+	}
+	var lost, failure string
+	for _, r := range a.host.Replicas() {
+		p := a.progressOf(r)
+		a.mu.Lock()
+		err := cmp.Or(p.moveError, p.scrubError)
+		a.mu.Unlock()
+		if err != nil {
+			failure = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
+		}
+		if r.LeadTerm() == 0 {
+			continue
+		}
+		// Rows that cannot be read are damage, which is reported as such.
+		marks, _ := r.Store().ArchiveMarks()
+		bad, _ := r.Store().BadBundles()
+		if oldest, _ := r.Store().Unarchived(); oldest < now && !settings.Off {
+			report.Overdue = max(report.Overdue, time.Duration(now-oldest)-settings.KeepLocal)
+		}
+		if report.Bytes, report.Bad = report.Bytes+marks.Bytes, report.Bad+len(bad); len(bad) > 0 {
+			lost = fmt.Sprintf("the archive's %s, of %s, is missing or altered (%d in all)", bad[0].Name(), r, report.Bad)
+		}
+	}
+	report.Failing, report.Problem = failure != "", cmp.Or(lost, failure)
+	return report
+}
+
+// Register adds the metrics of the archiver, and of the node's reads from the archive.
+func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archive) {
+	gauge := func(name, help string, value func(Report) float64) {
+		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "recant", Name: name, Help: help}, func() float64 { return value(a.Report()) }))
+	}
+	gauge("archive_bytes", "The size of the archived history of the shards that this node leads.", func(r Report) float64 { return float64(r.Bytes) })
+	gauge("archive_bundles_bad", "Bundles of the shards that this node leads that are missing or altered.", func(r Report) float64 { return float64(r.Bad) })
+	gauge("archive_overdue_seconds", "How long the oldest history of the shards that this node leads has been due to be archived.", func(r Report) float64 { return r.Overdue.Seconds() })
+	gauge("archive_failing", "1 while this node cannot move history to the archive, or check it there.", func(r Report) float64 {
+		if r.Failing {
+			return 1
+		}
+		return 0
+	})
+	counter := func(name, help string, value func() uint64) {
+		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "recant", Name: name, Help: help}, func() float64 { return float64(value()) }))
+	}
+	counter("archive_reads_total", "Requests for parts of bundles, made to answer questions about old history.", reads.Reads.Load)
+	counter("archive_read_failures_total", "Parts of bundles that could not be read, or were altered.", reads.Failures.Load)
+}

@@ -1,0 +1,47 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/archive"
+)
+
+// A pass over a group's bundles begins as often as history stays local, within these bounds. Each reads the
+// whole archive, which a provider may charge for.
+const shortestBetweenPasses, longestBetweenPasses = 5 * time.Second, 30 * 24 * time.Hour
+
+// scrub goes on with the pass over the bundles of a group that this node leads.
+func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replica, p *progress) (more bool, _ error) {
+	if r.LeadTerm() == 0 {
+		return false, nil
+	}
+	if time.Since(p.rechecked) >= a.pause() {
+		found, err := r.Store().RecheckArchive(ctx, job)
+		p.rechecked = time.Now()
+		if err := cmp.Or(a.record(ctx, job, r, found), err); err != nil {
+			return false, err
+		}
+	}
+	every := min(max(a.host.Layout().Archive.KeepLocal, shortestBetweenPasses), longestBetweenPasses)
+	found, err := r.Store().ScrubArchive(ctx, job, a.host.Clock.Now(), every)
+	err = cmp.Or(a.record(ctx, job, r, found), err)
+	return found.More && err == nil, err
+}
+
+func (a *Archiver) record(ctx context.Context, job archive.Job, r *replica.Replica, found *store.ArchiveFindings) error {
+	job.Pause()
+	for _, err := range found.Bad {
+		a.host.Log.Error("the archive has lost history, which must be put back from a replica of the bucket or from a backup", "shards", r, "error", err)
+	}
+	for _, name := range found.Mended {
+		a.host.Log.Warn("a bundle that was missing or altered has been put back", "shards", r, "bundle", name)
+	}
+	if found.Empty() {
+		return nil
+	}
+	return commit(ctx, r, func(w *store.Writer) error { w.RecordFindings(found); return nil })
+}

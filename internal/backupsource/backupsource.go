@@ -1,0 +1,207 @@
+// Package backupsource is a node's side of a backup: it hands out every group as it was at one stamp, the
+// cut, without holding up any write.
+//
+// A group at the cut is the state after its last fragment at or below it. A node's clock is at or above
+// every stamp that the node has shown, and each call between nodes carries the clock. So whatever a
+// fragment was caused by, a change or a row in any group, has a lower stamp, and is in the cut if the
+// fragment is. The groups together are a state that a crash of the whole cluster could have left.
+package backupsource
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/backupsource/sourcepb"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/evidence"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// The cut lies ahead, so that every group hears of it before passing it. If one does not, the next
+	// attempt gives twice the notice.
+	firstNotice   = 100 * time.Millisecond
+	longestNotice = 5 * time.Second
+
+	historyPageBytes = 2 << 20
+	// budgetCaller has all backups share one caller's part of the budget.
+	budgetCaller = "backup"
+)
+
+// Source serves backups.
+type Source struct {
+	router *route.Router
+	host   *replica.Host
+	notary *evidence.Notary
+	held   *holdings
+
+	pin     *route.Method[*sourcepb.Position, *sourcepb.Position]
+	rows    *route.Method[*sourcepb.Position, *sourcepb.Rows]
+	history *route.Method[*recantpb.ReadBackupHistoryRequest, *recantpb.BackupHistory]
+}
+
+// New registers the backup methods with a router. Close must be called before the store is closed.
+func New(rt *route.Router, host *replica.Host, notary *evidence.Notary) *Source {
+	s := &Source{router: rt, host: host, notary: notary, held: newHoldings()}
+	s.pin = route.Register(rt, "backup.Pin", route.Leader, s.servePin) // a follower may lag past any notice
+	s.rows = route.Register(rt, "backup.Rows", route.AnyReplica, s.serveRows)
+	s.history = route.Register(rt, "backup.History", route.AnyReplica, s.serveHistory)
+	return s
+}
+
+// Close releases the rows that are held for backups, and holds no more.
+func (s *Source) Close() { s.held.close() }
+
+// BeginBackup has every group hold its rows at one cut, and signs their chains there.
+func (s *Source) BeginBackup(ctx context.Context, by records.Author) (*recantpb.BackupCut, error) {
+	return route.Replan(func() (*recantpb.BackupCut, error) { return s.begin(ctx, s.router.Layout(), by) })
+}
+
+func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author) (*recantpb.BackupCut, error) {
+	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
+		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
+		if err != nil {
+			return nil, err
+		}
+		cut := max(now, s.router.Clock().Now()).Add(notice)
+		cursors, err := s.pinAll(ctx, layout.AllGroups(), cut)
+		if errors.Is(err, store.ErrMissed) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		checkpoint, err := s.notary.SignCut(ctx, layout, cut)
+		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
+	}
+	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
+}
+
+func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.Timestamp) (cursors []string, err error) {
+	reqs := map[cluster.GroupID]*sourcepb.Position{}
+	for _, g := range groups {
+		reqs[g] = &sourcepb.Position{Cut: uint64(cut)}
+	}
+	pinned, err := s.pin.CallAll(ctx, reqs)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range groups {
+		if pinned[g].Node == 0 {
+			return nil, store.ErrMissed
+		}
+		cursors = append(cursors, encodeCursor(pinned[g]))
+	}
+	return cursors, nil
+}
+
+func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb.Position) (*sourcepb.Position, error) {
+	cut := hlc.Timestamp(req.Cut)
+	pin := r.Store().Pin(cut)
+	err := s.pass(ctx, r, cut)
+	if err == nil {
+		err = pin.Settle()
+	}
+	if err != nil {
+		if pin.Close(); errors.Is(err, store.ErrMissed) {
+			return &sourcepb.Position{}, nil
+		}
+		return nil, err
+	}
+	s.held.add(r.ID(), cut, pin)
+	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self)}, nil
+}
+
+// pass returns once the replica has applied a stamp above the cut. It waits for the cut's time to come,
+// as a barrier before then would move the clocks.
+func (s *Source) pass(ctx context.Context, r *replica.Replica, cut hlc.Timestamp) error {
+	for now := s.router.Clock().Now(); now <= cut; now = s.router.Clock().Now() {
+		if !wait.Sleep(ctx, time.Duration(cut+1-now)) {
+			return ctx.Err()
+		}
+	}
+	return s.router.Reach(ctx, r, cut+1)
+}
+
+func encodeCursor(at *sourcepb.Position) string {
+	encoded, _ := at.MarshalVT() // it has no field that can fail
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+// ReadBackupRows returns a page of a group's rows from the node that holds them.
+func (s *Source) ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRowsRequest) (*recantpb.BackupRows, error) {
+	at, layout := &sourcepb.Position{}, s.router.Layout()
+	encoded, err := base64.RawURLEncoding.DecodeString(req.Cursor)
+	if err != nil || strict.Unmarshal(encoded, at) != nil || at.Node == 0 || int(at.Node) > len(layout.Nodes) || !hasShards(layout, at.Group) {
+		return nil, recantpb.Invalidf("the cursor is not one from a backup of this cluster")
+	}
+	rows, err := s.rows.CallOn(ctx, cluster.NodeID(at.Node), cluster.GroupID(at.Group), at)
+	if errors.Is(err, route.ErrDivided) {
+		return nil, errNotHeld(layout.Describe(cluster.GroupID(at.Group)))
+	} else if err != nil {
+		return nil, err
+	}
+	page := &recantpb.BackupRows{Data: rows.Data}
+	if at.From = rows.Next; len(at.From) > 0 {
+		page.Cursor = encodeCursor(at)
+	}
+	return page, nil
+}
+
+func hasShards(layout *cluster.Layout, group uint32) bool {
+	g := cluster.GroupID(group)
+	return g != cluster.ControlGroup && layout.HasGroup(g)
+}
+
+func errNotHeld(shards string) error {
+	return recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "the rows of %s at that cut are no longer held; begin the backup again", shards)
+}
+
+func (s *Source) serveRows(ctx context.Context, r *replica.Replica, at *sourcepb.Position) (*sourcepb.Rows, error) {
+	pin := s.held.renew(r.ID(), hlc.Timestamp(at.Cut), holdFor)
+	if pin == nil {
+		return nil, errNotHeld(r.String())
+	}
+	job := s.host.Budget.Start(budget.Export, budgetCaller)
+	defer job.Pause()
+	page, next, err := pin.Rows(string(at.From), func() error { return job.Step(ctx) })
+	if err == nil && next == "" {
+		s.held.renew(r.ID(), hlc.Timestamp(at.Cut), holdAfterLastPage)
+	}
+	return &sourcepb.Rows{Data: page, Next: []byte(next)}, err
+}
+
+// ReadBackupHistory returns the next page of a group's history, from any replica. That of a group that has been split is
+// also the start of each heir's.
+func (s *Source) ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error) {
+	if !hasShards(s.router.Layout(), req.Group) || req.After >= req.UpTo {
+		return nil, recantpb.Invalidf("group must be one of the checkpoint's, and after below up_to")
+	}
+	if err := s.router.Clock().Admit(ctx, hlc.Timestamp(req.UpTo)); err != nil {
+		return nil, err
+	}
+	return route.Replan(func() (*recantpb.BackupHistory, error) {
+		return s.history.Call(ctx, s.router.Layout().HeirsOf(cluster.GroupID(req.Group))[0].Group, req)
+	})
+}
+
+func (s *Source) serveHistory(ctx context.Context, r *replica.Replica, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error) {
+	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
+	if err := s.router.Reach(ctx, r, span.UpTo); err != nil {
+		return nil, err
+	}
+	job := s.host.Budget.Start(budget.Export, budgetCaller)
+	defer job.Pause()
+	fragment, reached, err := r.Store().History(span, math.MaxInt, historyPageBytes, func() error { return job.Step(ctx) })
+	return &recantpb.BackupHistory{Data: fragment, Reached: uint64(reached)}, err
+}

@@ -1,0 +1,63 @@
+package apijson
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// DecodeBackupRows decodes a request for a page of a backup's rows.
+func DecodeBackupRows(body []byte) (*recantpb.ReadBackupRowsRequest, error) {
+	var form struct {
+		Cursor string `json:"cursor"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.ReadBackupRowsRequest{Cursor: form.Cursor}, err
+}
+
+// DecodeBackupHistory decodes a request for a page of a backup's history.
+func DecodeBackupHistory(body []byte) (*recantpb.ReadBackupHistoryRequest, error) {
+	var form struct {
+		Group uint32  `json:"group"`
+		After version `json:"after"`
+		UpTo  version `json:"up_to"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.ReadBackupHistoryRequest{Group: form.Group, After: uint64(form.After), UpTo: uint64(form.UpTo)}, err
+}
+
+func backupCutForm(c *recantpb.BackupCut) any {
+	return struct {
+		Checkpoint jsontext.Value `json:"checkpoint"`
+		RowCursors []string       `json:"row_cursors"`
+	}{c.Checkpoint, c.RowCursors}
+}
+
+func backupRowsForm(r *recantpb.BackupRows) any {
+	return struct {
+		Data   []byte `json:"data"`
+		Cursor string `json:"cursor,omitzero"`
+	}{r.Data, r.Cursor}
+}
+
+func backupHistoryForm(h *recantpb.BackupHistory) any {
+	return struct {
+		Data    []byte  `json:"data"`
+		Reached version `json:"reached"`
+	}{h.Data, version(h.Reached)}
+}
+
+// DecodeFinishBackup decodes the news that a backup is stored whole.
+func DecodeFinishBackup(body []byte) (*recantpb.FinishBackupRequest, error) {
+	var form struct {
+		Cut version `json:"cut"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.FinishBackupRequest{Cut: uint64(form.Cut)}, err
+}
+
+func finishedBackupForm(f *recantpb.FinishedBackup) any {
+	return struct {
+		Newest version `json:"newest"`
+	}{version(f.Newest)}
+}

@@ -1,0 +1,166 @@
+package apijson
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func selectorForm(s *recantpb.Selector) selector {
+	return selector{
+		Filter: filter{
+			Actor: s.Actors, Via: name(s.Via), Run: name(s.Run), Rollback: name(s.Rollback),
+			Keys: s.Keys, Prefix: s.Prefix, From: instant(s.From), To: instant(s.To),
+		},
+		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm),
+	}
+}
+
+type counts struct {
+	Targets       uint64 `json:"targets"`
+	AfterCut      uint64 `json:"after_cut"`
+	Keys          uint64 `json:"keys"`
+	Reverted      uint64 `json:"reverted"`
+	Conflict      uint64 `json:"conflict"`
+	AlreadyUndone uint64 `json:"already_undone"`
+	Derived       uint64 `json:"derived"`
+	Open          uint64 `json:"open"`
+	Resolved      uint64 `json:"resolved"`
+}
+
+func countsForm(c *recantpb.RollbackCounts) counts {
+	if c == nil {
+		return counts{}
+	}
+	return counts{c.Targets, c.AfterCut, c.Keys, c.Reverted, c.Conflict, c.AlreadyUndone, c.Derived, c.Open, c.Resolved}
+}
+
+func rollbackForm(r *recantpb.Rollback) any {
+	return struct {
+		ID         string             `json:"id"`
+		State      string             `json:"state"`
+		Select     *recantpb.Selector `json:"select,omitzero"`
+		StartedBy  string             `json:"started_by,omitzero"`
+		PlannedBy  string             `json:"planned_by,omitzero"`
+		Reason     string             `json:"reason,omitzero"`
+		Cut        version            `json:"cut,omitzero"`
+		Counts     counts             `json:"counts"`
+		ShardsDone uint32             `json:"shards_done"`
+		Shards     uint32             `json:"shards"`
+		Groups     []any              `json:"groups,omitempty"`
+		TracedTo   version            `json:"traced_to,omitzero"`
+		Tracing    any                `json:"tracing,omitzero"`
+		Deciding   any                `json:"deciding,omitzero"`
+		Suspended  bool               `json:"suspend_actor,omitzero"`
+		Warnings   warnings           `json:",embed"`
+	}{
+		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
+		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor,
+		warnings{r.Warnings, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
+	}
+}
+
+type warnings struct {
+	Sentences           []string              `json:"warnings,omitempty"`
+	MatchedNothing      bool                  `json:"matched_nothing,omitzero"`
+	BeforeFrom          []count               `json:"before_from,omitempty"`
+	UnconditionalActors []*recantpb.NameCount `json:"unconditional_actors,omitempty"`
+	ResolvesLeft        uint64                `json:"resolves_left,omitzero"`
+	BringsBack          []*recantpb.NameCount `json:"brings_back,omitempty"`
+	UndoneBy            []*recantpb.NameCount `json:"undone_by,omitempty"`
+}
+
+func decidingForm(p *recantpb.DecidingProgress) any {
+	if p == nil {
+		return nil
+	}
+	return struct {
+		TargetsLeft uint64 `json:"targets_left"`
+		SecondsLeft uint64 `json:"seconds_left,omitzero"`
+	}{p.TargetsLeft, p.SecondsLeft}
+}
+
+func tracingForm(p *recantpb.TraceProgress) any {
+	if p == nil {
+		return nil
+	}
+	return struct {
+		ChangesFound uint64 `json:"changes_found,omitzero"`
+		ChangesLeft  uint64 `json:"changes_left,omitzero"`
+		SecondsLeft  uint64 `json:"seconds_left,omitzero"`
+	}{p.ChangesFound, p.ChangesLeft, p.SecondsLeft}
+}
+
+func groupProgressForm(g *recantpb.GroupProgress) any {
+	return struct {
+		FirstShard uint32 `json:"first_shard"`
+		LastShard  uint32 `json:"last_shard"`
+		Done       bool   `json:"done"`
+		Targets    uint64 `json:"targets"`
+		Keys       uint64 `json:"keys"`
+	}{g.FirstShard, g.LastShard, g.Done, g.Targets, g.Keys}
+}
+
+func rollbacksForm(r *recantpb.ListRollbacksResponse) any {
+	return struct {
+		Rollbacks []*recantpb.Rollback `json:"rollbacks"`
+		Cursor    string               `json:"cursor,omitzero"`
+	}{r.Rollbacks, r.Cursor}
+}
+
+func keyOutcomeForm(k *recantpb.KeyOutcome) any {
+	return struct {
+		Key     string `json:"key"`
+		Outcome string `json:"outcome"`
+	}{k.Key, Name(k.Outcome)}
+}
+
+func keyOutcomesForm(r *recantpb.ListRollbackKeysResponse) any {
+	return struct {
+		Keys   []*recantpb.KeyOutcome `json:"keys"`
+		Cursor string                 `json:"cursor,omitzero"`
+	}{r.Keys, r.Cursor}
+}
+
+type conflict struct {
+	Key     string        `json:"key"`
+	Kind    string        `json:"kind"`
+	State   string        `json:"state"`
+	Because *recantpb.Ref `json:"because,omitzero"`
+}
+
+func conflictForm(c *recantpb.Conflict) conflict {
+	return conflict{c.GetKey(), Name(c.GetKind()), Name(c.GetState()), c.GetBecause()}
+}
+
+func conflictsForm(r *recantpb.ListConflictsResponse) any {
+	return struct {
+		AsOf      version              `json:"as_of,omitzero"`
+		Conflicts []*recantpb.Conflict `json:"conflicts"`
+		Cursor    string               `json:"cursor,omitzero"`
+	}{version(r.AsOf), r.Conflicts, r.Cursor}
+}
+
+func conflictDetailForm(d *recantpb.ConflictDetail) any {
+	return struct {
+		AsOf           version            `json:"as_of,omitzero"`
+		Conflict       conflict           `json:",embed"`
+		Changes        []*recantpb.Change `json:"changes"`
+		Before         jsontext.Value     `json:"before,omitzero"`
+		BeforeVersion  version            `json:"before_version,omitzero"`
+		Current        jsontext.Value     `json:"current,omitzero"`
+		CurrentVersion version            `json:"current_version,omitzero"`
+		Bad            jsontext.Value     `json:"bad,omitzero"`
+		BadVersion     version            `json:"bad_version,omitzero"`
+		Merged         jsontext.Value     `json:"merged,omitzero"`
+		NoMerge        string             `json:"no_merge,omitzero"`
+		Involved       involved           `json:",embed"`
+		Cursor         string             `json:"cursor,omitzero"`
+	}{
+		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
+		document(d.Before.GetValue()), version(d.Before.GetVersion()),
+		document(d.Current.GetValue()), version(d.Current.GetVersion()),
+		document(d.Bad.GetValue()), version(d.Bad.GetVersion()),
+		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields}, d.Cursor,
+	}
+}

@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"fmt"
+	"math"
+	"runtime/debug"
+	"strconv"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Format numbers a generation of all that nodes store and send to each other.
+//
+// A cluster has one active format, which is in its layout. A node writes and speaks only that, whatever
+// else its build supports, so builds can be mixed and put back. Only an operator's finalize raises it.
+// Code that adds a field, a kind of row or a message must therefore ask Layout.ActiveFormat first.
+type Format uint8
+
+// FirstRolling is the first format that was chosen in this way. Builds read what format 1 stored, but
+// neither write nor speak it.
+const FirstRolling Format = 2
+
+// Formats is a range of formats, both ends included.
+type Formats struct {
+	Oldest Format `json:"oldest"`
+	Newest Format `json:"newest"`
+}
+
+// Has reports whether f is in the range.
+func (r Formats) Has(f Format) bool { return r.Oldest <= f && f <= r.Newest }
+
+func (r Formats) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint("format ", r.Oldest)
+	}
+	return fmt.Sprintf("formats %d to %d", r.Oldest, r.Newest)
+}
+
+// newestFormat is text so that a test can link a made-up next release, with -X.
+var newestFormat = "2"
+
+// Supported are the formats in which this build can take part.
+var Supported = func() Formats {
+	newest, err := strconv.ParseUint(newestFormat, 10, 8)
+	if err != nil {
+		panic(err)
+	}
+	return Formats{Oldest: FirstRolling, Newest: Format(newest)}
+}()
+
+// Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
+func Release() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// CheckReadable returns an error unless this build can read what was stored in a format.
+func CheckReadable(what string, f Format) error {
+	if f == 0 || f > Supported.Newest {
+		return fmt.Errorf("%s has format version %d, and this build reads only versions 1 to %d", what, f, Supported.Newest)
+	}
+	return nil
+}
+
+// ActiveFormat returns the format that nodes write.
+func (l *Layout) ActiveFormat() Format { return max(l.Format, FirstRolling) }
+
+// CheckFit returns an error unless a build with these formats can be a member.
+func (l *Layout) CheckFit(node string, formats Formats) error {
+	if !formats.Has(l.ActiveFormat()) {
+		return recantpb.Invalidf("the cluster is in format %d, and the build on %s supports only %s; install the release that the other nodes run",
+			l.ActiveFormat(), node, formats)
+	}
+	return nil
+}
+
+// CommonFormat returns the newest format of the nodes' builds, if all are up and have the same.
+func CommonFormat(status *recantpb.StatusResponse) (Format, error) {
+	lowest, highest := &recantpb.NodeStatus{NewestFormat: math.MaxUint32}, new(recantpb.NodeStatus)
+	for _, n := range status.Nodes {
+		if !n.Up {
+			return 0, recantpb.Invalidf("%s is down, so its build is not known; start it, or run: recant cluster remove %[1]s", n.Name)
+		}
+		if n.NewestFormat < lowest.NewestFormat {
+			lowest = n
+		}
+		if n.NewestFormat > highest.NewestFormat {
+			highest = n
+		}
+	}
+	if lowest.NewestFormat != highest.NewestFormat {
+		return 0, recantpb.Invalidf("%s runs %s, which lacks format %d; upgrade it first, as %s was",
+			lowest.Name, lowest.Release, highest.NewestFormat, highest.Name)
+	}
+	return Format(lowest.NewestFormat), nil
+}

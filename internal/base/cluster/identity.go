@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// Certificates are valid from long before to long after now, so that no wrong clock cuts a node off.
+const certificateYears = 30
+
+// Identity is everything that a node needs to be a member. It is secret.
+type Identity struct {
+	Self NodeID `json:"self"`
+	// Layout is the one in which the node first appears.
+	Layout *Layout `json:"layout"`
+	// Format is the one in which the node's folder was made. Format 1 left it out.
+	Format Format `json:"format,omitempty"`
+	// These four are PEM. Every node has the authority's key, so that any of them can let another join.
+	Authority    string `json:"authority"`
+	AuthorityKey string `json:"authority_key"`
+	Certificate  string `json:"certificate"`
+	Key          string `json:"key"`
+	// AlsoTrusted has the certificates of other authorities, while one is being replaced.
+	AlsoTrusted string `json:"also_trusted,omitempty"`
+	// TokenKey signs callers' tokens. Every node has the same one.
+	TokenKey ed25519.PrivateKey `json:"token_key"`
+}
+
+// NewIdentities creates a certificate authority and returns an identity for each node, in order.
+func NewIdentities(l *Layout) ([]*Identity, error) {
+	_, tokenKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := NewAuthority("Recant cluster " + l.ID)
+	if err != nil {
+		return nil, err
+	}
+	founder := &Identity{Authority: authority.Certificate, AuthorityKey: authority.Key, TokenKey: tokenKey}
+	identities := make([]*Identity, len(l.Nodes))
+	for i, n := range l.Nodes {
+		key, keyText, err := NewKey()
+		if err != nil {
+			return nil, err
+		}
+		if identities[i], err = founder.Certify(l, n.ID, key.Public()); err != nil {
+			return nil, err
+		}
+		identities[i].Key = keyText
+	}
+	return identities, nil
+}
+
+// NewKey returns a new private key, and its PEM.
+func NewKey() (crypto.Signer, string, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, "", err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return key, toPEM("PRIVATE KEY", der), err
+}
+
+// ParseKey reads the PEM that NewKey returned.
+func ParseKey(text []byte) (crypto.Signer, error) {
+	if block, _ := pem.Decode(text); block != nil {
+		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if signer, ok := key.(crypto.Signer); ok {
+			return signer, nil
+		}
+	}
+	return nil, errors.New("the node's key is damaged")
+}
+
+// Certify returns another node's identity, but for the private key, which only that node has.
+func (id *Identity) Certify(l *Layout, node NodeID, key crypto.PublicKey) (*Identity, error) {
+	authority, err := tls.X509KeyPair([]byte(id.Authority), []byte(id.AuthorityKey))
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's authority: %w", err)
+	}
+	other := &Identity{Self: node, Layout: l, Format: l.ActiveFormat(), Authority: id.Authority, AuthorityKey: id.AuthorityKey, AlsoTrusted: id.AlsoTrusted, TokenKey: id.TokenKey}
+	other.Certificate, err = sign(nodeTemplate(l.Node(node)), key, authority)
+	return other, err
+}
+
+// TLSName is the name by which peers check a node's certificate, whatever its address.
+func (n Node) TLSName() string { return n.Name + ".recant.internal" }
+
+func nodeTemplate(n Node) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: n.Name},
+		DNSNames:    []string{n.TLSName()},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, address := range []string{n.HTTP, n.GRPC} {
+		host, _, _ := net.SplitHostPort(address) // checked by Add
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func sign(template *x509.Certificate, key crypto.PublicKey, signer tls.Certificate) (string, error) {
+	template.NotBefore = time.Now().AddDate(-certificateYears, 0, 0)
+	template.NotAfter = time.Now().AddDate(certificateYears, 0, 0)
+	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key, signer.PrivateKey)
+	return toPEM("CERTIFICATE", der), err
+}
+
+func toPEM(kind string, der []byte) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+// TLS returns a configuration that shows this node's certificate and trusts only the cluster's authority.
+func (id *Identity) TLS() (*tls.Config, error) {
+	certificate, err := tls.X509KeyPair([]byte(id.Certificate), []byte(id.Key))
+	if err != nil {
+		return nil, fmt.Errorf("the node's certificate: %w", err)
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM([]byte(id.Authority + id.AlsoTrusted)) {
+		return nil, errors.New("the cluster's authority is not a PEM certificate")
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{certificate}, RootCAs: authority, ClientCAs: authority,
+		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+	}, nil
+}

@@ -1,0 +1,225 @@
+// Package cluster describes a cluster: its nodes, which of them hold which shards, and the keys
+// and certificates by which they know each other.
+package cluster
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// NodeID numbers the nodes from 1. Zero means "none".
+type NodeID uint32
+
+// GroupID numbers the groups from 0. A group is a run of shards that share one replicated log
+// and one history, and so live on the same nodes.
+type GroupID uint32
+
+// ControlGroup keeps the layout. It has no shards, and no other group is given its number.
+const ControlGroup GroupID = MaxShards
+
+// MaxGroups is above every group's number. Splits of one group into MaxShards use all those below it.
+const MaxGroups = 2 * MaxShards
+
+// State is what an operator wants of a node.
+type State string
+
+// The states. Only an active node is given replicas.
+const (
+	Active   State = ""
+	Draining State = "draining"
+	// Removing turns into Removed, for good, once no group needs the node.
+	Removing State = "removing"
+	Removed  State = "removed"
+)
+
+// Node is a member of the cluster, or a former one.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	// Nodes in one zone, and even more so on one machine, may fail together.
+	Zone    string `json:"zone"`
+	Machine string `json:"machine"`
+	// The addresses, as host:port, at which others reach the node.
+	HTTP string `json:"http"`
+	GRPC string `json:"grpc"`
+	Peer string `json:"peer"`
+
+	State State `json:"state,omitempty"`
+	// Dead says that the node has been silent for the layout's ReplaceAfter.
+	Dead bool `json:"dead,omitempty"`
+	// Key is the fingerprint of the key with which it joined, and JoinToken the ID of its token. Founders have neither.
+	Key       string `json:"key,omitempty"`
+	JoinToken string `json:"join_token,omitempty"`
+	// Changed is the version of the layout that last changed the node, or zero for the first.
+	Changed uint64 `json:"changed,omitempty"`
+}
+
+// Usable reports whether the node should hold replicas.
+func (n Node) Usable() bool { return n.State == Active && !n.Dead }
+
+// Layout is one version of a cluster's membership and placement. It never changes; Amend makes the next.
+//
+// It says where replicas are wanted. Who votes is decided in each group's own log, which follows
+// it. But every member of a group is among the group's Holders in the newest layout.
+type Layout struct {
+	ID      string `json:"id"`
+	Version uint64 `json:"version"`
+	Shards  uint32 `json:"shards"`
+	// Format is zero in a cluster that began in format 1, until its first finalize. See ActiveFormat.
+	Format Format `json:"format,omitempty"`
+	// ReplaceAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
+	ReplaceAfter time.Duration `json:"replace_after_ns"`
+	Archive      Archive       `json:"archive,omitzero"`
+	// LeastGroups has groups split beyond what growth calls for.
+	LeastGroups uint32 `json:"least_groups,omitempty"`
+	// Nodes[i] has the ID i+1.
+	Nodes []Node `json:"nodes"`
+	// Ranges says which shards each group holds.
+	Ranges Ranges `json:"ranges"`
+	// Planned has the heirs of the splits that are being prepared.
+	Planned Ranges `json:"planned,omitempty"`
+	// Former has the groups that splits have ended, and Dividing those of them that are kept until their heirs have started.
+	Former   Ranges    `json:"former,omitempty"`
+	Dividing []GroupID `json:"dividing,omitempty"`
+	// Groups lists each group's wanted replicas, the preferred leader first, and Control the control group's.
+	// It is by number, so it has the former groups too, with their last replicas.
+	Groups  [][]NodeID `json:"groups"`
+	Control []NodeID   `json:"control"`
+	// Placed has the version that last changed each group's list, unless that was the first.
+	Placed map[GroupID]uint64 `json:"placed,omitempty"`
+	// Moves has the groups whose members are not yet known to be the wanted ones.
+	Moves map[GroupID]Move `json:"moves,omitempty"`
+}
+
+// UnmarshalJSON refuses a layout with a field that it does not know, or with a gap in its ranges.
+func (l *Layout) UnmarshalJSON(text []byte) error {
+	type plain Layout
+	if err := strict.JSON(text, (*plain)(l)); err != nil {
+		return err
+	}
+	if l.Ranges == nil { // format 1 left them to be worked out
+		l.Ranges = EvenRanges(l.Shards, len(l.Groups))
+	}
+	return l.checkRanges()
+}
+
+// Move is a change of a group's replicas that is under way.
+type Move struct {
+	// Since is the version that last changed which replicas are wanted.
+	Since   uint64   `json:"since"`
+	Joining []NodeID `json:"joining,omitempty"`
+	Leaving []NodeID `json:"leaving,omitempty"`
+}
+
+// Node returns the node with the given ID. One that joined after this version has only a name.
+func (l *Layout) Node(id NodeID) Node {
+	if !l.Has(id) {
+		return Node{ID: id, Name: fmt.Sprint("#", id)}
+	}
+	return l.Nodes[id-1]
+}
+
+// Has reports whether a node had joined by this version.
+func (l *Layout) Has(id NodeID) bool { return id > 0 && int(id) <= len(l.Nodes) }
+
+// Named returns the node with the given name. Names are never reused.
+func (l *Layout) Named(name string) (Node, error) {
+	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return l.Nodes[i], nil
+	}
+	return Node{}, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no node named %.100q", name)
+}
+
+// Members returns the nodes that have not been removed.
+func (l *Layout) Members() []Node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Replicas returns how many replicas each shard should have.
+func (l *Layout) Replicas() int { return len(l.Groups[0]) }
+
+// Wanted returns the nodes that should hold a group, the preferred leader first. There are none for a later layout's group.
+func (l *Layout) Wanted(g GroupID) []NodeID {
+	switch {
+	case g == ControlGroup:
+		return l.Control
+	case !l.HasGroup(g):
+		return nil
+	}
+	return l.Groups[g]
+}
+
+// Prefers reports whether a node is a group's preferred leader.
+func (l *Layout) Prefers(g GroupID, id NodeID) bool { return slices.Index(l.Wanted(g), id) == 0 }
+
+// Holders returns the nodes that keep a replica of a group: the wanted ones, and then those that are leaving.
+func (l *Layout) Holders(g GroupID) []NodeID {
+	return append(slices.Clip(l.Wanted(g)), l.Moves[g].Leaving...)
+}
+
+// Established returns the holders that had the group before the move that is under way, if any.
+func (l *Layout) Established(g GroupID) []NodeID { return Without(l.Holders(g), l.Moves[g].Joining...) }
+
+// GroupOf returns the group that holds key.
+func (l *Layout) GroupOf(key string) GroupID {
+	return l.Ranges.Holding(recantpb.ShardOf(key, l.Shards)).Group
+}
+
+// RangeOf returns the range of a present or former group. Any other has only its number.
+func (l *Layout) RangeOf(g GroupID) Range {
+	r, found := l.Ranges.find(g)
+	if !found {
+		r, _ = l.Former.find(g)
+	}
+	return r
+}
+
+// ShardRange returns a group's first and last shard.
+func (l *Layout) ShardRange(g GroupID) (first, last uint32) {
+	r := l.RangeOf(g)
+	return r.First, r.Last
+}
+
+// ShardCount returns how many shards a group holds. A former one holds none.
+func (l *Layout) ShardCount(g GroupID) uint32 {
+	if r, found := l.Ranges.find(g); found {
+		return r.Last - r.First + 1
+	}
+	return 0
+}
+
+// Describe names a group as users know it, such as "shards 43-85".
+func (l *Layout) Describe(g GroupID) string {
+	switch {
+	case g == ControlGroup:
+		return "the control group"
+	case !l.HasGroup(g):
+		return fmt.Sprint("group ", g)
+	}
+	return l.RangeOf(g).String()
+}
+
+// AllGroups returns the groups that together hold every shard, in the order of their shards.
+func (l *Layout) AllGroups() []GroupID { return l.Ranges.Groups() }
+
+// WithControl returns the control group's ID and then AllGroups.
+func (l *Layout) WithControl() []GroupID { return append([]GroupID{ControlGroup}, l.AllGroups()...) }
+
+// Private reports whether an address is on loopback, where callers need no TLS.
+func Private(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// URL returns the base URL of the node's HTTP interface.
+func (n Node) URL() string {
+	if Private(n.HTTP) {
+		return "http://" + n.HTTP
+	}
+	return "https://" + n.HTTP
+}

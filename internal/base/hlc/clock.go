@@ -1,0 +1,157 @@
+package hlc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// MaxDoubt is the most doubt about the agreed time that a node waits out.
+	MaxDoubt = 10 * time.Millisecond
+	// maxLead is how far ahead of this node a caller's timestamp may be. The caller then waits for it:
+	// nothing that a caller sends ever moves the clock.
+	maxLead = 250 * time.Millisecond
+	// lookEvery is how soon a waiting caller notices that the clock has been moved.
+	lookEvery = 2 * time.Millisecond
+)
+
+// Clock is a node's hybrid logical clock. Its physical part is the agreed time: the monotonic
+// clock plus an offset that an Agreement sets. It never reads the node's own wall clock.
+type Clock struct {
+	origin  time.Time
+	setting atomic.Pointer[setting] // nil until the time is known
+	why     atomic.Pointer[string]  // it is not known yet
+	latest  atomic.Uint64
+
+	waited, outwaited atomic.Int64
+}
+
+// setting is the agreed time less the monotonic time.
+type setting struct {
+	// Invariant: no node's earliest is after any node's latest, so a stamp at the latest is above
+	// all that have passed anywhere. It holds as long as monotonic clocks keep within driftPPM.
+	span Span
+	// from is when the span starts to widen.
+	from time.Duration
+	// believed is the best guess within the span.
+	believed time.Duration
+}
+
+func (s *setting) at(now time.Duration) Span { return s.span.aged(now-s.from, wanderPPM) }
+
+// NewClock returns a clock that does not know the time yet.
+func NewClock() *Clock { return &Clock{origin: time.Now()} }
+
+// Known reports whether the clock has learned the agreed time. Nothing is stamped before that.
+func (c *Clock) Known() bool { return c.setting.Load() != nil }
+
+// Ready returns nil once the time is known, and until then an error that says why it is not.
+func (c *Clock) Ready() error {
+	if c.Known() {
+		return nil
+	}
+	text := "this node has not yet learned the time from its peers"
+	if why := c.why.Load(); why != nil {
+		text += ": " + *why
+	}
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", text)
+}
+
+// Now returns a timestamp above every one that the clock has issued or observed.
+func (c *Clock) Now() Timestamp {
+	physical := uint64(c.physical())
+	for {
+		latest := c.latest.Load()
+		if next := Timestamp(max(latest+1, physical)).Lettered(); c.latest.CompareAndSwap(latest, uint64(next)) {
+			return next
+		}
+	}
+}
+
+// Latest returns the highest timestamp issued or observed.
+func (c *Clock) Latest() Timestamp { return Timestamp(c.latest.Load()) }
+
+// Observe moves the clock up to a timestamp from a log or a peer. Callers' timestamps go to Admit.
+func (c *Clock) Observe(t Timestamp) {
+	for {
+		latest := c.latest.Load()
+		if uint64(t) <= latest || c.latest.CompareAndSwap(latest, uint64(t)) {
+			return
+		}
+	}
+}
+
+// Admit returns nil once a caller's timestamp is not in the future. It waits a moment for one that
+// another node may have issued, and refuses the rest.
+func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
+	if err := c.Ready(); err != nil {
+		return err
+	}
+	if t <= c.Latest() {
+		return t.CheckUnit()
+	}
+	if t > c.physical().Add(maxLead) {
+		return recantpb.Invalidf("%s (%s) is in the future", t, min(t, Max).Time().Format(time.RFC3339Nano))
+	}
+	defer func(from time.Duration) { c.waited.Add(int64(c.monotonic() - from)) }(c.monotonic())
+	for t > c.Now() {
+		if !wait.Sleep(ctx, min(time.Duration(t-c.physical()), lookEvery)) {
+			return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
+		}
+	}
+	return t.CheckUnit()
+}
+
+// Waited returns the time that all callers together have spent in Admit.
+func (c *Clock) Waited() time.Duration { return time.Duration(c.waited.Load()) }
+
+// Outwait returns once t has passed on every node, so that whatever is stamped afterwards sorts above it.
+// It does not wait in more than MaxDoubt, nor for a timestamp that such doubt cannot explain.
+func (c *Clock) Outwait(t Timestamp) {
+	// Both the issuer's span and this node's may lie wholly to one side of the agreed time.
+	const longest = 4 * MaxDoubt
+	for s := c.setting.Load(); s != nil; s = c.setting.Load() {
+		now := c.monotonic()
+		span := s.at(now)
+		left := time.Duration(t) - now - span.Earliest
+		if left < 0 || left > longest || span.doubt() > MaxDoubt {
+			return
+		}
+		left += share(left, 2*wanderPPM) + time.Microsecond // the span widens meanwhile
+		c.outwaited.Add(int64(left))
+		time.Sleep(left)
+	}
+}
+
+// Outwaited returns the time that all callers together have had to spend in Outwait.
+func (c *Clock) Outwaited() time.Duration { return time.Duration(c.outwaited.Load()) }
+
+// Doubt returns how far this node's time may be from the agreed time, or zero while that is unknown.
+// Versions that run ahead of it, as they do after it was set back, count as doubt.
+func (c *Clock) Doubt() time.Duration {
+	latest, s, now := time.Duration(c.Latest()), c.setting.Load(), c.monotonic()
+	if s == nil {
+		return 0
+	}
+	span := s.at(now)
+	return max(span.doubt(), latest-now-span.Latest)
+}
+
+func (c *Clock) monotonic() time.Duration { return time.Since(c.origin) }
+
+// physical is the latest that the agreed time may be. In too much doubt it is the best guess, or
+// one node that is cut off would carry every version ahead when it returned.
+func (c *Clock) physical() Timestamp {
+	s, now := c.setting.Load(), c.monotonic()
+	if s == nil {
+		return 0
+	}
+	if span := s.at(now); span.doubt() <= MaxDoubt {
+		return Timestamp(now + span.Latest)
+	}
+	return Timestamp(now + s.believed)
+}

@@ -1,0 +1,72 @@
+package readset
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+type ref struct {
+	key     string
+	version uint64
+}
+
+// Expand moves what a write's read sets stand for into its Reads and Scans, and leaves out the
+// versions that it declares already. It gives up once those are past the limit.
+func Expand(w *recantpb.Write) error {
+	if len(w.ReadSets) == 0 {
+		return nil
+	}
+	declared := map[ref]bool{}
+	if w.IfVersion != 0 {
+		declared[ref{w.Key, w.IfVersion}] = true
+	}
+	for _, read := range w.Reads {
+		declared[ref{read.GetKey(), read.GetVersion()}] = true
+	}
+	w.Reads, w.Scans = slices.Clip(w.Reads), slices.Clip(w.Scans) // a batch's writes may share an array
+	for _, text := range w.ReadSets {
+		set, err := Decode(text)
+		if err != nil {
+			return err
+		}
+		if set.Scan != nil {
+			w.Scans = append(w.Scans, set.Scan)
+		}
+		for _, read := range set.Refs {
+			if r := (ref{read.Key, read.Version}); !declared[r] {
+				w.Reads, declared[r] = append(w.Reads, read), true
+			}
+		}
+		if len(w.Reads) > recantpb.MaxReads {
+			return errTooMany
+		}
+	}
+	w.ReadSets = nil
+	return nil
+}
+
+// Join returns the same reads as scans, in order, with each run of ranges that meet or overlap made
+// one. Only ranges with the same prefix and time are joined. It leaves scans as it is.
+func Join(scans []*recantpb.ScanRange) []*recantpb.ScanRange {
+	if len(scans) < 2 {
+		return scans
+	}
+	sorted := slices.SortedFunc(slices.Values(scans), func(a, b *recantpb.ScanRange) int {
+		return cmp.Or(strings.Compare(a.Prefix, b.Prefix), cmp.Compare(a.AsOf, b.AsOf), strings.Compare(a.After, b.After))
+	})
+	var joined []*recantpb.ScanRange
+	var last *recantpb.ScanRange
+	for _, s := range sorted {
+		switch {
+		case last == nil || last.Prefix != s.Prefix || last.AsOf != s.AsOf || last.Through != "" && last.Through < s.After:
+			last = &recantpb.ScanRange{Prefix: s.Prefix, After: s.After, Through: s.Through, AsOf: s.AsOf}
+			joined = append(joined, last)
+		case last.Through != "" && (s.Through == "" || s.Through > last.Through):
+			last.Through = s.Through
+		}
+	}
+	return joined
+}

@@ -1,0 +1,140 @@
+// Package readset encodes what a reply showed as text that a later write can declare.
+//
+// A read set is not signed, since it claims nothing that a caller could not declare outright. So
+// whoever decodes one must check its contents as they would any declared read. Its checksum only
+// keeps a set that was cut short on its way from passing for a smaller one.
+//
+// Callers keep read sets for as long as they like, so every format that was ever issued must decode.
+package readset
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A set is a checksum of the rest, a kind, and then what the kind says. The kinds are issued.
+const (
+	kindRefs    byte = iota + 1 // any number of keys, each with a version
+	kindScan                    // a prefix, two bounds and a time
+	kindTooMany                 // nothing; it stands for more versions than any write may declare
+
+	checksumBytes = 4
+	headerBytes   = checksumBytes + 1
+)
+
+// maxRefs leaves room for the version that the write replaces, which is not counted among its reads.
+const maxRefs = recantpb.MaxReads + 1
+
+var (
+	encoding     = base64.RawURLEncoding.Strict()
+	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+protowire.SizeFixed64()))
+
+	errDamaged = recantpb.Invalidf("a read set is damaged; send the read_set of a reply back unchanged")
+	errTooMany = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
+		"the write declares more than %d reads, which is the limit; a scan of any length counts as one", recantpb.MaxReads)
+)
+
+// OfRecords returns the set for some records. A key that has never existed adds nothing to it, nor
+// does one that could not be read.
+func OfRecords(records []*recantpb.Record) string {
+	var seen map[ref]bool // only where repeats could make the difference
+	if len(records) > maxRefs {
+		seen = make(map[ref]bool, maxRefs+1)
+	}
+	b := begin(kindRefs)
+	for _, r := range records {
+		read := ref{r.Key, r.Version}
+		if r.Version == 0 || seen[read] {
+			continue
+		}
+		if seen != nil {
+			if seen[read] = true; len(seen) > maxRefs {
+				return finish(begin(kindTooMany))
+			}
+		}
+		b = protowire.AppendFixed64(protowire.AppendString(b, r.Key), r.Version)
+	}
+	return finish(b)
+}
+
+// OfScan returns the set for a range of keys.
+func OfScan(scan *recantpb.ScanRange) string {
+	b := begin(kindScan)
+	for _, text := range [...]string{scan.Prefix, scan.After, scan.Through} {
+		b = protowire.AppendString(b, text)
+	}
+	return finish(protowire.AppendFixed64(b, scan.AsOf))
+}
+
+func begin(kind byte) []byte { return append(make([]byte, checksumBytes, 64), kind) }
+
+func finish(b []byte) string {
+	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[checksumBytes:]))
+	return encoding.EncodeToString(b)
+}
+
+// Set is what a read set stands for: some versions, or a scan.
+type Set struct {
+	Refs []*recantpb.Ref
+	Scan *recantpb.ScanRange
+}
+
+// Decode reverses OfRecords and OfScan. It checks only the form.
+func Decode(text string) (Set, error) {
+	if len(text) > maxTextBytes {
+		return Set{}, errDamaged
+	}
+	b, err := encoding.DecodeString(text)
+	if err != nil || len(b) < headerBytes || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[checksumBytes:]) {
+		return Set{}, errDamaged
+	}
+	var set Set
+	f := fields{rest: b[headerBytes:]}
+	switch b[checksumBytes] {
+	case kindRefs:
+		for len(f.rest) > 0 && len(set.Refs) < maxRefs {
+			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.text(), Version: f.version()})
+		}
+	case kindScan:
+		set.Scan = &recantpb.ScanRange{Prefix: f.text(), After: f.text(), Through: f.text(), AsOf: f.version()}
+	case kindTooMany:
+		return Set{}, errTooMany
+	default:
+		return Set{}, errDamaged
+	}
+	if f.failed || len(f.rest) > 0 {
+		return Set{}, errDamaged
+	}
+	return set, nil
+}
+
+// fields takes values from the front of a buffer. After one that does not fit, the rest are zero.
+type fields struct {
+	rest   []byte
+	failed bool
+}
+
+func (f *fields) text() string {
+	text, size := protowire.ConsumeString(f.rest)
+	f.skip(size)
+	return text
+}
+
+func (f *fields) version() uint64 {
+	version, size := protowire.ConsumeFixed64(f.rest)
+	f.skip(size)
+	return version
+}
+
+func (f *fields) skip(size int) {
+	if size < 0 {
+		f.rest, f.failed = nil, true
+		return
+	}
+	f.rest = f.rest[size:]
+}

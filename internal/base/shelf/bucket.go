@@ -1,0 +1,161 @@
+package shelf
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// stallLimit ends a transfer in which no byte has moved. The library times only the wait for a reply's headers.
+	stallLimit = time.Minute
+	// getAttempts is for a download that breaks off. The library repeats a request only until its reply begins.
+	getAttempts = 5
+)
+
+// bucket is a shelf under a prefix in a bucket that exists.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+func openBucket(path string, c S3Config, stall time.Duration) (Shelf, error) {
+	endpoint, ok := webAddress(c.Endpoint)
+	switch {
+	case !ok || strings.Trim(endpoint.Path, "/") != "":
+		return nil, recantpb.Invalidf("an s3:// location needs an endpoint such as https://s3.example.com; set AWS_ENDPOINT_URL, or for a backup pass --s3-endpoint")
+	case inTheClear(endpoint):
+		return nil, recantpb.Invalidf("%s would carry every record in the clear; beyond loopback, use https", endpoint.Host)
+	}
+	keys, err := c.keys()
+	if err != nil {
+		return nil, err
+	}
+	b := &bucket{}
+	b.name, b.prefix, _ = strings.Cut(path, "/")
+	if b.prefix = strings.Trim(b.prefix, "/"); b.prefix != "" {
+		b.prefix += "/"
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, stall}, nil
+	}
+	// For AWS, the library calls the host of the region, whatever the endpoint, and by default its dual-stack name.
+	b.client, err = minio.New(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: secure, Transport: transport, Region: cmp.Or(c.Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+	})
+	if err != nil {
+		return nil, recantpb.Invalidf("the S3 endpoint: %v", err)
+	}
+	b.client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	return b, nil
+}
+
+// watchedConn fails once nothing has moved either way for a while. A deadline also covers a call that is already waiting.
+type watchedConn struct {
+	net.Conn
+	stall time.Duration
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.stall)) // it fails only on a closed connection, as the read then does
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.stall))
+	return c.Conn.Write(p)
+}
+
+func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
+	// In one part, an interrupted upload leaves nothing behind. Buckets with object lock require the MD5.
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	return b.about(name, err)
+}
+
+func (b *bucket) Get(ctx context.Context, name string, limit int64) (data []byte, err error) {
+	err = b.download(ctx, name, minio.GetObjectOptions{}, func(body io.Reader, _ http.Header) (err error) {
+		data, err = io.ReadAll(io.LimitReader(body, limit))
+		return err
+	})
+	return data, err
+}
+
+func (b *bucket) ReadAt(ctx context.Context, name string, buf []byte, offset int64) error {
+	var opts minio.GetObjectOptions
+	last := offset + int64(len(buf)) - 1
+	if err := opts.SetRange(offset, last); err != nil {
+		return err
+	}
+	short := false
+	err := b.download(ctx, name, opts, func(body io.Reader, header http.Header) (err error) {
+		if short = !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/", offset, last)); short {
+			return nil
+		}
+		if _, err := io.ReadFull(body, buf); err != nil {
+			return fmt.Errorf("the download broke off: %s", err.Error()) // which does not say that the object is short
+		}
+		return nil
+	})
+	if short || minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.InvalidRange {
+		return b.about(name, io.ErrUnexpectedEOF)
+	}
+	return err
+}
+
+// download starts again if read fails.
+func (b *bucket) download(ctx context.Context, name string, opts minio.GetObjectOptions, read func(io.Reader, http.Header) error) error {
+	for attempt := 1; ; attempt++ {
+		body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, opts)
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			err = fs.ErrNotExist
+		}
+		if err != nil {
+			return b.about(name, err)
+		}
+		if err = errors.Join(read(body, header), body.Close()); err == nil || attempt == getAttempts {
+			return b.about(name, err)
+		}
+	}
+}
+
+func (b *bucket) List(ctx context.Context, section string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + section + "/", Recursive: true}) {
+		if object.Err != nil {
+			return nil, b.about(section, object.Err)
+		}
+		sizes[strings.TrimPrefix(object.Key, b.prefix)] = object.Size
+	}
+	return sizes, ctx.Err() // a cancelled listing just ends
+}
+
+func (b *bucket) about(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)
+}

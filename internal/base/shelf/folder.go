@@ -1,0 +1,67 @@
+package shelf
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/durable"
+)
+
+// folder is a shelf that only its owner can read.
+type folder string
+
+func (f folder) Put(_ context.Context, name string, data []byte) error {
+	path := filepath.Join(string(f), name)
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.ReplacePrivate(path, data)
+}
+
+func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error) {
+	file, err := os.Open(filepath.Join(string(f), name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, limit))
+}
+
+func (f folder) ReadAt(_ context.Context, name string, buf []byte, offset int64) error {
+	file, err := os.Open(filepath.Join(string(f), name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err = file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: %w", file.Name(), io.ErrUnexpectedEOF)
+	}
+	return err
+}
+
+func (f folder) List(_ context.Context, section string) (map[string]int64, error) {
+	entries, err := os.ReadDir(filepath.Join(string(f), section))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), durable.DraftPrefix) {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		sizes[section+"/"+entry.Name()] = info.Size()
+	}
+	return sizes, nil
+}

@@ -1,0 +1,43 @@
+package shelf_test
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/shelf/shelftest"
+)
+
+func TestPartsOfObjects(t *testing.T) {
+	t.Run("folder", func(t *testing.T) { checkParts(t, t.TempDir(), shelf.S3Config{}) })
+	t.Run("bucket", func(t *testing.T) { checkParts(t, "s3://parts/prefix", shelftest.StartSeaweed(t, "parts")) })
+}
+
+func checkParts(t *testing.T, location string, config shelf.S3Config) {
+	s, err := shelf.Open(location, config)
+	if err == nil {
+		err = s.Put(t.Context(), "a/digits", []byte("0123456789"))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		name   string
+		offset int64
+		want   string
+		err    error
+	}{
+		{"a/digits", 0, "0", nil}, {"a/digits", 0, "0123456789", nil}, {"a/digits", 7, "789", nil},
+		{"a/digits", 8, "89.", io.ErrUnexpectedEOF}, {"a/digits", 20, ".", io.ErrUnexpectedEOF}, {"a/other", 0, ".", fs.ErrNotExist},
+	} {
+		buf := make([]byte, len(c.want))
+		if err := s.ReadAt(t.Context(), c.name, buf, c.offset); !errors.Is(err, c.err) || err == nil && string(buf) != c.want {
+			t.Errorf("%+v: got %q, %v", c, buf, err)
+		}
+	}
+	if _, err := s.Get(t.Context(), "a/other", 10); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Get of a missing object: %v", err)
+	}
+}

@@ -1,0 +1,230 @@
+// Package index is each group's conflict index: its part of a rollback's trace, which has its own keys.
+//
+// With it a group filters, counts and resolves its conflicts, and marks reads of them, without asking any
+// other node. A View reads it as of any moment up to which the trace has been saved.
+package index
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/marks"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/term"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Index is one node's part in the conflict indexes.
+type Index struct {
+	rt     *route.Router
+	budget *budget.Budget
+
+	file *route.Method[*pb.FileRequest, *pb.Stamp]
+
+	states term.Local[state]
+}
+
+// state is what a group's leader keeps in memory. All of it can be read back from the store.
+type state struct {
+	lead  *term.Term
+	marks marks.Marks
+	// stored are the rollbacks whose marks this leader has to read back. listed is closed once they are
+	// known, and marksLoaded once they have been read. Their saves wait for that.
+	stored              []string
+	listed, marksLoaded chan struct{}
+	profiles            review.Cache
+	heads               review.Heads
+}
+
+// New registers the node's handler, and has its reads marked.
+func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.Runner) *Index {
+	s := &Index{rt: rt, budget: b}
+	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
+		st := &state{lead: lead, listed: make(chan struct{}), marksLoaded: make(chan struct{})}
+		lead.Go(func() {
+			const what = "reading open conflicts"
+			if terms.Persist(lead.Ctx, what, st.listStored) {
+				terms.Persist(lead.Ctx, what, func() error { return s.loadMarks(st) })
+			}
+		})
+		return st
+	})
+	s.file = route.Register(rt, "rollback.file", route.Leader, s.handleFile)
+	recs.MarkWith(s.markConflicts)
+	return s
+}
+
+// File adds rows to some groups' indexes. It can be repeated.
+func (s *Index) File(ctx context.Context, reqs map[cluster.GroupID]*pb.FileRequest) error {
+	_, err := s.file.CallAll(ctx, reqs)
+	return err
+}
+
+func (s *Index) handleFile(ctx context.Context, r *replica.Replica, req *pb.FileRequest) (*pb.Stamp, error) {
+	st, err := s.states.Of(r)
+	if err != nil {
+		return nil, err
+	}
+	p, through := req.GetPass(), hlc.Timestamp(req.GetThrough())
+	rows := make([]store.Row, len(req.GetRowKeys()))
+	for i := range rows {
+		rows[i] = store.Row{Key: string(req.GetRowKeys()[i]), Value: req.GetRowValues()[i]}
+	}
+	stored := table.SpaceOf(r, table.IndexRows(p))
+	if p.GetDry() {
+		return &pb.Stamp{}, stored.Save(ctx, rows)
+	}
+	marks := marker{st, p.GetId()}
+	if err := marks.Expect(ctx, through); err != nil {
+		return nil, err
+	}
+	marks.Set(through, req.GetOpen(), req.GetClosed())
+	return &pb.Stamp{}, stored.Save(ctx, rows)
+}
+
+// MarksFor returns what a real pass tells of its conflicts, in a group that this node leads.
+func (s *Index) MarksFor(lead *term.Term, id string) trace.Marks {
+	return marker{s.states.In(lead), id}
+}
+
+type marker struct {
+	*state
+	id string
+}
+
+// Expect notes how far a new leader must read the index.
+func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
+	err := m.await(ctx, m.listed)
+	if err == nil && slices.Contains(m.stored, m.id) {
+		err = m.await(ctx, m.marksLoaded)
+	}
+	if err != nil {
+		return err
+	}
+	return m.lead.Replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+		saved, err := table.ReadVersion(w, table.IndexList+m.id)
+		if err == nil && saved < through {
+			w.SetRow(store.Rollbacks, table.IndexList+m.id, binary.BigEndian.AppendUint64(nil, uint64(through)))
+		}
+		return cmp.Or(err, marked.Add(w, m.id))
+	})
+}
+
+func (st *state) await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-st.lead.Ctx.Done():
+		return replica.ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m marker) Set(through hlc.Timestamp, open, closed []string) {
+	m.marks.Set(m.id, through, marks.FiledOpen, open...)
+	m.marks.Set(m.id, through, marks.FiledClosed, closed...)
+}
+
+// MarksOf returns the marks of a group that this node leads, or replica.ErrNotLeader.
+func (s *Index) MarksOf(r *replica.Replica) (*marks.Marks, error) {
+	st, err := s.states.Of(r)
+	if err != nil {
+		return nil, err
+	}
+	return &st.marks, nil
+}
+
+// markConflicts fills in OpenConflicts for records that were just read from a group that this node leads.
+func (s *Index) markConflicts(g cluster.GroupID, records []*recantpb.Record) {
+	if st, ok := s.states.Led(g); ok {
+		st.marks.Annotate(records)
+	}
+}
+
+// marked has the rollbacks that may have an open conflict in a group.
+const marked term.Roster = "marks"
+
+func (st *state) listStored() error {
+	ids, whole, err := marked.Read(st.lead.Replica.Store())
+	if err != nil {
+		return err
+	}
+	if !whole {
+		ids = nil
+		for row, err := range table.SpaceOf(st.lead.Replica, table.IndexList).Scan("", "") {
+			if err != nil {
+				return err
+			}
+			ids = append(ids, row.Key)
+		}
+	}
+	st.stored = ids
+	close(st.listed)
+	return nil
+}
+
+// loadMarks reads their conflict indexes, and takes off those that turn out to have none.
+func (s *Index) loadMarks(st *state) error {
+	job := s.budget.Start(budget.Trace, "")
+	defer job.Pause()
+	closed := map[string]bool{}
+	for _, id := range st.stored {
+		anyOpen, err := loadMarksOf(st, job, id)
+		if err != nil {
+			return err
+		}
+		if !anyOpen {
+			closed[id] = true
+		}
+	}
+	if job.Pause(); len(closed) > 0 {
+		// No save of theirs can come between. This only spares the next leader some reading, so it may fail.
+		_ = st.lead.Replica.Update(st.lead.Ctx, replica.Bulk, func(w *store.Writer) error {
+			return cmp.Or(st.lead.Ctx.Err(), marked.Prune(w, st.stored, func(id string) (bool, error) { return closed[id], nil }))
+		})
+	}
+	close(st.marksLoaded)
+	return nil
+}
+
+// loadMarksOf reads one conflict index, and the resolves made since it was last added to.
+func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error) {
+	g := st.lead.Replica.Store()
+	saved, err := table.ReadVersion(g, table.IndexList+id)
+	if err != nil {
+		return false, err
+	}
+	for c, err := range g.Changes(store.Range{After: saved, UpTo: max(saved, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
+		if err := cmp.Or(err, job.Step(st.lead.Ctx)); err != nil {
+			return false, err
+		}
+		if c.Op == change.Resolve {
+			st.marks.Set(id, c.Version, marks.SettledHere, c.Key)
+		}
+	}
+	for history, err := range trace.Listed(table.SpaceOf(st.lead.Replica, table.IndexRows(&pb.Pass{Id: id})), "", "", saved) {
+		if err := cmp.Or(err, job.Step(st.lead.Ctx)); err != nil {
+			return false, err
+		}
+		if history.Open(saved) {
+			// The last save may have been cut short, so any other news overrides this.
+			st.marks.Set(id, 0, marks.FiledOpen, history.Key)
+			anyOpen = true
+		}
+	}
+	return anyOpen, nil
+}

@@ -1,0 +1,106 @@
+package index
+
+import (
+	"context"
+	"iter"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/marks"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// View reads a group's own conflicts within a scope, on its leader, for the length of one call.
+type View struct {
+	review.Reader
+	Replica *replica.Replica
+	Marks   *marks.Marks
+	Pass    *pb.Pass
+	AsOf    hlc.Timestamp
+	Filter  review.Filter
+
+	state *state
+	// headsAdvanced is set at the first profile. Most pages need none.
+	headsAdvanced bool
+}
+
+// Open returns a view. It works in the job, which the caller must pause.
+func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, job *budget.Job) (*View, error) {
+	st, err := s.states.Of(r)
+	if err != nil {
+		return nil, err
+	}
+	// A deposed leader could have reached the moment without holding the rows saved since.
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	asOf := hlc.Timestamp(scope.GetAsOf())
+	if err := s.rt.Reach(ctx, r, asOf); err != nil {
+		return nil, err
+	}
+	e := review.NewReader(ctx, job, r.Store(), scope.GetTargets())
+	return &View{Reader: e, Replica: r, Marks: &st.marks, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st}, nil
+}
+
+// Keys yields, in order, the listed keys that have the filter's prefix, among a few others.
+func (d *View) Keys(from string) iter.Seq2[*trace.History, error] {
+	return func(yield func(*trace.History, error) bool) {
+		for h, err := range trace.Listed(table.SpaceOf(d.Replica, table.IndexRows(d.Pass)), d.Filter.GetPrefix(), from, d.AsOf) {
+			if err == nil {
+				err = d.Job.Step(d.Ctx)
+			}
+			if !yield(h, err) {
+				return
+			}
+		}
+	}
+}
+
+// CaseAt returns the case of a conflict, given the version of its key.
+func (d *View) CaseAt(h *trace.History, c *recantpb.Conflict, head hlc.Timestamp) review.Case {
+	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.AsOf), Flagged: h.Flagged(d.AsOf)}
+}
+
+// Admit returns the key's conflict if it passes the filter, and otherwise nil. The profile is
+// there if it was asked for, or the filter needed it.
+func (d *View) Admit(h *trace.History, withProfile bool) (*recantpb.Conflict, *review.Profile, error) {
+	c := h.Conflict(d.AsOf)
+	if c == nil || !d.Filter.PassesEntry(c) {
+		return nil, nil, nil
+	}
+	if !withProfile && !d.Filter.NeedsProfile() {
+		return c, nil, nil
+	}
+	p, err := d.profile(h, c)
+	if err != nil || !d.Filter.PassesProfile(p) {
+		return nil, nil, err
+	}
+	return c, p, nil
+}
+
+func (d *View) profile(h *trace.History, conflict *recantpb.Conflict) (*review.Profile, error) {
+	if !d.headsAdvanced {
+		if err := d.state.heads.Advance(d.AsOf, d.Changes); err != nil {
+			return nil, err
+		}
+		d.headsAdvanced = true
+	}
+	head, err := d.state.heads.At(h.Key, d.AsOf, d.Group.VersionAt)
+	if err != nil {
+		return nil, err
+	}
+	c := d.CaseAt(h, conflict, head)
+	if p := d.state.profiles.Get(d.Pass.GetId(), c); p != nil {
+		return p, nil
+	}
+	found, err := d.Analyze(c)
+	if err != nil {
+		return nil, err
+	}
+	return d.state.profiles.Put(d.Pass.GetId(), c, found.Profile), nil
+}

@@ -1,0 +1,162 @@
+package list
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// GetConflict returns one entry of the conflict list, with a page of its flagged changes.
+func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
+	key := req.GetKey()
+	if err := recantpb.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
+		return nil, err
+	}
+	l, err := s.OpenTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "conflict %q", key), req.GetCursor(), 0)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.entryOf(ctx, l, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := by.Ticket.Reserve(ctx, 0, detailBytes+recantpb.MaxPageBytes); err != nil {
+		return nil, err
+	}
+	asOf := uint64(l.At.AsOf)
+	detail, err := s.detail.CallFor(ctx, key, &pb.DetailRequest{Targets: l.Record.Targets(), AsOf: asOf, Entry: entry, Caller: by.Caller(), Brief: req.GetCursor() != ""})
+	if err != nil {
+		return nil, err
+	}
+	expand := &pb.ExpandRequest{Targets: l.Record.Targets(), Key: key, AsOf: asOf, Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller()}
+	for _, versions := range entry.GetFlagged() {
+		if after := max(versions.GetAfter(), uint64(l.At.Version)); after < versions.GetUpTo() {
+			expand.Ranges = append(expand.Ranges, &pb.Range{After: after, UpTo: versions.GetUpTo()})
+		}
+	}
+	page, err := s.expand.CallFor(ctx, key, expand)
+	if err != nil {
+		return nil, err
+	}
+	// The first page's values may leave no room for a change. A later one always has one.
+	changes, next := page.GetChanges(), page.GetNext()
+	n := recantpb.Fitting(changes, recantpb.MaxPageBytes-detail.SizeVT())
+	if req.GetCursor() != "" {
+		n = min(max(n, 1), len(changes))
+	}
+	if detail.Changes = changes[:n]; n < len(changes) {
+		next = changes[n].GetVersion()
+	}
+	if next != 0 {
+		l.At.Version = hlc.Timestamp(next - 1)
+		detail.Cursor = l.cursor()
+	}
+	return detail, nil
+}
+
+// entryOf returns what the trace knows of a key, which must be in the list.
+func (s *Lists) entryOf(ctx context.Context, l *Position, key string) (*pb.ConflictResponse, error) {
+	if l.IsEmpty() {
+		return nil, NotListed(l.Record.ID, key)
+	}
+	entry, err := s.trace.Entry(ctx, l.Pass, l.At.AsOf, key)
+	if err == nil && entry.GetConflict() == nil {
+		err = NotListed(l.Record.ID, key)
+	}
+	return entry, err
+}
+
+// handleExpand turns ranges of a key's versions into the changes in them that are not targets.
+func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.ExpandRequest) (*pb.ExpandResponse, error) {
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
+		return nil, err
+	}
+	job := s.budget.StartPage(budget.ListingOf(req.GetKey(), req.GetAsOf()), budget.Export, req.GetCaller())
+	defer job.Pause()
+	g, set := r.Store(), target.SetOf(req.GetTargets())
+	resp, valueBytes := &pb.ExpandResponse{}, 0
+	for _, versions := range req.GetRanges() {
+		for found, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
+			if err := cmp.Or(err, job.Step(ctx)); err != nil {
+				return nil, err
+			}
+			c, err := g.Change(found.Version)
+			if err != nil {
+				return nil, err
+			}
+			if set.Contains(c) {
+				continue
+			}
+			if len(resp.Changes) == int(req.GetLimit()) {
+				resp.Next = uint64(found.Version)
+				return resp, nil
+			}
+			value, err := g.Value(found.Version)
+			if err != nil {
+				return nil, err
+			}
+			shown := c.Proto(value)
+			size := shown.SizeVT()
+			if !recantpb.Fits(len(resp.Changes), valueBytes, size) {
+				resp.Next = uint64(found.Version)
+				return resp, nil
+			}
+			if err := admit.MeterOf(ctx).Take(size); err != nil {
+				return nil, err
+			}
+			resp.Changes, valueBytes = append(resp.Changes, shown), valueBytes+size
+		}
+	}
+	return resp, nil
+}
+
+// NotListed is the error for a key with no conflict.
+func NotListed(id, key string) error {
+	return recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%.40q is not in the conflict list of rollback %s", key, id)
+}
+
+// handleDetail replies with all of a conflict's detail but its changes.
+func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.DetailRequest) (*recantpb.ConflictDetail, error) {
+	asOf, key := hlc.Timestamp(req.GetAsOf()), req.GetEntry().GetConflict().GetKey()
+	if err := s.rt.Reach(ctx, r, asOf); err != nil {
+		return nil, err
+	}
+	var readErr error
+	recordAt := func(t hlc.Timestamp) *recantpb.Record {
+		stored, err := r.Store().Record(key, t)
+		readErr = cmp.Or(readErr, err, admit.MeterOf(ctx).Take(len(stored.Value)))
+		return &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value}
+	}
+	detail := &recantpb.ConflictDetail{
+		AsOf: uint64(asOf), Conflict: req.GetEntry().GetConflict(),
+		Before: recordAt(hlc.Timestamp(req.GetEntry().GetOnset() - 1)), Current: recordAt(asOf),
+	}
+	if req.GetBrief() || readErr != nil {
+		return detail, readErr
+	}
+	job := s.budget.Start(budget.Query, req.GetCaller())
+	defer job.Pause()
+	e := review.NewReader(ctx, job, r.Store(), req.GetTargets())
+	found, err := e.Analyze(review.CaseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
+	if err != nil {
+		return nil, err
+	}
+	detail.Merged, detail.NoMerge = found.Merged(), found.NoMerge
+	detail.Actors, detail.Fields, detail.TargetFields = found.Actors, found.Fields, found.TargetFields
+	if found.Bad != 0 {
+		detail.Bad = recordAt(found.Bad)
+	}
+	return detail, readErr
+}

@@ -1,0 +1,121 @@
+package list
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// GetConflictPath returns a page of the chain from a key's first tainted flagged change back to a
+// target: each step read or restored the next. A key with no such change has no steps.
+func (s *Lists) GetConflictPath(ctx context.Context, by records.Author, req *recantpb.GetConflictPathRequest) (*recantpb.ConflictPath, error) {
+	return route.Replan(func() (*recantpb.ConflictPath, error) { return s.pathOf(ctx, by, req) })
+}
+
+func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.GetConflictPathRequest) (*recantpb.ConflictPath, error) {
+	l, err := s.OpenTraced(ctx, by.After, req.GetId(), fmt.Appendf(nil, "path %q", req.GetKey()), req.GetCursor(), 0)
+	if err != nil {
+		return nil, err
+	}
+	path := &recantpb.ConflictPath{AsOf: uint64(l.At.AsOf)}
+	start := change.Ref{Key: l.At.Key, Version: l.At.Version}
+	if req.GetCursor() == "" {
+		entry, err := s.entryOf(ctx, l, req.GetKey())
+		if err != nil || entry.GetFirstTainted() == 0 {
+			return path, err
+		}
+		start = change.Ref{Key: req.GetKey(), Version: hlc.Timestamp(entry.GetFirstTainted())}
+	}
+	bytes := 0
+	for resp := (&pb.RetraceResponse{Causes: []*recantpb.Ref{start.Proto()}}); len(resp.GetCauses())+len(resp.GetScans()) > 0; {
+		if resp, err = s.stepBack(ctx, l, resp.GetCauses(), resp.GetScans(), by.Subject); err != nil {
+			return nil, err
+		}
+		step := resp.GetStep()
+		if len(path.Steps) == int(fanout.PageRows(req.GetLimit())) || !recantpb.Fits(len(path.Steps), bytes, step.SizeVT()) {
+			l.At.Version = hlc.Timestamp(step.GetVersion())
+			path.Cursor = l.CursorAt(step.GetKey())
+			break
+		}
+		path.Steps, bytes = append(path.Steps, step), bytes+step.SizeVT()
+	}
+	return path, nil
+}
+
+// stepBack goes to the first of some versions that is tainted, or else to the first that some scans
+// read. That is the trace's own choice, so the path agrees with a conflict's `because`.
+func (s *Lists) stepBack(ctx context.Context, l *Position, causes []*recantpb.Ref, scans []*recantpb.ScanRange, caller string) (*pb.RetraceResponse, error) {
+	taint, err := s.trace.TaintedSince(ctx, l.Pass, l.At.AsOf, causes)
+	if err != nil {
+		return nil, err
+	}
+	for i, since := range taint {
+		if since == 0 {
+			continue
+		}
+		req := &pb.RetraceRequest{Targets: l.Record.Targets(), Ref: causes[i], TaintedSince: since, Caller: caller}
+		if resp, err := s.retrace.CallFor(ctx, causes[i].GetKey(), req); err != nil || resp.GetStep() != nil {
+			return resp, err
+		}
+	}
+	if causes, err = s.trace.ScannedCause(ctx, l.Pass, scans, caller); err != nil || len(causes) == 0 {
+		return nil, cmp.Or(err, errors.New("the trace has a tainted change that read nothing tainted"))
+	}
+	return s.stepBack(ctx, l, causes, nil, caller)
+}
+
+func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.RetraceRequest) (*pb.RetraceResponse, error) {
+	version := hlc.Timestamp(req.GetRef().GetVersion())
+	if err := s.rt.Reach(ctx, r, version); err != nil {
+		return nil, err
+	}
+	e := review.NewReader(ctx, s.budget.Start(budget.Query, req.GetCaller()), r.Store(), req.GetTargets())
+	defer e.Job.Pause()
+	c, err := e.Change(version)
+	if errors.Is(err, store.ErrNoVersion) || err == nil && c.Key != req.GetRef().GetKey() {
+		return &pb.RetraceResponse{}, nil // a declared read can name a version that never was
+	}
+	if err != nil {
+		return nil, err
+	}
+	resp := &pb.RetraceResponse{Step: &recantpb.PathStep{
+		Key: c.Key, Version: uint64(c.Version), Actor: c.Actor, Op: recantpb.Op(c.Op), Run: c.Run, Target: e.Targets.Contains(c),
+	}}
+	inherits := func(c *change.Change) bool {
+		return !e.Targets.Contains(c) && c.Op != change.Revert && c.ReadPrev() && c.Prev >= hlc.Timestamp(req.GetTaintedSince())
+	}
+	switch {
+	case resp.GetStep().GetTarget():
+	case c.Op == change.Revert:
+		resp.Causes = []*recantpb.Ref{{Key: c.Key, Version: uint64(c.Restores)}}
+	case inherits(c):
+		// A hot key may have handed the taint down a million times.
+		for began := time.Now(); ; resp.Step.Omitted++ {
+			if c, err = e.Change(c.Prev); err != nil {
+				return nil, err
+			}
+			if !inherits(c) || time.Since(began) > fanout.CallWork {
+				break
+			}
+		}
+		resp.Causes = []*recantpb.Ref{{Key: c.Key, Version: uint64(c.Version)}}
+	default:
+		shown := c.Proto(nil)
+		resp.Causes, resp.Scans = shown.GetReads(), shown.GetScans()
+	}
+	return resp, nil
+}

@@ -1,0 +1,312 @@
+package resolve
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/internal/system/term"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const resolutionPrefix = recantpb.SystemPrefix + "resolution/"
+
+// resolutionDocument is a bulk resolution as it is stored and audited.
+type resolutionDocument struct {
+	ID        string         `json:"id"`
+	Rollback  string         `json:"rollback"`
+	State     string         `json:"state"`
+	Filter    jsontext.Value `json:"filter"`
+	Action    string         `json:"action"`
+	AsOf      string         `json:"as_of"`
+	Created   string         `json:"created"`
+	DryRun    bool           `json:"dry_run,omitzero"`
+	StartedBy string         `json:"started_by"`
+	Via       string         `json:"via,omitzero"`
+	Reason    string         `json:"reason,omitzero"`
+	// Request is a digest of the request that created it, to tell a retry from a reused key.
+	Request string `json:"request"`
+	// Totals are there once it has finished.
+	Totals settledTotals `json:"totals,omitzero"`
+}
+
+type settledTotals struct {
+	Resolved     uint64       `json:"resolved"`
+	Changed      uint64       `json:"changed"`
+	NotMergeable uint64       `json:"not_mergeable"`
+	Deleted      uint64       `json:"deleted,omitzero"`
+	LostActors   names.Counts `json:"lost_actors,omitempty"`
+	LostFields   names.Counts `json:"lost_fields,omitempty"`
+}
+
+func (t *settledTotals) add(s *pb.Settled) {
+	t.Resolved += s.GetResolved()
+	t.Changed += s.GetChanged()
+	t.NotMergeable += s.GetNotMergeable()
+	t.Deleted += s.GetDeleted()
+	t.LostActors.Merge(s.GetLostActors())
+	t.LostFields.Merge(s.GetLostFields())
+}
+
+// resolution is one version of a bulk resolution, with the text of its document parsed. Like a
+// rollback, it is driven by the leader of its record's group, and each group keeps its own cursor.
+type resolution struct {
+	resolutionDocument
+	version hlc.Timestamp
+	state   recantpb.RollbackState
+	filter  *recantpb.ConflictFilter
+	action  recantpb.ResolveAction
+	asOf    hlc.Timestamp
+	created hlc.Timestamp
+}
+
+func (j *resolution) CreatedAt() hlc.Timestamp { return j.created }
+
+func resolutionKey(rollback, job string) string { return resolutionPrefix + rollback + "/" + job }
+
+func (j *resolution) key() string { return resolutionKey(j.Rollback, j.ID) }
+
+func (j *resolution) atWork() bool { return j.state == record.Planning || j.state == record.Running }
+
+func parseResolution(value []byte, version hlc.Timestamp) (*resolution, error) {
+	j := &resolution{version: version}
+	err := json.Unmarshal(value, &j.resolutionDocument, json.RejectUnknownMembers(true))
+	var stateErr, filterErr, actionErr, asOfErr, createdErr error
+	j.state, stateErr = apijson.ParseName[recantpb.RollbackState](j.State)
+	j.filter, filterErr = apijson.DecodeConflictFilter(j.Filter)
+	j.action, actionErr = apijson.ParseName[recantpb.ResolveAction](j.Action)
+	j.asOf, asOfErr = hlc.Parse(j.AsOf)
+	j.created, createdErr = hlc.Parse(j.Created)
+	if err := cmp.Or(err, stateErr, filterErr, actionErr, asOfErr, createdErr); err != nil {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "cannot read the resolution record with version %s: %v", version, err)
+	}
+	return j, nil
+}
+
+func (s *Resolver) loadResolution(ctx context.Context, rollback, job string) (*resolution, error) {
+	stored, err := s.system.Read(ctx, resolutionKey(rollback, job), 0)
+	if err != nil {
+		return nil, err
+	}
+	if len(stored.GetValue()) == 0 {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "rollback %.40q has no resolution %.40q", rollback, job)
+	}
+	return parseResolution(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+}
+
+// moveResolution stores j, with whatever else the caller has changed in it, in a new state.
+func (s *Resolver) moveResolution(ctx context.Context, j resolution, state recantpb.RollbackState, by *pb.Author) (*resolution, error) {
+	j.state, j.State, j.Action, j.AsOf = state, apijson.Name(state), apijson.Name(j.action), j.asOf.String()
+	var err error
+	j.version, err = s.system.Write(ctx, j.key(), j.version, j.resolutionDocument, by, j.Reason)
+	return &j, err
+}
+
+// CreateResolution records a job that resolves every conflict that was open, and passed a filter, at
+// one moment. The request has been validated. The work goes on after the call returns.
+func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (*recantpb.Resolution, error) {
+	j, err := s.newResolution(ctx, by, req)
+	if err != nil {
+		return nil, system.BeforeWriting(err)
+	}
+	state := record.Running
+	if j.DryRun {
+		state = record.Planning
+	}
+	by.After = max(by.After, j.asOf)
+	j.Created = max(by.After, s.rt.Clock().Now()).String()
+	stored, err := s.moveResolution(ctx, j, state, system.AuthorOf(by))
+	if err == nil {
+		return s.describeResolution(stored, settledTotals{}, 0), nil
+	}
+	if !errors.Is(err, system.ErrRaced) {
+		return nil, err
+	}
+	if stored, err = s.loadResolution(ctx, j.Rollback, j.ID); err != nil {
+		return nil, system.Unfinished(err, "resolution "+j.ID+" is recorded")
+	}
+	if stored.Request != j.Request {
+		return nil, recantpb.Invalidf("this idempotency key was used for a different request, which created resolution %s", j.ID)
+	}
+	return s.resolutionStatusAfter(ctx, stored)
+}
+
+func (s *Resolver) newResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (j resolution, err error) {
+	rec, err := s.rollbacks.LoadStarted(ctx, req.GetId())
+	if err != nil {
+		return j, err
+	}
+	if !req.GetDryRun() {
+		if err := s.suspensions.CheckNotSuspended(ctx, by); err != nil {
+			return j, err
+		}
+	}
+	author := system.AuthorOf(by)
+	j = resolution{
+		filter: cmp.Or(req.GetFilter(), &recantpb.ConflictFilter{}), action: req.GetAction(), asOf: hlc.Timestamp(req.GetAsOf()),
+		resolutionDocument: resolutionDocument{
+			ID:       "rs-" + system.Digest("%q %q %q %q", rec.ID, by.Subject, by.Actor, cmp.Or(by.IdempotencyKey, rand.Text())),
+			Rollback: rec.ID, DryRun: req.GetDryRun(), StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(),
+		},
+	}
+	if j.Filter, err = apijson.Marshal(j.filter); err != nil {
+		return j, err
+	}
+	if len(j.Filter) > system.MaxPartBytes {
+		return j, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the filter takes %d bytes and the limit is %d", len(j.Filter), system.MaxPartBytes)
+	}
+	j.Request = system.Digest("%s %d %d %t %q", j.Filter, j.action, j.asOf, j.DryRun, j.Reason)
+	if j.asOf != 0 {
+		return j, s.rt.Clock().Admit(ctx, j.asOf)
+	}
+	j.asOf, err = s.system.Now(ctx, max(by.After, rec.Version))
+	return j, err
+}
+
+// GetResolution returns a job's status.
+func (s *Resolver) GetResolution(ctx context.Context, _ records.Author, req *recantpb.GetResolutionRequest) (*recantpb.Resolution, error) {
+	j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	return s.resolutionStatus(ctx, j)
+}
+
+// CancelResolution ends a job. Once it has returned, no group writes another of the job's resolves.
+func (s *Resolver) CancelResolution(ctx context.Context, by records.Author, req *recantpb.CancelResolutionRequest) (*recantpb.Resolution, error) {
+	for {
+		j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+		switch {
+		case err != nil:
+			return nil, system.BeforeWriting(err)
+		case j.atWork():
+			j, err = s.moveResolution(ctx, *j, record.Cancelled, system.AuthorOf(by))
+		case j.state != record.Cancelled:
+			return nil, recantpb.Invalidf("resolution %s is already %s; a rollback of the run %[1]s undoes whatever it wrote", j.ID, j.State)
+		}
+		if err == nil {
+			return s.resolutionStatusAfter(ctx, j)
+		}
+		if !errors.Is(err, system.ErrRaced) {
+			return nil, err
+		}
+	}
+}
+
+// ListResolutions returns a page of a rollback's jobs, newest first.
+func (s *Resolver) ListResolutions(ctx context.Context, by records.Author, req *recantpb.ListResolutionsRequest) (*recantpb.ListResolutionsResponse, error) {
+	if _, err := s.rollbacks.Load(ctx, req.GetId()); err != nil {
+		return nil, err
+	}
+	page, next, err := system.NewestFirst(ctx, s.system, by, resolutionKey(req.GetId(), ""), req, parseResolution)
+	if err != nil {
+		return nil, err
+	}
+	resp := &recantpb.ListResolutionsResponse{Cursor: next}
+	for _, j := range page {
+		status, err := s.resolutionStatus(ctx, j)
+		if err != nil {
+			return nil, err
+		}
+		resp.Resolutions = append(resp.Resolutions, status)
+	}
+	return resp, nil
+}
+
+func (s *Resolver) resolutionStatusAfter(ctx context.Context, j *resolution) (*recantpb.Resolution, error) {
+	status, err := s.resolutionStatus(ctx, j)
+	if err != nil {
+		return nil, system.Unfinished(err, "resolution "+j.ID+" is recorded as "+j.State)
+	}
+	return status, nil
+}
+
+// resolutionStatus also makes sure that every group has stopped a job that is cancelled.
+func (s *Resolver) resolutionStatus(ctx context.Context, j *resolution) (*recantpb.Resolution, error) {
+	if j.state == record.Planned || j.state == record.Complete {
+		return s.describeResolution(j, j.Totals, s.rt.Layout().Shards), nil
+	}
+	req := &pb.SettledRequest{Job: j.ID}
+	if j.state == record.Cancelled {
+		req.Fence = uint64(j.version)
+	}
+	progress, err := s.settled.CallEvery(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	var sum settledTotals
+	var shardsDone uint32
+	for g, settled := range progress {
+		sum.add(settled)
+		s.rt.Clock().Observe(hlc.Timestamp(settled.GetSettledAt()))
+		if settled.GetDone() {
+			shardsDone += s.rt.Layout().ShardCount(g)
+		}
+	}
+	return s.describeResolution(j, sum, shardsDone), nil
+}
+
+func (s *Resolver) describeResolution(j *resolution, sum settledTotals, shardsDone uint32) *recantpb.Resolution {
+	skipped := sum.Changed + sum.NotMergeable
+	return &recantpb.Resolution{
+		Id: j.ID, Rollback: j.Rollback, State: j.state, Filter: j.filter, Action: j.action, AsOf: uint64(j.asOf), DryRun: j.DryRun,
+		StartedBy: j.StartedBy, Reason: j.Reason, ShardsDone: shardsDone, Shards: s.rt.Layout().Shards,
+		Counts: &recantpb.ResolutionCounts{
+			Matched: sum.Resolved + skipped, Resolved: sum.Resolved, Skipped: skipped, Changed: sum.Changed, NotMergeable: sum.NotMergeable,
+		},
+		LostActors: sum.LostActors.Sorted(), LostFields: sum.LostFields.Sorted(), Deleted: sum.Deleted,
+	}
+}
+
+// driveResolution does what one version of a job's record calls for. It can be repeated from any point.
+func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []byte, version hlc.Timestamp) error {
+	j, err := parseResolution(value, version)
+	if err != nil {
+		return err
+	}
+	if !j.atWork() {
+		_, err := s.resolutionStatus(ctx, j)
+		return err
+	}
+	rec, err := s.rollbacks.Load(ctx, j.Rollback)
+	if err != nil {
+		return err
+	}
+	if err := s.trace.Await(ctx, rec.Pass(), j.asOf); err != nil {
+		return err
+	}
+	filter, by := proto.CloneOf(j.filter), &pb.Author{Actor: j.StartedBy, Via: j.Via}
+	filter.State = open
+	progress := fanout.UntilDone(ctx, s.terms, j.key(), s.rt.Layout().AllGroups(), s.settle, &pb.SettleRequest{
+		Scope: &pb.Scope{Pass: rec.Pass(), Targets: rec.Targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
+		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: by, Reason: j.Reason,
+	})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	end, state := &pb.Author{Actor: j.StartedBy, Via: j.Via}, record.Complete
+	for _, settled := range progress {
+		j.Totals.add(settled)
+		end.After = max(end.GetAfter(), settled.GetSettledAt())
+	}
+	if j.DryRun {
+		state = record.Planned
+	}
+	if _, err := s.moveResolution(ctx, *j, state, end); !errors.Is(err, system.ErrRaced) {
+		return err
+	}
+	return nil
+}

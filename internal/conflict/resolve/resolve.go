@@ -1,0 +1,221 @@
+package resolve
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/conflict/list"
+	"github.com/harbor-mutual/recant/internal/conflict/marks"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	keep    = recantpb.ResolveAction_RESOLVE_ACTION_KEEP
+	restore = recantpb.ResolveAction_RESOLVE_ACTION_RESTORE
+	merge   = recantpb.ResolveAction_RESOLVE_ACTION_MERGE
+
+	open = recantpb.ConflictState_CONFLICT_STATE_OPEN
+)
+
+// Resolve settles one open conflict, if the key is still at the version that the caller looked at.
+// The request has been validated, and its value compacted.
+func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
+	detail, err := s.lookUp(ctx, by, req)
+	if err != nil {
+		return nil, system.BeforeWriting(err)
+	}
+	resp, err := s.resolve.CallFor(ctx, req.GetKey(), &pb.ResolveOneRequest{
+		Resolve: req, Detail: detail, Author: system.AuthorOf(by),
+		// Without a key of the caller's, one is still needed to repeat the call through a failover.
+		RequestId: max(1, xxhash.Sum64(fmt.Appendf(nil, "resolve %q %q", by.Subject, cmp.Or(by.IdempotencyKey, rand.Text())))),
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.rt.Clock().Observe(hlc.Timestamp(resp.GetStamp()))
+	return &recantpb.Ref{Key: req.GetKey(), Version: resp.GetStamp()}, nil
+}
+
+// lookUp returns the key's entry in the conflict list as of now.
+func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*pb.DetailRequest, error) {
+	rec, err := s.rollbacks.LoadStarted(ctx, req.GetId())
+	if err != nil {
+		return nil, err
+	}
+	asOf, err := s.trace.AwaitNow(ctx, rec, by.After)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.trace.Entry(ctx, rec.Pass(), asOf, req.GetKey())
+	return &pb.DetailRequest{Targets: rec.Targets(), AsOf: uint64(asOf), Entry: entry, Caller: by.Subject}, err
+}
+
+// handleResolve relies on this: a key's conflict depends on no version of the key but those it has.
+// So what the trace said as of a moment holds for as long as the key's newest version stays the same.
+func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *pb.ResolveOneRequest) (*pb.Stamp, error) {
+	marked, err := s.index.MarksOf(r)
+	if err != nil {
+		return nil, err
+	}
+	asked, by := req.GetResolve(), req.GetAuthor()
+	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetDetail().GetAsOf())); err != nil {
+		return nil, system.BeforeWriting(err)
+	}
+	planned, refusal := s.planResolve(ctx, r.Store(), req)
+	if errors.Is(refusal, admit.ErrNoRoom) {
+		return nil, refusal
+	}
+	request := change.Digest{ID: req.GetRequestId(), Body: uint32(xxhash.Sum64(fmt.Appendf(nil, "%q %d %q %s", asked.GetId(), asked.GetAction(), by.GetActor(), asked.GetValue())))}
+	var version hlc.Timestamp
+	// A refusal too waits for the commit, since what it was judged against might not have survived.
+	write := func(w *store.Writer) error {
+		first, moved, err := checkUnmoved(w, asked, request)
+		if err != nil {
+			return err
+		}
+		if version = first; first != 0 {
+			refusal = nil
+			return nil
+		}
+		suspended, err := records.CheckSuspension(w, by.GetActor(), by.GetVia())
+		if suspended != nil {
+			moved = suspended
+		}
+		if refusal = cmp.Or(moved, refusal); refusal != nil || err != nil {
+			return err
+		}
+		w.Raise(hlc.Timestamp(max(by.GetAfter(), req.GetDetail().GetAsOf())))
+		version, err = planned.write(w, change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
+		return err
+	}
+	err = store.Fetching(ctx, func() error { return r.Update(ctx, replica.Foreground, write) })
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, err
+	}
+	marked.Set(asked.GetId(), version, marks.SettledHere, asked.GetKey())
+	return &pb.Stamp{Stamp: uint64(version)}, nil
+}
+
+// checkUnmoved returns the version that an earlier attempt at the request made, or else a refusal if
+// the key is not at the version that the request names.
+func checkUnmoved(w *store.Writer, asked *recantpb.ResolveRequest, request change.Digest) (first hlc.Timestamp, refusal, err error) {
+	key, want := asked.GetKey(), hlc.Timestamp(asked.GetIfVersion())
+	head, err := w.VersionAt(key, hlc.Max)
+	if err != nil || head == want || head == 0 {
+		return 0, nil, err
+	}
+	refusal = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%.40q is at version %s, not %s; look at the conflict again", key, head, want)
+	next, err := w.RecentNext(key, want)
+	if err != nil || next == 0 {
+		return 0, refusal, err
+	}
+	c, err := w.Change(next)
+	switch {
+	case err != nil || c.Request.ID != request.ID || c.Prev != want:
+		return 0, refusal, err
+	case c.Request.Body != request.Body:
+		return 0, recantpb.Invalidf("this idempotency key was already used for a different resolve of %.40q, at version %s", key, next), nil
+	}
+	return next, nil, nil
+}
+
+// planResolve returns what to write if the key turns out to be at the version asked for.
+func (s *Resolver) planResolve(ctx context.Context, g *store.Group, req *pb.ResolveOneRequest) (*resolve, error) {
+	asked, detail := req.GetResolve(), req.GetDetail()
+	key := asked.GetKey()
+	head, err := g.VersionAt(key, hlc.Timestamp(detail.GetAsOf()))
+	switch conflict := detail.GetEntry().GetConflict(); {
+	case err != nil:
+		return nil, system.BeforeWriting(err)
+	case head != 0 && head != hlc.Timestamp(asked.GetIfVersion()):
+		return nil, recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%.40q changed during the call; look at the conflict again", key)
+	case conflict == nil:
+		return nil, list.NotListed(asked.GetId(), key)
+	case conflict.GetState() != open:
+		return nil, recantpb.Invalidf("the conflict on %.40q is already resolved; to change the record again, write to it", key)
+	}
+	job := s.budget.Start(budget.Query, detail.GetCaller())
+	defer job.Pause()
+	e := review.NewReader(ctx, job, g, detail.GetTargets())
+	planned, noMerge, err := prepare(e, review.CaseOf(detail.GetEntry(), head), asked.GetAction(), asked.GetValue())
+	if err != nil {
+		return nil, system.BeforeWriting(err)
+	}
+	if noMerge != "" {
+		return nil, recantpb.Invalidf("%.40q cannot be merged: %s; use keep, restore or set", key, noMerge)
+	}
+	return planned, nil
+}
+
+// resolve is a change that is ready to be written on top of one version.
+type resolve struct {
+	key      string
+	replaces hlc.Timestamp
+	// source is the older version that the value was taken from in whole or in part, if any.
+	source  hlc.Timestamp
+	content store.Content
+	// bytes is the size of the old value and the new, which the time to write it follows.
+	bytes int
+	// deletes says that the record exists, and will not.
+	deletes bool
+	// erases is, for a restore in bulk, the actors and fields of the changes that it erases.
+	erases review.Profile
+}
+
+// prepare returns what an action would write, or why a merge is not offered. value is for set.
+func prepare(e review.Reader, c review.Case, action recantpb.ResolveAction, value []byte) (_ *resolve, noMerge string, err error) {
+	r := &resolve{key: c.GetKey(), replaces: c.Head}
+	var current []byte
+	if action == merge {
+		found, err := e.Analyze(c)
+		if err != nil {
+			return nil, "", err
+		}
+		current, value, r.source, noMerge = found.Current, bytes.Clone(found.Merged()), found.Base, found.NoMerge
+	} else if current, err = e.Value(c.Head); err != nil {
+		return nil, "", err
+	}
+	switch action {
+	case keep:
+		value = current
+	case restore:
+		if r.source, err = e.Group.VersionAt(r.key, c.Onset-1); err == nil {
+			value, err = e.Value(r.source)
+		}
+	default:
+	}
+	r.bytes, r.deletes = len(current)+len(value), current != nil && value == nil
+	if r.content.Value = value; current != nil && value != nil {
+		r.content.Delta = jsondoc.Diff(delta.Delta{}, current, value)
+	}
+	return r, noMerge, err
+}
+
+// write appends the resolve with the labels of c. It declares its source as read, so that a later
+// rollback of that version finds it.
+func (r *resolve) write(w *store.Writer, c change.Change) (hlc.Timestamp, error) {
+	c.Key, c.Op = r.key, change.Resolve
+	if r.source != 0 {
+		c.Reads = []change.Ref{{Key: r.key, Version: r.source}}
+	}
+	err := w.Append(&c, r.content)
+	return c.Version, err
+}

@@ -1,0 +1,266 @@
+package resolve
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/marks"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// settleChunkBytes of old and new values keep the write lock for about as long as table.ChunkKeys small ones do.
+const settleChunkBytes = 1 << 20
+
+// settler carries out one group's part of a bulk resolution, on its leader, for the length of one
+// call. All reading and merging happens outside the write lock.
+type settler struct {
+	*index.View
+	req     *pb.SettleRequest
+	settled *pb.Settled // as stored
+
+	// The chunk being gathered:
+	resolves    []*resolve
+	unmergeable map[string]bool
+	bytes       int
+}
+
+// handleSettle works for a short while, and replies with the group's progress.
+func (s *Resolver) handleSettle(ctx context.Context, r *replica.Replica, req *pb.SettleRequest) (*pb.Settled, error) {
+	d, err := s.index.Open(ctx, r, req.GetScope(), s.budget.Start(budget.Rollback, req.GetScope().GetCaller()))
+	if err != nil {
+		return nil, err
+	}
+	defer d.Job.Pause()
+	settled, err := readSettled(r.Store(), req.GetJob())
+	if err != nil || settled.GetDone() {
+		return settled, err
+	}
+	w := &settler{View: d, req: req, settled: settled, unmergeable: map[string]bool{}}
+	if err := w.run(); !errors.Is(err, table.ErrSuperseded) {
+		return w.settled, err
+	}
+	// An empty update returns once the other call's chunk has been applied.
+	if err := r.Update(ctx, replica.Bulk, func(*store.Writer) error { return nil }); err != nil {
+		return nil, err
+	}
+	return readSettled(r.Store(), req.GetJob())
+}
+
+func (w *settler) run() error {
+	began, looked := time.Now(), false
+	for h, err := range w.Keys(w.settled.GetNext()) {
+		if err != nil {
+			return err
+		}
+		late := looked && time.Since(began) > fanout.CallWork
+		if late || len(w.resolves) == table.ChunkKeys || w.bytes > settleChunkBytes {
+			if err := w.commit(h.Key); err != nil || late {
+				return err
+			}
+		}
+		if err := w.gather(h); err != nil {
+			return err
+		}
+		looked = true
+	}
+	return w.commit("")
+}
+
+func (w *settler) gather(h *trace.History) error {
+	conflict, _, err := w.Admit(h, false)
+	if conflict == nil {
+		return err
+	}
+	head, err := w.Group.VersionAt(h.Key, hlc.Max)
+	if err != nil || head > w.AsOf {
+		w.resolves = append(w.resolves, &resolve{key: h.Key}) // it replaces no version, and so will be skipped
+		return err
+	}
+	c := w.CaseAt(h, conflict, head)
+	planned, noMerge, err := prepare(w.Reader, c, w.req.GetAction(), nil)
+	if err == nil && w.req.GetAction() == restore {
+		planned.erases, err = w.erasedBy(c)
+	}
+	if err != nil {
+		return err
+	}
+	if noMerge != "" {
+		w.unmergeable[h.Key] = true
+	}
+	w.resolves, w.bytes = append(w.resolves, planned), w.bytes+planned.bytes
+	return nil
+}
+
+// erasedBy describes the changes that a restore would erase: all since the onset but the targets,
+// whether or not they are flagged.
+func (w *settler) erasedBy(c review.Case) (review.Profile, error) {
+	c.Flagged = []store.Range{{After: c.Onset - 1, UpTo: c.Head}}
+	found, err := w.Analyze(c)
+	if err != nil {
+		return review.Profile{}, err
+	}
+	return found.Profile, nil
+}
+
+// commit writes the chunk and moves the cursor to next, or to the end if that is empty.
+func (w *settler) commit(next string) error {
+	w.Job.Pause()
+	var settled *pb.Settled
+	var resolved []string
+	err := w.Replica.Update(w.Ctx, replica.Bulk, func(sw *store.Writer) (err error) {
+		if settled, err = w.recheck(sw); err != nil {
+			return err
+		}
+		if resolved, err = w.write(sw, settled); err != nil {
+			return err
+		}
+		settled.Next, settled.Done, settled.SettledAt = next, next == "", uint64(sw.Tick())
+		return table.SetMessage(sw, table.SettledRow(w.req.GetJob()), settled)
+	})
+	if err != nil {
+		return err
+	}
+	// No edit can come between a resolve and the stamp that ends its fragment.
+	w.Marks.Set(w.Pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), marks.SettledHere, resolved...)
+	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
+	clear(w.unmergeable)
+	return nil
+}
+
+// recheck returns the stored progress if the chunk is still wanted and still the next one.
+func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
+	fenceErr := table.PassFence(sw, w.req.GetJob(), hlc.Timestamp(w.req.GetOrder()))
+	stored, storedErr := readSettled(sw, w.req.GetJob())
+	suspended, err := records.CheckSuspension(sw, w.req.GetAuthor().GetActor(), w.req.GetAuthor().GetVia())
+	switch err := cmp.Or(fenceErr, storedErr, err); {
+	case err != nil:
+		return nil, err
+	case stored.GetDone() || stored.GetNext() != w.settled.GetNext():
+		return nil, table.ErrSuperseded
+	case suspended != nil && !w.req.GetDry():
+		return nil, suspended
+	}
+	return stored, nil
+}
+
+// write resolves or skips each key of the chunk, and returns those that it wrote to.
+func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []string, err error) {
+	by, skips := w.req.GetAuthor(), &pb.Skips{}
+	labels := change.Change{Rollback: w.Pass.GetId(), Run: w.req.GetJob(), Actor: by.GetActor(), Via: by.GetVia(), Reason: w.req.GetReason()}
+	for _, r := range w.resolves {
+		switch head, err := sw.VersionAt(r.key, hlc.Max); {
+		case err != nil:
+			return nil, err
+		case head != r.replaces:
+			settled.Changed++
+			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_CHANGED})
+		case w.unmergeable[r.key]:
+			settled.NotMergeable++
+			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE})
+		case w.req.GetDry():
+			r.countIn(settled)
+		default:
+			if _, err := r.write(sw, labels); err != nil {
+				return nil, err
+			}
+			r.countIn(settled)
+			resolved = append(resolved, r.key)
+		}
+	}
+	if n := len(skips.GetKeys()); n > 0 {
+		err = table.SetMessage(sw, table.SkipRows(w.req.GetJob())+skips.GetKeys()[n-1].GetKey(), skips)
+	}
+	return resolved, err
+}
+
+func (r *resolve) countIn(settled *pb.Settled) {
+	settled.Resolved++
+	if r.deletes {
+		settled.Deleted++
+	}
+	for _, actor := range r.erases.Actors {
+		(*names.Counts)(&settled.LostActors).Add(actor, 1)
+	}
+	for _, field := range r.erases.Fields {
+		(*names.Counts)(&settled.LostFields).Add(field, 1)
+	}
+}
+
+func readSettled(rows table.Reader, job string) (*pb.Settled, error) {
+	value, err := rows.Row(store.Rollbacks, table.SettledRow(job))
+	settled := &pb.Settled{}
+	return settled, cmp.Or(err, strict.Unmarshal(value, settled))
+}
+
+func handleSettled(ctx context.Context, r *replica.Replica, req *pb.SettledRequest) (*pb.Settled, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	if err := table.Obey(ctx, r, table.FenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+		return nil, err
+	}
+	return readSettled(r.Store(), req.GetJob())
+}
+
+// ListSkips returns a page of the keys that a job has skipped so far, in key order.
+func (s *Resolver) ListSkips(ctx context.Context, _ records.Author, req *recantpb.ListSkipsRequest) (*recantpb.ListSkipsResponse, error) {
+	j, err := s.loadResolution(ctx, req.GetId(), req.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	l, err := s.lists.Open(ctx, j.Rollback, fmt.Appendf(nil, "skips %q", j.ID), req.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	skipped, next, err := fanout.FillPage(l.At.Key, fanout.PageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.Skip, string, error) {
+		resps, err := s.skips.CallEvery(ctx, &pb.SkipsRequest{Job: j.ID, From: from, Limit: fanout.ShareOf(limit, s.rt.Layout().AllGroups())})
+		skipped, next := fanout.MergeByKey(resps, (*pb.SkipsResponse).GetSkipped)
+		return skipped, next, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &recantpb.ListSkipsResponse{Skipped: skipped, Cursor: l.CursorAt(next)}, nil
+}
+
+func (s *Resolver) handleSkips(ctx context.Context, r *replica.Replica, req *pb.SkipsRequest) (*pb.SkipsResponse, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	job := s.budget.StartPage(budget.ListingOf("skips", 0), budget.Export, req.GetJob())
+	defer job.Pause()
+	resp := &pb.SkipsResponse{}
+	for row, err := range table.SpaceOf(r, table.SkipRows(req.GetJob())).Scan("", req.GetFrom()) {
+		skips := &pb.Skips{}
+		if err := cmp.Or(err, job.Step(ctx), strict.Unmarshal(row.Value, skips)); err != nil {
+			return nil, err
+		}
+		for _, skip := range skips.GetKeys() {
+			if len(resp.Skipped) == int(req.GetLimit()) {
+				resp.Next = skip.GetKey()
+				return resp, nil
+			}
+			if skip.GetKey() >= req.GetFrom() {
+				resp.Skipped = append(resp.Skipped, skip)
+			}
+		}
+	}
+	return resp, nil
+}

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// join adds nodes as a join does, each in a zone of its own, until there are so many.
+func (w *world) join(nodes int) {
+	for len(w.Nodes) < nodes {
+		n := node(len(w.Nodes)+1, fmt.Sprint("new", len(w.Nodes)), len(w.Nodes))
+		n.Key = n.Name
+		w.amend(func(l *cluster.Layout) error { _, err := l.Add(n); return err })
+	}
+}
+
+func (w *world) checkHeir(g cluster.GroupID, before *cluster.Layout) {
+	parent, ok := w.Newborn(g)
+	if _, moving := w.Moves[parent]; !ok || moving || before.Ended(parent) || !slices.Equal(w.Holders(g), w.Holders(parent)) ||
+		slices.ContainsFunc(w.Wanted(g), func(id cluster.NodeID) bool { return w.down[id] }) {
+		w.t.Fatalf("group %d has begun on %v, of group %d on %v", g, w.Holders(g), parent, w.Holders(parent))
+	}
+}
+
+func TestAGrownClusterHasEveryNodeLeading(t *testing.T) {
+	for _, c := range []struct{ nodes, groups int }{{4, 6}, {5, 12}, {6, 12}, {12, 24}, {24, 48}} {
+		for _, step := range []int{1, c.nodes} {
+			w, copies := newWorld(t, 3, 3, 3, 0), 0
+			for len(w.Nodes) < c.nodes {
+				w.join(min(len(w.Nodes)+step, c.nodes))
+				copies += w.settle()
+			}
+			held, led := w.counts()
+			t.Logf("to %d nodes in steps of %d: %d copies, and they lead %d to %d", c.nodes, step, copies, slices.Min(led), slices.Max(led))
+			if len(w.Ranges) != c.groups || slices.Min(led) == 0 || slices.Max(held)-slices.Min(held) > 1 || len(w.Dividing) > 0 {
+				t.Errorf("%d nodes have %d groups, hold %v and lead %v", c.nodes, len(w.Ranges), held, led)
+			}
+		}
+	}
+}
+
+func TestNothingIsSplitDuringAnUpgrade(t *testing.T) {
+	w := newWorld(t, 3, 3, 3, 0)
+	w.join(6)
+	w.upgraded = map[cluster.NodeID]bool{}
+	for _, n := range w.Nodes {
+		w.upgraded[n.ID] = true
+		if w.settle(); len(w.Former) > 0 {
+			t.Fatalf("with %d nodes upgraded, %v were split", n.ID, w.Former)
+		}
+	}
+	w.amend(func(l *cluster.Layout) error { l.Format++; return nil })
+	clear(w.upgraded)
+	if w.settle(); len(w.Ranges) != 12 {
+		t.Errorf("after the finalize there are %d groups", len(w.Ranges))
+	}
+}
+
+func TestAParentStaysUntilEveryNodeHasItsHeirsOrIsDead(t *testing.T) {
+	w := newWorld(t, 4, 4, 3, 1)
+	w.amend(func(l *cluster.Layout) error { l.LeastGroups = 2; return nil })
+	w.step(nil)
+	w.step(func() bool { return true })
+	last := w.Wanted(0)[2]
+	w.down[last] = true
+	if w.settle(); !slices.Contains(w.GroupsOn(w.Wanted(0)[0]), 0) || len(w.Moves) > 0 {
+		t.Errorf("with a node down, %v are being divided and %v move", w.Dividing, w.Moves)
+	}
+	w.kill(last)
+	if w.settle(); len(w.Dividing) > 0 || len(w.GroupsOn(last)) > 0 {
+		t.Errorf("with a node dead, %v are being divided and it holds %v", w.Dividing, w.GroupsOn(last))
+	}
+}
+
+func TestAnyHistoryOfSplitsEndsWithGroupsAlike(t *testing.T) {
+	for seed := range uint64(10) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		w := newWorld(t, 3, 3, 3, 1+rng.IntN(7))
+		first := w.Layout
+		for range 150 {
+			switch id := cluster.NodeID(1 + rng.IntN(len(w.Nodes))); rng.IntN(20) {
+			case 0:
+				w.join(len(w.Nodes) + 1)
+			case 1:
+				w.down[id], w.overdue[id] = true, rng.IntN(2) == 0
+			default:
+				w.down[id], w.overdue[id] = false, false
+			}
+			w.step(func() bool { return rng.IntN(4) > 0 })
+		}
+		clear(w.down)
+		clear(w.overdue)
+		w.join(len(w.Nodes) + 1)
+		w.settle()
+		if p := (planner{Layout: w.Layout}); len(p.unsplit())+len(w.Dividing)+len(w.Planned) > 0 || 2*len(w.Ranges) < 3*len(w.Nodes) {
+			t.Fatalf("seed %d: %d nodes end with %v", seed, len(w.Nodes), w.Ranges)
+		}
+		if caughtUp, err := first.With(w.Since(first.Version)); err != nil || asJSON(caughtUp) != asJSON(w.Layout) {
+			t.Fatalf("seed %d: a node with the first layout does not catch up: %v", seed, err)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A scrape needs no token, so however many come, the cluster is asked at most every surveyGap.
+const surveyGap, surveyLimit = 2 * time.Second, time.Minute
+
+var (
+	rollbackStalled = prometheus.NewDesc("recant_rollback_stalled_seconds", "How long a rollback that is planning or running has been seen to make no progress.", []string{"rollback"}, nil)
+	conflictsOpen   = prometheus.NewDesc("recant_conflicts_open", "Conflicts that a rollback has left, and that nobody has resolved.", []string{"rollback"}, nil)
+)
+
+type listRollbacks func(context.Context, records.Author, *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error)
+
+// rollbackMetrics reports the cluster's rollbacks from one node, the control group's leader, and only when it is scraped.
+type rollbackMetrics struct {
+	list listRollbacks
+	// scrapes takes a channel, which is closed when the survey has ended.
+	scrapes chan chan struct{}
+	// seen is nil on the other nodes.
+	seen atomic.Pointer[survey]
+}
+
+// survey has, by ID, the rollbacks that are at work or have open conflicts.
+type survey map[string]surveyed
+
+type surveyed struct {
+	open uint64
+	// since is when a rollback that is at work was first seen to have come this far.
+	since    time.Time
+	progress progress
+}
+
+type progress struct {
+	state                                          recantpb.RollbackState
+	targets, keys, derived, found, shardsDone, end uint64
+}
+
+func progressOf(r *recantpb.Rollback) progress {
+	c := r.GetCounts()
+	p := progress{r.State, c.GetTargets(), c.GetKeys(), c.GetDerived(), r.GetTracing().GetChangesFound(), uint64(r.ShardsDone), 0}
+	if r.ShardsDone == r.Shards { // until then the trace follows the present, even if no key is being decided
+		p.end = r.TracedTo
+	}
+	return p
+}
+
+func (s survey) next(rollbacks []*recantpb.Rollback, now time.Time) survey {
+	next := survey{}
+	for _, r := range rollbacks {
+		var entry surveyed
+		switch r.State {
+		case recantpb.RollbackState_ROLLBACK_STATE_PLANNING, recantpb.RollbackState_ROLLBACK_STATE_RUNNING:
+			if entry = (surveyed{since: now, progress: progressOf(r)}); s[r.Id].progress == entry.progress {
+				entry.since = s[r.Id].since
+			}
+		case recantpb.RollbackState_ROLLBACK_STATE_PLANNED: // its conflicts are only foreseen
+		default:
+			entry.open = r.GetCounts().GetOpen()
+		}
+		if entry != (surveyed{}) {
+			next[r.Id] = entry
+		}
+	}
+	return next
+}
+
+func newRollbackMetrics(h *replica.Host, list listRollbacks) *rollbackMetrics {
+	m := &rollbackMetrics{list: list, scrapes: make(chan chan struct{}, 1)}
+	h.OnLeadControl(m.serveScrapes)
+	return m
+}
+
+// serveScrapes keeps the last survey while the cluster cannot answer, so a rollback that waits for lost shards counts as stalled.
+func (m *rollbackMetrics) serveScrapes(ctx context.Context, _ *replica.Replica) {
+	seen := &survey{}
+	m.seen.Store(seen)
+	defer func() { m.seen.CompareAndSwap(seen, nil) }()
+	for last := (time.Time{}); ; {
+		select {
+		case done := <-m.scrapes:
+			if time.Since(last) >= surveyGap {
+				if rollbacks, err := m.listAll(ctx); err == nil {
+					next := new(seen.next(rollbacks, time.Now()))
+					m.seen.CompareAndSwap(seen, next)
+					seen = next
+				}
+				last = time.Now()
+			}
+			close(done)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *rollbackMetrics) listAll(ctx context.Context) (all []*recantpb.Rollback, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	for req := (&recantpb.ListRollbacksRequest{}); ; {
+		page, err := m.list(ctx, records.Author{Subject: "metrics"}, req)
+		if err != nil {
+			return nil, err
+		}
+		if all, req.Cursor = append(all, page.Rollbacks...), page.Cursor; req.Cursor == "" {
+			return all, nil
+		}
+	}
+}
+
+func (m *rollbackMetrics) Describe(out chan<- *prometheus.Desc) {
+	out <- rollbackStalled
+	out <- conflictsOpen
+}
+
+func (m *rollbackMetrics) Collect(out chan<- prometheus.Metric) {
+	if m.seen.Load() == nil {
+		return
+	}
+	done := make(chan struct{})
+	select {
+	case m.scrapes <- done:
+		select {
+		case <-done:
+		case <-time.After(scrapePatience):
+		}
+	default: // a slow survey is under way, and another is due after it
+	}
+	seen := m.seen.Load()
+	if seen == nil {
+		return
+	}
+	for id, r := range *seen {
+		if r.since.IsZero() {
+			out <- gaugeOf(conflictsOpen, float64(r.open), id)
+		} else {
+			out <- gaugeOf(rollbackStalled, time.Since(r.since).Seconds(), id)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/list"
+	"github.com/harbor-mutual/recant/internal/conflict/resolve"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/drive"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	"github.com/harbor-mutual/recant/internal/rollback/plan"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/rollback/tracer"
+	"github.com/harbor-mutual/recant/internal/rollback/undone"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/suspension"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
+)
+
+// rollbackCalls is the service's one view of rollbacks, conflicts and suspensions.
+type rollbackCalls struct {
+	*rollback.Rollbacks
+	*list.Lists
+	*resolve.Resolver
+	*suspension.Suspensions
+}
+
+// newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
+func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b *budget.Budget, log *slog.Logger, o Options) rollbackCalls {
+	terms := term.NewRunner(host, log)
+	sys := system.New(rt, recs, terms)
+	suspensions := suspension.New(rt, recs, sys, terms)
+	rollbacks := record.NewStore(rt, sys)
+	history := lookup.New(rt, b, rollbacks)
+	decider := decide.New(rt, b, terms, rollbacks)
+	indexes := index.New(rt, b, recs, terms)
+	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
+	lists := list.New(rt, b, rollbacks, traces, indexes)
+	planner := plan.New(rt, b, recs, rollbacks, lists)
+	undoers := undone.New(rt, rollbacks, decider)
+	drive.Register(drive.Deps{
+		Router: rt, Terms: terms, System: sys, Rollbacks: rollbacks, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
+	})
+	requests := rollback.New(rollback.Deps{
+		Router: rt, Log: log, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
+		Lookup: history, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers,
+	})
+	resolver := resolve.New(resolve.Deps{
+		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions, Trace: traces, Index: indexes, Lists: lists,
+	})
+	return rollbackCalls{requests, lists, resolver, suspensions}
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/rollback"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// DivideRows is a store.NewRowDivider. The package that keeps a table knows how it divides.
+func DivideRows(heirs int, heirOf func(key string) int, give func(heir int, t store.Table, row store.Row)) store.RowDivider {
+	rollbacks := rollback.NewSplitter(heirs, heirOf, func(heir int, row store.Row) { give(heir, store.Rollbacks, row) })
+	return func(t store.Table, row store.Row) error {
+		switch t {
+		case store.Retries, store.Suspensions, store.Signed: // a retry does not name its key, and does no harm where it is not needed
+			for heir := range heirs {
+				give(heir, t, row)
+			}
+			return nil
+		case store.Rollbacks:
+			return rollbacks.Split(row)
+		}
+		return fmt.Errorf("this build cannot divide table %d", t)
+	}
+}

@@ -1,0 +1,12 @@
+package node
+
+import (
+	"os"
+	"time"
+)
+
+// No node runs on Windows. The package is built there because the commands for backups import it.
+
+func cpuTime() time.Duration { return 0 }
+
+func notifyOfDumps(chan<- os.Signal) {}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/api/httpapi"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Builds of format 1 speak to no later one, so that step takes a stop of all nodes. Someone may not know
+// that, and restart a single node with the new build. So a node whose folder is in format 1 touches nothing
+// until the step is known to be under way everywhere. Until then the old build can be put back.
+//
+// The step itself is to write upgradedFile. Everything else is read as it is, and each group changes
+// format at an entry of its log.
+const (
+	upgradedFile = dataDir + "/upgraded"
+
+	greetEvery    = 200 * time.Millisecond
+	greetedAtOnce = 32
+	// A stop of all nodes is not at once, so a wait is only worth a warning after a while.
+	warnAfter = 3 * time.Second
+	warnEvery = time.Minute
+	// maxNamed keeps a large cluster's message readable.
+	maxNamed = 10
+)
+
+// leaveFormat1 returns nil once the folder may be opened.
+func leaveFormat1(ctx context.Context, o Options, identity *cluster.Identity, layout *cluster.Layout) error {
+	_, err := o.FS.Stat(o.FS.PathJoin(o.Dir, upgradedFile))
+	if identity.Format >= cluster.FirstRolling || err == nil {
+		return nil
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, name := range o.UpgradeWithout {
+		if _, err := layout.Named(name); err != nil {
+			return fmt.Errorf("--upgrade-without: %w", err)
+		}
+	}
+	config, err := identity.TLS()
+	if err != nil {
+		return err
+	}
+	r := &rollCall{Options: o, tls: config, layout: layout, self: identity.Layout.Node(identity.Self)}
+	if err := r.await(ctx); err != nil {
+		return err
+	}
+	o.Log.Info("upgrading from format 1; release 0.1.0 can no longer open this folder")
+	if err := durable.MakeDir(o.FS, o.FS.PathJoin(o.Dir, dataDir)); err != nil {
+		return err
+	}
+	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, upgradedFile), []byte("This folder has left format 1.\n"))
+}
+
+// rollCall is one node's wait for the others.
+type rollCall struct {
+	Options
+	tls    *tls.Config
+	layout *cluster.Layout
+	self   cluster.Node
+
+	mu      sync.Mutex
+	missing map[string]string // by name, why each node was not counted in the last round
+}
+
+func (r *rollCall) await(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer stop()
+	ports, err := listen(r.Options, r.self)
+	if err != nil {
+		return err
+	}
+	ports.grpc.Close() // clients pass over a node that refuses them
+	if !cluster.Private(r.self.HTTP) {
+		ports.http = tls.NewListener(ports.http, r.tls)
+	}
+	probes := &http.Server{Handler: httpapi.NotServing(r.explain), ReadHeaderTimeout: 10 * time.Second}
+	defer probes.Close()
+	serving.Go(func() { _ = probes.Serve(ports.http) }) // it ends when it is closed
+	serving.Go(func() { peer.ServeGreetings(ctx, ports.peer, r.tls, peer.Greeting{LayoutVersion: r.layout.Version}) })
+	serving.Go(func() {
+		for pause := warnAfter; wait.Sleep(ctx, pause); pause = warnEvery {
+			r.Log.Warn(r.explain().Message)
+		}
+	})
+	serving.Go(func() {
+		select {
+		case <-r.Crash:
+			stop()
+		case <-ctx.Done():
+		}
+	})
+
+	// All must answer in one round, since one that answered earlier may have been put back. Asking only
+	// the missing ones in between spares a large cluster.
+	others := slices.DeleteFunc(r.layout.Members(), func(n cluster.Node) bool { return n.ID == r.self.ID })
+	for asked, turn := others, 0; ; turn++ {
+		missing, upgraded := r.round(ctx, asked)
+		switch {
+		case ctx.Err() != nil:
+			return errStopped
+		case upgraded || len(missing) == 0 && len(asked) == len(others):
+			return nil
+		case len(missing) == 0:
+			asked = others
+		default:
+			// Any node that has upgraded ends the wait, so one that has answered is asked too.
+			if asked = missing; !slices.Contains(missing, others[turn%len(others)]) {
+				asked = append(asked, others[turn%len(others)])
+			}
+			wait.Sleep(ctx, greetEvery)
+		}
+	}
+}
+
+// errStopped says that the node was stopped before it had left format 1.
+var errStopped = errors.New("stopped before the upgrade")
+
+// round returns the nodes that hold this one up, and whether any has upgraded, for which it had heard from all.
+func (r *rollCall) round(ctx context.Context, nodes []cluster.Node) (missing []cluster.Node, upgraded bool) {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var mu sync.Mutex
+	var asks errgroup.Group
+	asks.SetLimit(greetedAtOnce)
+	why := map[string]string{}
+	for _, n := range nodes {
+		asks.Go(func() error {
+			g, err := peer.AskGreeting(ctx, r.Dial, r.tls, n)
+			mu.Lock()
+			defer mu.Unlock()
+			switch named := slices.Contains(r.UpgradeWithout, n.Name); {
+			case err == nil && g.Upgraded:
+				upgraded = true
+				enough()
+			case errors.Is(err, peer.ErrFormat1): // even if it is named: it is not absent
+				why[n.Name] = "still runs release 0.1.0"
+			case err != nil && !named:
+				why[n.Name] = "does not answer"
+			case g.LayoutVersion > r.layout.Version && len(r.UpgradeWithout) == 0:
+				why[n.Name] = "may know of more members, and goes first"
+			}
+			if why[n.Name] != "" {
+				missing = append(missing, n)
+			}
+			return nil
+		})
+	}
+	_ = asks.Wait() // none fails
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missing = why
+	return missing, upgraded
+}
+
+func (r *rollCall) explain() *recantpb.Error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var reasons []string
+	for _, n := range r.layout.Nodes {
+		if why := r.missing[n.Name]; why != "" && len(reasons) < maxNamed {
+			reasons = append(reasons, "; "+n.Name+" "+why)
+		}
+	}
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
+		"this folder is from release 0.1.0, and the upgrade from that takes a stop of all nodes%s. Nothing has been written. "+
+			"Stop every node and start each with this build, or put the old build back here. "+
+			"If a node is gone, start this one with --upgrade-without NODE", strings.Join(reasons, ""))
+}

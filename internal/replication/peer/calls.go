@@ -1,0 +1,188 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/vtcodec"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+)
+
+const (
+	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
+	lateAfter   = 300 * time.Millisecond
+	pingTimeout = 700 * time.Millisecond
+	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile.
+	flowingBytes = 64 << 10
+	// idleAfter closes the connections that one audit or status opened to every node.
+	idleAfter = 2 * time.Minute
+	// maxDialing handshakes finish within dialTimeout on one busy core. A thousand at once all fail.
+	maxDialing = 64
+)
+
+// UnreachableError says that a call was certainly not sent.
+type UnreachableError struct{ Node string }
+
+func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be reached", e.Node) }
+
+// callConn is the connection for calls to one node.
+type callConn struct {
+	*grpc.ClientConn
+	receivedBytes atomic.Int64
+	pinging       atomic.Bool
+}
+
+type countingConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+// Call runs a gRPC call on any node of the cluster. The call may take as long as it needs, but
+// fails within about a second if the node is paused or cut off.
+func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
+	conn, err := t.conn(to)
+	if err != nil {
+		return UnreachableError{t.View.Layout().Node(to).Name}
+	}
+	return t.callOn(ctx, to, conn, call)
+}
+
+func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callConn, call func(context.Context, *grpc.ClientConn) error) error {
+	if !t.awaitReady(ctx, conn.ClientConn) {
+		return UnreachableError{t.View.Layout().Node(to).Name}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watch := time.AfterFunc(lateAfter, func() {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
+			if conn.silent() {
+				t.dropConn(to, conn)
+			}
+		}
+	})
+	defer watch.Stop()
+	return call(ctx, conn.ClientConn)
+}
+
+// silent pings the node, unless another late call is doing so. With a ping for each, a node that has
+// fallen behind would get more work, and the slowest of them would cut off every call.
+func (c *callConn) silent() bool {
+	if c.pinging.Swap(true) {
+		return false
+	}
+	defer c.pinging.Store(false)
+	ctx, cancel := wait.WithPatience(context.Background(), pingTimeout)
+	defer cancel()
+	before := c.receivedBytes.Load()
+	_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err != nil && c.receivedBytes.Load()-before < flowingBytes
+}
+
+// awaitReady opens a connection in its turn, and gives it dialTimeout from then. One that has failed
+// redials by itself, so a dead node takes a turn only once.
+func (t *Transport) awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
+	state := conn.GetState()
+	if state == connectivity.Ready {
+		return true
+	}
+	if state == connectivity.Idle {
+		select {
+		case t.dialing <- struct{}{}:
+		case <-ctx.Done():
+			return false
+		}
+		if state = conn.GetState(); state == connectivity.Idle {
+			defer func() { <-t.dialing }()
+		} else { // another call has had the turn
+			<-t.dialing
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for ; state == connectivity.Idle || state == connectivity.Connecting; state = conn.GetState() {
+		if conn.Connect(); !conn.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+	return state == connectivity.Ready
+}
+
+func (t *Transport) conn(to cluster.NodeID) (*callConn, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.conns == nil {
+		return nil, net.ErrClosed
+	}
+	if conn := t.conns[to]; conn != nil {
+		return conn, nil
+	}
+	conn, err := t.newConn(to, callWindowBytes)
+	if err == nil {
+		t.conns[to] = conn
+	}
+	return conn, err
+}
+
+// newConn returns a connection that dials on first use. Each reply on it may be windowBytes ahead of its reader.
+func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, error) {
+	node := t.View.Layout().Node(to)
+	if node.Peer == "" || node.State == cluster.Removed {
+		return nil, UnreachableError{node.Name}
+	}
+	conn := new(callConn)
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		secure, err := t.dial(ctx, node, callProtocol)
+		if err != nil {
+			return nil, err
+		}
+		return countingConn{corked(secure), &conn.receivedBytes}, nil
+	}
+	var err error
+	conn.ClientConn, err = grpc.NewClient("passthrough:///"+node.Peer,
+		grpc.WithContextDialer(dial),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer has done TLS already
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 1, MaxDelay: redialAfter},
+			MinConnectTimeout: 2 * dialTimeout,
+		}),
+		grpc.WithIdleTimeout(idleAfter),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(4*windowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(vtcodec.Codec{Strict: true}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+	return conn, err
+}
+
+// dropConn fails every call on a connection. The next call dials again.
+func (t *Transport) dropConn(to cluster.NodeID, conn *callConn) {
+	t.mu.Lock()
+	if t.conns[to] == conn {
+		delete(t.conns, to)
+	}
+	t.mu.Unlock()
+	conn.Close()
+}
+
+func (t *Transport) closeConns() {
+	t.mu.Lock()
+	conns := t.conns
+	t.conns = nil
+	t.mu.Unlock()
+	for _, conn := range conns {
+		conn.Close()
+	}
+}

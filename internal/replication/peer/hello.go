@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+const (
+	helloEvery = 100 * time.Millisecond
+	// silentAfter is when a peer is silent, whatever its link has been like.
+	silentAfter  = longestPatience
+	unheardAfter = 3 * time.Second
+)
+
+// greet sends every peer a heartbeat with this node's clocks, and keeps the agreed time, until ctx ends.
+func (t *Transport) greet(ctx context.Context) {
+	news := timeNews{told: time.Now()}
+	for followed := (*cluster.Layout)(nil); ctx.Err() == nil; {
+		t.awake.beginRound()
+		if layout := t.View.Layout(); layout != followed {
+			t.follow(ctx, layout)
+			followed, t.sharesGroupsWith = layout, layout.PeersOf(t.Identity.Self)
+		}
+		t.agreement.Settle()
+		news.tell(t)
+		t.measureSpeed()
+		for _, l := range *t.links.Load() {
+			if l.needed.Load() {
+				l.keep()
+			} else if time.Since(*l.lastNeeded.Load()) > spareFor {
+				t.endLink(l)
+			}
+			t.sendHello(l)
+			l.redialIfUnheard(unheardAfter)
+		}
+		if t.Clock.Known() {
+			wait.Sleep(ctx, helloEvery)
+		} else {
+			wait.Sleep(ctx, helloEvery/5)
+		}
+	}
+}
+
+func (t *Transport) sendHello(l *link) {
+	speed := t.speed.Load()
+	t.Send(l.node.ID, hello, Encode(&wire.Heartbeat{
+		Reading:       encodeReading(t.agreement.ReadingFor(hlc.NodeID(l.node.ID))),
+		LayoutVersion: t.View.Layout().Version, Needed: l.needed.Load(),
+		RoundTrips: speed.GetRoundTrips(), Sync: speed.GetSync(),
+	}))
+}
+
+func (t *Transport) receiveHello(l *link, payload []byte) error {
+	var h wire.Heartbeat
+	if err := strict.Unmarshal(payload, &h); err != nil {
+		return err
+	}
+	now := time.Now()
+	l.heard.Store(new(t.awake.now()))
+	l.gaps.rearm()
+	l.speed.Store(&h)
+	if h.Needed {
+		l.keep()
+	}
+	t.View.Heard(l.node.ID, h.LayoutVersion)
+	age, echoed := t.agreement.Receive(hlc.NodeID(l.node.ID), decodeReading(h.Reading))
+	if echoed {
+		l.echoed.Store(new(now.Add(-age)))
+		l.trips.add(age - time.Duration(h.Reading.GetHeldNs()))
+	}
+	return nil
+}

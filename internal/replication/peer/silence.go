@@ -1,0 +1,124 @@
+package peer
+
+import (
+	"context"
+	"io"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+)
+
+// A peer is silent once nothing has come from it for half as long again as the longest gap that its link
+// has lately had. So a steady link is given up quickly, and one that has stalled once is not given up for
+// the same again. A wrong guess costs little: an election needs most replicas to have made it.
+const (
+	// shortestPatience leaves a hello 50 ms to be late in, and readGrace besides.
+	shortestPatience, longestPatience = 150 * time.Millisecond, 600 * time.Millisecond
+	// A new link is taken to have had a gap of firstGap. What a gap adds to the patience halves every gapHalfLife.
+	firstGap, gapHalfLife = 200 * time.Millisecond, 30 * time.Second
+	// readGrace is for a node that has been stalled itself, and has yet to read what has come.
+	readGrace = 25 * time.Millisecond
+)
+
+// gaps learns what silence means on one link. Times count from began.
+type gaps struct {
+	began time.Time
+	// last is when bytes last arrived, and overdue says that this was too long ago.
+	last     atomic.Int64
+	overdue  atomic.Bool
+	patience atomic.Int64
+	// alarm is put off at each hello, so that a sound link wakes nobody.
+	alarm *time.Timer
+
+	// The longest gap, less helloEvery, and when it ended. They belong to the link's reader.
+	excess, excessAt time.Duration
+}
+
+func newGaps() *gaps {
+	return &gaps{began: time.Now(), excess: firstGap - helloEvery, alarm: time.NewTimer(0)}
+}
+
+func (g *gaps) connected() {
+	g.last.Store(int64(time.Since(g.began)))
+	g.overdue.Store(false)
+	g.rearm()
+}
+
+// heard learns nothing from a gap that no patience would have covered. That was an outage.
+func (g *gaps) heard() {
+	now := time.Since(g.began)
+	if gap := now - time.Duration(g.last.Swap(int64(now))); gap > helloEvery && gap < longestPatience && gap-helloEvery > g.excessBy(now) {
+		g.excess, g.excessAt = gap-helloEvery, now
+	}
+	if g.overdue.Load() {
+		g.overdue.Store(false)
+	}
+}
+
+func (g *gaps) excessBy(now time.Duration) time.Duration {
+	return time.Duration(float64(g.excess) * math.Exp2(-float64(now-g.excessAt)/float64(gapHalfLife)))
+}
+
+func (g *gaps) rearm() {
+	patience := min(max((helloEvery+g.excessBy(time.Since(g.began)))*3/2, shortestPatience), longestPatience)
+	g.patience.Store(int64(patience))
+	g.alarm.Reset(patience)
+}
+
+func (g *gaps) patienceLeft() time.Duration {
+	return time.Duration(g.last.Load()+g.patience.Load()) - time.Since(g.began)
+}
+
+// watch calls silenced each time that the peer goes silent, until ctx ends.
+func (g *gaps) watch(ctx context.Context, silenced func()) {
+	for {
+		select {
+		case <-g.alarm.C:
+		case <-ctx.Done():
+			return
+		}
+		for stalled := true; stalled && g.patienceLeft() <= 0; {
+			began := time.Now()
+			stalled = wait.Sleep(ctx, readGrace) && time.Since(began) > 2*readGrace
+		}
+		if left := g.patienceLeft(); left > 0 {
+			g.alarm.Reset(left)
+		} else if ctx.Err() == nil {
+			g.overdue.Store(true) // if bytes have only just come, the next undo this
+			silenced()
+		}
+	}
+}
+
+// heardReader counts any bytes as a sign of life, as a hello may wait behind a large frame.
+type heardReader struct {
+	io.Reader
+	gaps *gaps
+}
+
+func (r heardReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 {
+		r.gaps.heard()
+	}
+	return n, err
+}
+
+// Silent reports whether a node that should be sending this one heartbeats seems to have stopped.
+func (t *Transport) Silent(id cluster.NodeID) bool {
+	l := t.linkTo(id)
+	return l != nil && l.gaps.overdue.Load() || t.LongSilent(id)
+}
+
+// LongSilent is Silent for a caller that cannot afford to be wrong: no hello has come for silentAfter.
+func (t *Transport) LongSilent(id cluster.NodeID) bool {
+	l := t.linkTo(id)
+	if l == nil {
+		return false
+	}
+	heard := l.heard.Load()
+	return heard == nil || t.awake.now()-*heard > silentAfter
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// readWork is a read's weight in a replica's load, in bytes of log.
+const readWork = 256
+
+// probeWork is the weight, in the same unit, with which a read makes its node busy. So 2,000 a second go in beats.
+const probeWork = 640
+
+// AskForBeats counts a read towards sending probes in beats, which saves time on the cores and makes reads wait.
+func (r *Replica) AskForBeats() { r.host.beats.appliedBytes.Add(probeWork) }
+
+// probes lets a leader check that it still leads. One numbered probe to each peer covers all the
+// groups that this node leads and all the reads that are waiting. Peers answer outside their loop.
+type probes struct {
+	// sent is the last probe's nonce. Nonces rise, and are the time since the host opened.
+	sent atomic.Uint64
+	// fullPeers holds the peers whose last answer said that their disk is nearly full.
+	fullPeers sync.Map
+}
+
+func (p *probes) diskFull(node cluster.NodeID) bool {
+	_, full := p.fullPeers.Load(node)
+	return full
+}
+
+// Confirm checks with a majority that this replica leads its group. After it, the store covers every
+// write that was acknowledged, or shown by any replica, before the call. It returns the store's stamp.
+func (r *Replica) Confirm(ctx context.Context) (hlc.Timestamp, error) {
+	asked, err := r.AskToConfirm()
+	if err == nil {
+		err = asked.Wait(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return r.store.Applied().Stamp, nil
+}
+
+// Confirmation is a Confirm that has begun. Nothing is known of what is read before its Wait returns.
+type Confirmation struct {
+	leadership    *leadership
+	commit, probe uint64
+}
+
+// AskToConfirm begins a Confirm, and does not wait.
+func (r *Replica) AskToConfirm() (Confirmation, error) {
+	l := r.lead.Load()
+	if l == nil {
+		return Confirmation{}, ErrNotLeader
+	}
+	c := Confirmation{l, r.commit.Load(), r.host.probes.sent.Load() + 1}
+	r.host.wantProbe()
+	r.work.Add(readWork)
+	return c, nil
+}
+
+// Wait ends the Confirm.
+func (c Confirmation) Wait(ctx context.Context) error {
+	l, r := c.leadership, c.leadership.replica
+	if !l.await(ctx, &l.confirmed, func() bool { return l.confirms(c.probe) }) ||
+		!l.await(ctx, &r.changed, func() bool { return r.store.Applied().Index >= c.commit }) {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// await reports whether done came true while the term lasted.
+func (l *leadership) await(ctx context.Context, s *signal, done func() bool) bool {
+	for !done() {
+		next := s.wait()
+		if done() {
+			break
+		}
+		select {
+		case <-next:
+		case <-l.ctx.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return l.ctx.Err() == nil
+}
+
+// roster is the voters of one membership, and the last probe in which each confirmed the leader's term.
+type roster struct {
+	voters   []cluster.NodeID
+	answered []atomic.Uint64
+}
+
+func newRoster(m members) *roster {
+	return &roster{m.voters(), make([]atomic.Uint64, len(m.GetVoters()))}
+}
+
+// confirms counts by the applied membership. The first leader of any later term was elected by
+// that one or one next to it, and majorities of neighbouring memberships overlap.
+func (l *leadership) confirms(probe uint64) bool {
+	roster, count := l.roster.Load(), 0
+	for i, id := range roster.voters {
+		if id == l.replica.host.Self || roster.answered[i].Load() >= probe {
+			count++
+		}
+	}
+	return count > len(roster.voters)/2
+}
+
+func (h *Host) sendProbes() {
+	nonce, probes := max(h.probes.sent.Load()+1, uint64(time.Since(h.opened))), termsByNode{}
+	h.probes.sent.Store(nonce)
+	for _, r := range h.Replicas() {
+		l := r.lead.Load()
+		if l == nil {
+			continue
+		}
+		for _, id := range l.roster.Load().voters {
+			if id != h.Self {
+				probes.add(id, r.id, l.term)
+			}
+		}
+		for _, learner := range r.members().GetLearners() { // only for news of its disk
+			probes.add(cluster.NodeID(learner.Node), r.id, l.term)
+		}
+	}
+	probes.send(h, peer.Probe, nonce)
+}
+
+func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
+	answer := &wire.Terms{Nonce: probe.Nonce, DiskFull: h.disk.full()}
+	for _, g := range probe.Groups {
+		r := h.Replica(cluster.GroupID(g.Group))
+		if r == nil {
+			continue
+		}
+		// In this order, an older incarnation's term never goes out under a newer one's number.
+		if known := r.incarnations(); r.term.Load() == g.Term {
+			g.Incarnations = []byte(known)
+			answer.Groups = append(answer.Groups, g)
+		}
+	}
+	h.Peers.Send(from, peer.ProbeAnswer, peer.Encode(answer))
+}
+
+func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
+	h.beats.noteAnswer(answer.Nonce, time.Since(h.opened)-time.Duration(answer.Nonce))
+	if answer.DiskFull {
+		h.probes.fullPeers.Store(from, nil)
+	} else if h.probes.diskFull(from) {
+		h.probes.fullPeers.Delete(from)
+	}
+	for _, g := range answer.Groups {
+		l := h.leadershipIn(g)
+		if l == nil {
+			continue
+		}
+		// The roster is replaced after the incarnations change, so an answer that is void by then goes to the old one.
+		roster, r := l.roster.Load(), l.replica
+		if string(g.Incarnations) == string(r.incarnations()) {
+			l.count(roster, from, answer.Nonce)
+			continue
+		}
+		h.inbox.put(func() {
+			if r.hear(from, incarnations(g.Incarnations)) {
+				l.count(l.roster.Load(), from, answer.Nonce)
+			}
+		})
+	}
+}
+
+// count may overwrite a later answer with one that came by way of the loop. The next probe makes up for that.
+func (l *leadership) count(roster *roster, from cluster.NodeID, probe uint64) {
+	if i := slices.Index(roster.voters, from); i >= 0 {
+		roster.answered[i].Store(probe)
+		l.confirmed.fire()
+	}
+}

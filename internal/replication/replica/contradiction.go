@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// The rules for doubt hold while a majority of disks is sound, and every vouch is true. Beyond that, a
+// group can go on without entries that it had committed. A replica that still has them is then
+// contradicted: it keeps its log and its store, serves nothing, takes no part, and waits for an operator.
+// This file finds that in a leader's entries, and copy.go in the source of a copy.
+
+// quietTicks without a record, a replica logs one just to note what is committed.
+const quietTicks = 2
+
+// committed returns the last entry that is known to be committed.
+func (r *Replica) committed() entryID {
+	applied := r.store.Applied()
+	return laterOf(r.voter.committed, entryID{applied.Term, applied.Index})
+}
+
+func (r *Replica) logCommitIfQuiet() {
+	if r.host.ticks >= r.loggedTick+quietTicks && r.committed() != r.voter.committed {
+		r.persist(&wire.LogRecord{}, nil)
+	}
+}
+
+// keepsCommitted reports whether Raft may see an append, which it may not if the leader's log differs
+// from this one in an entry that is committed. Raft would overwrite that, panic, or say that they match.
+func (r *Replica) keepsCommitted(m *raftpb.Message) bool {
+	if m.GetTerm() < r.voter.term {
+		return true // Raft ignores it
+	}
+	committed := r.committed()
+	differs := r.differsAt(entryID{m.GetLogTerm(), m.GetIndex()}, committed)
+	for _, e := range m.Entries {
+		if differs != 0 || e.GetIndex() > committed.index {
+			break
+		}
+		differs = r.differsAt(entryID{e.GetTerm(), e.GetIndex()}, committed)
+	}
+	// Short of that, it could be a deposed leader whom this replica has overtaken by a copy.
+	if differs != 0 && m.GetCommit() >= differs {
+		r.contradict(cluster.NodeID(m.GetFrom()))
+	}
+	return differs == 0
+}
+
+// differsAt returns a committed index at which a log that holds theirs must differ from this one, or zero.
+// Terms never fall along a log.
+func (r *Replica) differsAt(theirs, committed entryID) uint64 {
+	if theirs.index >= committed.index && theirs.term < committed.term {
+		return committed.index
+	}
+	if theirs.index > committed.index {
+		return 0
+	}
+	term, err := r.log.Term(theirs.index)
+	if theirs.term > committed.term || err == nil && term != theirs.term {
+		return theirs.index
+	}
+	return 0
+}
+
+func (r *Replica) contradict(by cluster.NodeID) {
+	r.host.Log.Error("another replica contradicts history that this one holds as committed; it keeps that history, and takes no part until an operator decides",
+		"shards", r, "peer", r.host.Layout().Node(by).Name, "committed_index", r.committed().index)
+	r.setContradicted(true)
+}
+
+func (r *Replica) setContradicted(contradicted bool) {
+	r.stopRaft()
+	r.voter.contradicted = contradicted
+	r.store.SetDisputed(contradicted)
+	r.persist(&wire.LogRecord{}, nil)
+	r.start()
+}
+
+// Contradicted reports whether the replica holds committed history that its group has gone on without.
+func (r *Replica) Contradicted() bool { return r.store.Disputed() }
+
+// logContradictedAgain moves the entries that contradicted replicas will never apply to the newest file
+// of the shared log. Otherwise no file could be dropped again.
+func (h *Host) logContradictedAgain() {
+	for _, r := range h.Replicas() {
+		if durable := r.store.Durable().Index; r.voter.contradicted && r.log.base.index <= durable && durable < r.log.end().index {
+			r.persist(&wire.LogRecord{Clear: true, Entries: loggedEntries(r.log.entries[durable-r.log.base.index:])}, nil)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// rebooted returns node 1's doubtful replica of a group on nodes 1, 2 and 3. The test plays its loop.
+func rebooted(t *testing.T, others ...cluster.GroupID) *Replica {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var nodes []cluster.Node
+	for i := range 5 {
+		host := fmt.Sprint("n", i+1)
+		nodes = append(nodes, cluster.Node{Name: host, HTTP: host + ":1", GRPC: host + ":2", Peer: host + ":3"})
+	}
+	layout, err := cluster.NewLayout(nodes, 1, 3, 1)
+	check(err)
+	identities, err := cluster.NewIdentities(layout)
+	check(err)
+	disk, view, clock := vfs.NewMem(), cluster.NewView(layout), hlc.NewClock()
+	check(store.Seed(disk, "/store", append([]cluster.GroupID{0}, others...), func(g cluster.GroupID) []byte { return FirstMembers(layout, g) }))
+	st, err := store.Open(disk, "/store", nil, store.Options{CacheBytes: 1 << 20})
+	check(err)
+	t.Cleanup(func() { check(st.Close()) })
+	peers, err := peer.New(peer.Config{Identity: identities[0], View: view, Clock: clock, Wall: time.Now})
+	check(err)
+	h, err := Open(Config{
+		Budget: budget.New(1),
+		Self:   1, View: view, Clock: clock, Peers: peers, Store: st, Log: slog.New(slog.DiscardHandler),
+		WAL: wal.Options{FS: disk, Dir: "/log", MarkFS: disk, MarkPath: "/mark", FileBytes: 1 << 20},
+	})
+	check(err)
+	h.Replica(0).start()
+	return h.Replica(0)
+}
+
+func membership(version uint64, voters ...uint32) *wire.Membership {
+	return &wire.Membership{Version: version, Plan: 1, Voters: voters, Term: version, Index: 10 * version}
+}
+
+func (r *Replica) answer(from cluster.NodeID, answer *wire.Standing) {
+	if answer.Nonce == 0 {
+		answer.Nonce = r.doubt.nonce
+	}
+	r.host.takePollAnswer(from, &wire.Poll{Groups: []*wire.Standing{answer}})
+}
+
+func requireWaiting(t *testing.T, r *Replica, nodes ...cluster.NodeID) {
+	t.Helper()
+	if !r.voter.doubtful || !slices.Equal(r.waitingFor(), nodes) {
+		t.Fatalf("it should be doubtful and wait for %v, but doubtful is %v and it waits for %v", nodes, r.voter.doubtful, r.waitingFor())
+	}
+}
+
+func TestAPollFollowsTheMembers(t *testing.T) {
+	r := rebooted(t)
+	first, later := r.voter.known.Membership, membership(4, 1, 3, 4)
+	r.answer(3, &wire.Standing{Known: first, Dropped: true})
+	r.answer(3, &wire.Standing{Known: first, Nonce: r.doubt.nonce + 1})
+	requireWaiting(t, r, 2, 3)
+
+	r.answer(3, &wire.Standing{Known: first, Term: 1, EndTerm: 1, EndIndex: 1})
+	r.answer(2, &wire.Standing{Known: later, Dropped: true})
+	requireWaiting(t, r, 3, 4)
+	r.answer(3, &wire.Standing{Known: first}) // it might yet vote for node 2
+	requireWaiting(t, r, 3, 4)
+
+	r.answer(3, &wire.Standing{Known: later, Term: 5, EndTerm: 4, EndIndex: 45, Pending: []*wire.Membership{membership(5, 1, 3, 4, 5)}})
+	r.answer(4, &wire.Standing{Known: later, Term: 4, EndTerm: 4, EndIndex: 44})
+	requireWaiting(t, r, 5)
+	r.answer(5, &wire.Standing{Known: later, Term: 7, EndTerm: 4, EndIndex: 43})
+	if want := (voter{term: 8, floor: entryID{4, 45}, known: members{later}, incarnations: r.incarnations(), committed: entryID{1, 1}}); r.voter != want {
+		t.Fatalf("it has become %+v", r.voter)
+	}
+
+	asks := func(from, membersIndex uint64) bool {
+		return r.considerVote(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &from, Commit: &membersIndex, LogTerm: new(uint64(9))})
+	}
+	if former, present, future := asks(2, 30), asks(3, 30), asks(5, 50); former || !present || !future {
+		t.Errorf("it would vote for a former voter: %v, a present one: %v, a future one: %v", former, present, future)
+	}
+}
+
+func TestOnlyASeatYoungerThanTheDoubtEndsIt(t *testing.T) {
+	r := rebooted(t)
+	seat := func(version, ticket uint64) *wire.Standing {
+		m := membership(version, 2, 3, 4)
+		m.Learners = []*wire.Learner{{Node: 1, Ticket: ticket}}
+		return &wire.Standing{Known: m, Term: version, EndTerm: version, EndIndex: 10 * version}
+	}
+	for from := range cluster.NodeID(3) {
+		r.answer(2+from, seat(5, r.doubt.nonce+2))
+	}
+	requireWaiting(t, r)
+	r.answer(2, seat(7, r.doubt.nonce))
+	if r.voter.doubtful || r.voter.term != 7 || r.voter.floor != (entryID{7, 70}) {
+		t.Errorf("it has become %+v", r.voter)
+	}
+}
+
+func TestAllButTheLastLoggedChangeAreCommitted(t *testing.T) {
+	r := rebooted(t)
+	for i, kind := range []raftpb.EntryType{raftpb.EntryConfChange, raftpb.EntryConfChange, raftpb.EntryNormal, raftpb.EntryConfChange} {
+		r.log.append([]*raftpb.Entry{{Type: &kind, Term: new(uint64(2)), Index: new(uint64(2 + i))}})
+	}
+	if commit := r.knownCommit(); commit != 3 {
+		t.Errorf("with changes at 2, 3 and 5, it takes %d to be committed", commit)
+	}
+	r.log.append([]*raftpb.Entry{{Term: new(uint64(3)), Index: new(uint64(4))}})
+	if commit := r.knownCommit(); commit != 2 {
+		t.Errorf("once the last is overwritten, it takes %d to be committed", commit)
+	}
+}

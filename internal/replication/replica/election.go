@@ -1,0 +1,319 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// Raft's own timers replace a lost leader in the end. This file does what they would do too slowly or
+// not at all: replace one that is gone or silent without splitting the vote, and move leadership on purpose.
+const (
+	// hurryTicks is how long a replica campaigns in turns, before it leaves the election to Raft's timers.
+	hurryTicks = 10
+	// balanceTicks is how often a node asks for the groups that prefer it as their leader.
+	balanceTicks = 10
+	// A leader whose followers have been committing ahead of its own disk for slowTicks hands over,
+	// and asks for nothing back for reluctantTicks.
+	slowTicks      = 6
+	reluctantTicks = 400
+	// drainTicks is how long a handover waits for proposals in flight.
+	drainTicks = 3
+	// longestPrepareTicks is how long a node waits for its caches' memory, before it asks for its groups anyway.
+	longestPrepareTicks = 300
+)
+
+type election struct {
+	// Some voter was much quicker than this leader at each look from slowerFrom to slowerUntil.
+	slowerFrom, slowerUntil int
+
+	hurryFrom, hurryUntil int
+	// voted says that this pass saw a request for a vote, so an election is under way.
+	voted bool
+	// ignored is the last pre-vote that came while this replica had a leader, at ignoredTick.
+	ignored     *raftpb.Message
+	ignoredTick int
+
+	// A handover to successor began at handoverTick. Once transferring, Raft has been told.
+	successor    cluster.NodeID
+	handoverTick int
+	transferring bool
+
+	lastCommit uint64
+	slowFor    int
+	// logged is where a follower's log ended when the node last thought of asking for leadership.
+	logged uint64
+}
+
+// mayLead is false for an heir until the layout, which may have been lost in a restart, says which shards it has.
+func (r *Replica) mayLead() bool {
+	return !r.belowFloor() && !r.host.stopping.Load() && r.host.Layout().HasGroup(r.id)
+}
+
+// hurry has the members campaign one after another, in the layout's order.
+func (r *Replica) hurry() {
+	r.election.hurryFrom, r.election.hurryUntil = r.host.ticks+1, r.host.ticks+hurryTicks
+}
+
+// suspect reacts to a peer's silence or closed connection. If the peer lives, the others refuse the pre-vote.
+// The first in turn campaigns at once. The others may well notice a moment after it, and then answer it.
+func (r *Replica) suspect(node cluster.NodeID) {
+	if r.raft == nil {
+		return
+	}
+	if r.noteCutOff(); r.Leader() != node || r.raft.BasicStatus().Lead != uint64(node) {
+		return
+	}
+	_ = r.raft.ForgetLeader()
+	r.touch()
+	r.hurry()
+	e := &r.election
+	if asked := e.ignored; asked != nil && r.host.ticks <= e.ignoredTick+hurryTicks {
+		if e.ignored = nil; r.considerVote(asked) {
+			r.step(asked)
+			r.campaignIfAhead(asked)
+		}
+	} else if live := r.liveVoters(); len(live) > 0 && live[0] == r.host.Self && r.mayLead() {
+		_ = r.raft.Campaign()
+	}
+}
+
+// campaignIfAhead has a replica that refuses a pre-vote for its shorter log not wait for its own turn.
+// With any more voters left, several might do so at once, and split the vote.
+func (r *Replica) campaignIfAhead(asked *raftpb.Message) {
+	status := r.raft.BasicStatus()
+	if status.Lead == raft.None && status.RaftState == raft.StateFollower && r.mayLead() && r.host.ticks <= r.election.hurryUntil &&
+		(entryID{asked.GetLogTerm(), asked.GetIndex()}).before(r.log.end()) && len(r.liveVoters()) == 2 {
+		_ = r.raft.Campaign()
+	}
+}
+
+// noteCutOff publishes whether this replica leads with most voters silent. Raft takes a second or more to step down.
+func (r *Replica) noteCutOff() {
+	cutOff := r.Leader() == r.host.Self && len(r.liveVoters()) < r.members().quorum()
+	if r.cutOff.Swap(cutOff) != cutOff {
+		r.host.epoch.Add(1)
+	}
+}
+
+// Leaderless reports whether the replica knows of no leader that can commit.
+func (r *Replica) Leaderless() bool { return !r.Following() || r.cutOff.Load() }
+
+func (r *Replica) tendLeadership() {
+	h, e := r.host, &r.election
+	r.noteCutOff()
+	l := r.lead.Load()
+	if l == nil {
+		// Raft's timers do not run out on a replica that has lost its seat.
+		if leader := r.Leader(); h.Peers.Silent(leader) || leader != h.Self && h.ticks > r.ledTick+2*electionTicks {
+			r.suspect(leader)
+		}
+		r.campaignInTurn()
+		return
+	}
+	r.yieldIfDeaf(l.term)
+	if e.slowFor++; e.lastCommit <= r.raft.BasicStatus().Applied { // Raft counts only what is synced here
+		e.slowFor = 0
+	}
+	e.lastCommit = r.commit.Load()
+	if e.slowFor > slowTicks {
+		h.reluctantUntil = h.ticks + reluctantTicks
+	}
+
+	switch {
+	case e.successor != 0 && h.ticks > e.handoverTick+drainTicks+electionTicks: // Raft has given up by now
+		e.successor, e.transferring = 0, false
+		l.setDraining(false)
+	case e.successor != 0:
+		r.transferIfDrained()
+	case h.stopping.Load() || h.disk.full() || r.wantsRepair():
+		r.handOver(r.bestSuccessor())
+	case e.slowFor > slowTicks || !r.store.Whole():
+		r.handOver(r.successorAmong(r.fitToLead))
+	default:
+		r.yieldIfSlow()
+	}
+	if e.successor == 0 {
+		r.reconcile(l)
+	}
+}
+
+// yieldIfDeaf tells the peers that a leader cannot hear, one after another, to replace it. If they
+// still hear it, their timers would not even start until Raft had made it step down.
+func (r *Replica) yieldIfDeaf(term uint64) {
+	h := r.host
+	if h.ticks%heartbeatTicks != 0 {
+		return
+	}
+	m := r.members()
+	silent := slices.DeleteFunc(m.voters(), func(id cluster.NodeID) bool { return !h.Peers.LongSilent(id) })
+	if len(m.Voters)-len(silent) < m.quorum() {
+		successor := silent[h.ticks/heartbeatTicks%len(silent)]
+		r.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(successor)), Term: &term}, r.voter.incarnations, true)
+	}
+}
+
+func (r *Replica) campaignInTurn() {
+	h, e := r.host, &r.election
+	if h.ticks > e.hurryUntil || r.Following() || !r.mayLead() || r.raft.BasicStatus().RaftState == raft.StateCandidate {
+		return
+	}
+	live := r.liveVoters()
+	if turn := slices.Index(live, h.Self); turn >= 0 && (h.ticks-e.hurryFrom)%(2*len(live)) == 2*turn {
+		_ = r.raft.Campaign()
+	}
+}
+
+// keepsUp reports whether a follower or learner has all that was committed a tick ago.
+func (r *Replica) keepsUp(node cluster.NodeID) (ok bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(node) {
+			ok = p.State == tracker.StateReplicate && p.Match >= r.election.lastCommit
+		}
+	})
+	return ok && !r.host.Peers.Silent(node) && !r.host.probes.diskFull(node)
+}
+
+// fitToLead reports whether a peer has said that it is whole, and is staying.
+func (r *Replica) fitToLead(id cluster.NodeID) bool { return r.wordOf(id) == saysWhole }
+
+// bestSuccessor is for a leader that must go, and so takes one that is healing if there is no other.
+func (r *Replica) bestSuccessor() cluster.NodeID {
+	refusedBy := r.lead.Load().refusedBy
+	if id := r.successorAmong(r.fitToLead); id != 0 {
+		return id
+	}
+	return r.successorAmong(func(id cluster.NodeID) bool { return id != refusedBy })
+}
+
+func (r *Replica) successorAmong(suits func(cluster.NodeID) bool) cluster.NodeID {
+	for _, id := range r.liveVoters() {
+		if id != r.host.Self && id != r.lead.Load().refusedBy && suits(id) && r.keepsUp(id) {
+			return id
+		}
+	}
+	r.lead.Load().refusedBy = 0
+	return 0
+}
+
+// handOver stops taking writes, lets those in flight finish, and then transfers leadership. So no
+// caller is left with an unknown outcome.
+func (r *Replica) handOver(successor cluster.NodeID) {
+	if successor == 0 {
+		return
+	}
+	r.election.successor, r.election.handoverTick = successor, r.host.ticks
+	l := r.lead.Load()
+	l.refusedBy = successor // if this term goes on, it has
+	l.setDraining(true)
+	r.transferIfDrained()
+}
+
+func (r *Replica) transferIfDrained() {
+	e := &r.election
+	if e.successor != 0 && !e.transferring && (r.lead.Load().drained() || r.host.ticks > e.handoverTick+drainTicks) {
+		e.transferring = true
+		r.raft.TransferLeader(uint64(e.successor))
+		r.touch()
+	}
+}
+
+// askForLeadership spreads the leaders evenly. The preferred node asks, as only it knows that it is fit.
+func (h *Host) askForLeadership() {
+	if h.ticks < h.reluctantUntil || h.disk.full() || !h.Clock.Known() {
+		return
+	}
+	h.leadershipsDue().send(h, peer.WantLead, 0)
+}
+
+// leadershipsDue has none while any replica has yet to apply what it had logged at the last look. A
+// leader sees only that a successor's log is whole, and after a restart that log can be seconds of work.
+// Writes would wait for the group's own replay, and for the loop's long passes in the others'. A voter
+// that is fetching a copy has such a log to come.
+func (h *Host) leadershipsDue() termsByNode {
+	var due []*Replica
+	replaying := false
+	for _, r := range h.Replicas() {
+		replaying = replaying || r.fetch.cancel != nil && r.voting()
+		leader := r.Leader()
+		if leader == 0 || leader == h.Self {
+			continue
+		}
+		replaying = replaying || r.store.Applied().Index < r.election.logged
+		r.election.logged = r.log.end().index
+		if h.Layout().Prefers(r.id, h.Self) && r.members().isVoter(h.Self) && r.mayLead() && r.holdsAll() {
+			due = append(due, r)
+		}
+	}
+	if replaying || len(due) > 0 && !h.prepared() {
+		return nil
+	}
+	asks := termsByNode{}
+	for _, r := range due {
+		if r.warmed() {
+			asks.add(r.Leader(), r.id, r.voter.term)
+		}
+	}
+	return asks
+}
+
+// prepared reports whether a node that started with much data has memory for its caches. The first call sets
+// about that. Any sooner, it would slow the replay, and the node would fall behind its leaders' logs. A node
+// that has led already, as after a restart of them all, is filling its caches anyway.
+func (h *Host) prepared() bool {
+	if h.cold && h.Elections() == 0 {
+		h.cold, h.preparingUntil = false, h.ticks+longestPrepareTicks
+		h.tasks.Go(func() error {
+			h.Store.PrepareAllCaches(h.ctx)
+			h.inbox.put(func() { h.preparingUntil = 0 })
+			return nil
+		})
+	}
+	return h.ticks >= h.preparingUntil
+}
+
+func (h *Host) yieldLeadership(to cluster.NodeID, ask *wire.Terms) {
+	for _, g := range ask.Groups {
+		l := h.leadershipIn(g)
+		if l == nil {
+			continue
+		}
+		// Two nodes whose layouts differ would otherwise pass the group to and fro.
+		if r := l.replica; r.election.successor == 0 && h.Layout().Prefers(r.id, to) && r.members().isVoter(to) && r.keepsUp(to) && !r.muchSlower(to, h.Self) {
+			r.handOver(to)
+		}
+	}
+}
+
+// Resign hands all leadership to other nodes, and returns when that is done, when there is nobody
+// to take it, or when ctx ends. The node goes on following.
+func (h *Host) Resign(ctx context.Context) {
+	h.stopping.Store(true)
+	for leading := true; leading && wait.Sleep(ctx, tickEvery/5); {
+		leading = slices.ContainsFunc(h.Replicas(), func(r *Replica) bool {
+			live := r.liveVoters()
+			return r.Leader() == h.Self && len(live) > 1 && !r.Sealed()
+		})
+	}
+}
+
+// termsByNode gathers one message for each peer, in the loop.
+type termsByNode map[cluster.NodeID][]*wire.GroupTerm
+
+func (t termsByNode) add(node cluster.NodeID, group cluster.GroupID, term uint64) {
+	t[node] = append(t[node], &wire.GroupTerm{Group: uint32(group), Term: term})
+}
+
+func (t termsByNode) send(h *Host, kind peer.Kind, nonce uint64) {
+	for node, groups := range t {
+		h.Peers.Queue(node, kind, peer.Encode(&wire.Terms{Nonce: nonce, Groups: groups}))
+	}
+}

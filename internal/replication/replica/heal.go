@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// An empty replica fetches a short copy, and then takes part as any other while it heals (store/heal.go). Its vote and
+// its log are as good as a whole one's. Its history is not, so:
+//
+//   - it asks for no leadership, and hands over any that it wins once a whole voter keeps up;
+//   - as a newcomer it stays a learner, unless the voter that it replaces is lost;
+//   - its move does not end, so the node that it replaces keeps its files.
+//
+// A leader learns who is whole from the answers to its heartbeats.
+
+const (
+	// longestHealPauseTicks bounds the pause between attempts, which grows with each that fails.
+	longestHealPauseTicks = 100
+	// wholeForTicks is how long a peer's word counts. One that has lost its disk says nothing for a while.
+	wholeForTicks = 20
+)
+
+// What a follower says of its history, in the index of its answer to a heartbeat. Raft does not use that.
+const (
+	saysWhole = 1 << iota
+	saysStopping
+)
+
+// healState belongs to the loop.
+type healState struct {
+	notBefore, failures int
+	// While an attempt runs, cancel ends it and done is closed once it has left the store alone.
+	cancel context.CancelFunc
+	done   chan struct{}
+	// words has what each peer last said, to this replica as its leader.
+	words map[cluster.NodeID]word
+}
+
+type word struct {
+	says uint64
+	tick int
+}
+
+// holdsAll reports whether the replica can stand for its group's history.
+func (r *Replica) holdsAll() bool {
+	return r.store.Applied().Index > 0 && r.store.Whole() && !r.store.Damaged()
+}
+
+func (r *Replica) ownWord() (says uint64) {
+	if r.holdsAll() {
+		says |= saysWhole
+	}
+	if r.host.stopping.Load() {
+		says |= saysStopping
+	}
+	return says
+}
+
+func (r *Replica) wordOf(id cluster.NodeID) uint64 {
+	if id == r.host.Self {
+		return r.ownWord()
+	}
+	if w := r.heal.words[id]; r.host.ticks <= w.tick+wholeForTicks {
+		return w.says
+	}
+	return 0
+}
+
+func (r *Replica) isWhole(id cluster.NodeID) bool { return r.wordOf(id)&saysWhole != 0 }
+
+// publishWhole has a leader publish which members are whole, and any other replica that it knows of none.
+func (r *Replica) publishWhole() {
+	var whole []cluster.NodeID
+	if r.Leader() == r.host.Self {
+		whole = slices.DeleteFunc(r.members().voters(), func(id cluster.NodeID) bool { return !r.isWhole(id) })
+	}
+	if !slices.Equal(whole, r.wholeVoters()) {
+		r.whole.Store(new(whole))
+	}
+}
+
+func (r *Replica) wholeVoters() []cluster.NodeID {
+	if whole := r.whole.Load(); whole != nil {
+		return *whole
+	}
+	return nil
+}
+
+// AllWhole reports whether this replica leads, and every voter has lately said that it holds all the history.
+func (r *Replica) AllWhole() bool {
+	whole := r.wholeVoters()
+	return len(whole) > 0 && len(cluster.Without(r.Voters(), whole...)) == 0
+}
+
+// JoinersWhole is AllWhole for the nodes that the group is moving to. Until it holds, those that it is leaving may have the only history.
+func (r *Replica) JoinersWhole() bool {
+	layout, whole := r.host.Layout(), r.wholeVoters()
+	wanted := layout.Wanted(r.id)
+	return len(cluster.Without(layout.Moves[r.id].Joining, whole...)) == 0 && len(cluster.Without(wanted, whole...)) < len(wanted)
+}
+
+// healIfLacking starts an attempt if one is due.
+func (r *Replica) healIfLacking() {
+	h := r.host
+	if r.store.Whole() || r.heal.cancel != nil || r.fetch.cancel != nil || h.ticks < r.heal.notBefore {
+		return
+	}
+	source := r.healSource()
+	if source == 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	done := make(chan struct{})
+	r.heal.cancel, r.heal.done = cancel, done
+	r.fetching.Add(1)
+	h.tasks.Go(func() error {
+		defer r.fetching.Done()
+		defer cancel()
+		err := h.Peers.CallGently(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
+			return r.store.Heal(ctx, func(request []byte, read func(io.Reader) error) error {
+				return r.askForHistory(ctx, conn, request, read)
+			})
+		})
+		close(done)
+		interrupted := ctx.Err() != nil
+		h.inbox.put(func() { r.endHealing(source, err, interrupted) })
+		return nil
+	})
+}
+
+func (r *Replica) endHealing(source cluster.NodeID, err error, interrupted bool) {
+	h, s := r.host, &r.heal
+	s.cancel, s.done = nil, nil
+	switch {
+	case err == nil:
+		s.failures = 0
+		h.Log.Info("has all history", "shards", r)
+	case !interrupted:
+		s.failures++
+		s.notBefore = h.ticks + min(s.failures*heartbeatTicks, longestHealPauseTicks)
+		if bits.OnesCount(uint(s.failures)) == 1 {
+			h.Log.Warn("could not fetch history", "shards", r, "from", h.Layout().Node(source).Name, "attempts", s.failures, "error", err)
+		}
+	}
+}
+
+// stopHealing ends any attempt. The result waits until that has left the store alone.
+func (r *Replica) stopHealing() (await func()) {
+	done := r.heal.done
+	if done == nil {
+		return func() {}
+	}
+	r.heal.cancel()
+	return func() { <-done }
+}
+
+// healSource takes in turn all who may have history, those that have left the group too. It spares the leader at first.
+func (r *Replica) healSource() cluster.NodeID {
+	h, leader := r.host, r.Leader()
+	voters := r.voter.known.voters()
+	peers := cluster.Without(slices.Concat(voters, cluster.Without(h.Layout().Holders(r.id), voters...)), h.Self)
+	if slices.Contains(peers, leader) {
+		peers = append(cluster.Without(peers, leader), leader)
+	}
+	if peers = slices.DeleteFunc(peers, h.Peers.Silent); len(peers) == 0 {
+		return 0
+	}
+	return peers[r.heal.failures%len(peers)]
+}
+
+// askForHistory lets the node's first copies go ahead, since their groups are short of a vote.
+func (r *Replica) askForHistory(ctx context.Context, conn *grpc.ClientConn, request []byte, read func(io.Reader) error) error {
+	h := r.host
+	for h.firstCopies.Load() > 0 && wait.Sleep(ctx, tickEvery) {
+		continue
+	}
+	if h.disk.full() {
+		return h.errDiskFull()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := wire.NewCopiesClient(conn).Supply(ctx, &wire.SupplyRequest{Group: uint32(r.id), Request: request})
+	if err != nil {
+		return err
+	}
+	return read(&chunkReader{stream: stream})
+}
+
+// Supply implements wire.CopiesServer.
+func (s copyServer) Supply(req *wire.SupplyRequest, stream grpc.ServerStreamingServer[wire.Chunk]) error {
+	r := s.host.Replica(cluster.GroupID(req.Group))
+	if r == nil {
+		return recantpb.Invalidf("group %d is not on this node", req.Group)
+	}
+	emit := func(chunk []byte) error { return sendChunk(stream, chunk) }
+	return s.paced(stream.Context(), emit, func(out io.Writer) error { return r.store.Supply(out, req.Request) })
+}

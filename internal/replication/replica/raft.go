@@ -1,0 +1,293 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+const (
+	heartbeatTicks = 2
+	// Raft campaigns after one to two times electionTicks: 800 to 1,600 ms. By then a silent leader has
+	// been noticed and the members campaign in turn, whereas two timers that end together split the vote.
+	electionTicks = 16
+
+	maxAppendBytes   = 1 << 20
+	maxInflightBytes = 8 << 20
+	maxInflightMsgs  = 512
+	// maxApplyBytes is one group's pass in the loop, so that a long replay delays nobody's heartbeat.
+	maxApplyBytes = 1 << 20
+
+	// While a peer fetches a copy or entries, and for copyGraceTicks after, copyRetention times as much log stays in memory for it.
+	copyRetention  = 8
+	copyGraceTicks = 200
+)
+
+// start joins the log to the store, and has the replica take part unless it is doubtful. It runs
+// when the node starts, when doubt is settled and after a copy.
+func (r *Replica) start() {
+	if r.fetch.cancel != nil { // its end starts the replica
+		return
+	}
+	applied := r.store.Applied()
+	m, err := decodeMembers(r.store.Members())
+	if err != nil {
+		r.host.fail(r, err)
+		return
+	}
+	r.membership.Store(m.Membership)
+	r.remember(m)
+	if m.Seal != nil {
+		wait.Nudge(r.host.mayDivide)
+	}
+	if last := (entryID{applied.Term, applied.Index}); !r.log.holds(last) {
+		// A log that ends before the store, or differs from it, was overtaken by a copy, and holds
+		// nothing committed that the store lacks. One that begins after it means that the store is old.
+		r.voter.doubtful = r.voter.doubtful || r.log.base.index > last.index
+		r.log.reset(last)
+		r.voter.committed = last
+		r.persist(&wire.LogRecord{Clear: true}, nil)
+	} else if !r.log.holds(r.voter.committed) { // it is behind the store, or came with a copy that a crash undid
+		r.voter.committed = last
+	}
+	if applied.Term > r.voter.term {
+		r.voter.term, r.voter.vote = applied.Term, 0
+		r.persist(&wire.LogRecord{}, nil)
+	}
+	if r.voter.doubtful {
+		r.beginDoubt()
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.host.Self), Storage: &r.log, Applied: applied.Index, Logger: newRaftLogger(r.host.Log.With("shards", r.String())),
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
+		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, AsyncStorageWrites: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMsgs, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyBytes,
+	})
+	if err != nil {
+		r.host.fail(r, err)
+		return
+	}
+	r.raft, r.election = node, election{logged: r.log.end().index}
+	r.publishTerm(r.voter.term)
+	r.hurry()
+	r.touch()
+}
+
+// stopRaft has the replica take no part until start. What Raft had not yet handed over is forgotten, as in a crash.
+func (r *Replica) stopRaft() {
+	r.unapplied.awaitApplyTask()
+	r.raft, r.unapplied = nil, unapplied{}
+	r.term.Store(0)
+	r.setLeader(0)
+	r.endLeadership()
+	r.giveUpOnFormer()
+}
+
+func (r *Replica) setLeader(id cluster.NodeID) {
+	if r.leader.Swap(uint32(id)) != uint32(id) {
+		r.host.epoch.Add(1)
+		r.changed.fire()
+	}
+}
+
+// touch has the loop advance the replica at the end of this pass.
+func (r *Replica) touch() {
+	if !r.touched {
+		r.touched, r.host.touched = true, append(r.host.touched, r)
+	}
+}
+
+func (r *Replica) tick() {
+	r.noteWait()
+	if r.voter.contradicted {
+		return
+	}
+	r.logCommitIfQuiet()
+	r.healIfLacking()
+	r.publishWhole()
+	if r.repairIfDamaged(); r.raft != nil {
+		r.catchUpWithMembers()
+	}
+	if r.raft == nil {
+		return
+	}
+	r.touch()
+	if r.Leader() == r.host.Self || r.mayLead() {
+		r.raft.Tick()
+	}
+	r.tendLeadership()
+	r.noteLag()
+	if r.former != nil && r.host.ticks > r.former.endedTick+hurryTicks {
+		r.giveUpOnFormer()
+	}
+
+	h := r.host
+	keep := h.RetainBytes / len(h.Replicas())
+	if r.copying.Load() > 0 {
+		r.copiedTick = h.ticks
+	}
+	if r.copiedTick != 0 && h.ticks < r.copiedTick+copyGraceTicks {
+		keep *= copyRetention
+	}
+	r.log.trim(r.raft.BasicStatus().Applied, keep)
+	r.noteWantedLog()
+}
+
+// receive takes a peer's message, unless this replica must not act on it.
+func (r *Replica) receive(m *raftpb.Message, theirs incarnations) {
+	if !r.hear(cluster.NodeID(m.GetFrom()), theirs) || r.raft == nil || r.voter.contradicted {
+		return
+	}
+	if t := m.GetType(); (t == raftpb.MsgHeartbeat || t == raftpb.MsgApp) && m.GetTerm() >= r.voter.term {
+		r.ledTick = r.host.ticks
+	}
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.considerVote(m) {
+			return
+		}
+		if m.GetType() == raftpb.MsgPreVote {
+			if r.raft.BasicStatus().Lead != raft.None {
+				r.election.ignored, r.election.ignoredTick = m, r.host.ticks
+			}
+			defer r.campaignIfAhead(m)
+		}
+	case raftpb.MsgVoteResp:
+		// Raft would lead on its peers' votes alone. After a crash before its own sync, it could then win that term again.
+		r.persist(nil, []*raftpb.Message{m})
+		return
+	case raftpb.MsgTimeoutNow:
+		if !r.mayLead() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if m.GetCommit() > r.log.end().index && m.GetTerm() >= r.voter.term {
+			r.host.Log.Error("the leader says that this replica acknowledged entries that it does not hold", "shards", r)
+			r.distrust()
+			return
+		}
+		r.wantedAfter.Store(m.GetIndex())
+	case raftpb.MsgHeartbeatResp:
+		r.heal.words[cluster.NodeID(m.GetFrom())] = word{m.GetIndex(), r.host.ticks}
+	case raftpb.MsgApp:
+		if !r.keepsCommitted(m) {
+			return
+		}
+		if r.host.disk.refuses(m.Entries) {
+			m.Entries = nil
+		}
+	case raftpb.MsgSnap:
+		meta := m.GetSnapshot().GetMetadata()
+		if id := (entryID{meta.GetTerm(), meta.GetIndex()}); id.index > r.store.Applied().Index {
+			if r.store.Applied().Index >= r.voter.committed.index { // only then can the source check all that the copy replaces
+				r.startFetch(r.sourceBeside(cluster.NodeID(m.GetFrom())))
+			}
+			return
+		}
+	}
+	r.step(m)
+}
+
+func (r *Replica) step(m *raftpb.Message) {
+	_ = r.raft.Step(m) // it refuses only messages that mean nothing here, and Raft tolerates their loss
+	r.touch()
+}
+
+// exchange carries out what Raft asks for, except that committed entries are only set aside.
+func (r *Replica) exchange() {
+	for r.raft != nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		r.publish()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.appendToLog(m)
+			case raft.LocalApplyThread:
+				r.unapplied.add(m)
+			default:
+				r.sendFromLoop(m)
+			}
+		}
+	}
+}
+
+// publish runs before Raft's messages go out. So once a vote for a later term can be counted
+// anywhere, this replica neither confirms an older leader nor acts as one.
+func (r *Replica) publish() {
+	status := r.raft.BasicStatus()
+	newTerm := r.publishTerm(status.GetTerm())
+	r.commit.Store(status.GetCommit())
+	if l := r.lead.Load(); l != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != l.term) {
+		r.endLeadership()
+		if status.GetTerm() == l.term { // nobody deposed it, so it has lost touch with its majority
+			r.giveUpOnFormer()
+		}
+	}
+	// A candidate that was refused for its shorter log may be unable to win, and would keep the rest waiting.
+	lost, refused := r.Leader() != 0 && !r.election.voted, newTerm && status.GetVote() == raft.None
+	if status.Lead == raft.None && status.RaftState == raft.StateFollower && (lost || refused) {
+		r.hurry()
+	}
+	r.election.voted = false
+	r.setLeader(cluster.NodeID(status.Lead))
+}
+
+// publishTerm reports whether the term is new.
+func (r *Replica) publishTerm(term uint64) bool {
+	if r.voter.contradicted { // its Raft only applies what is committed
+		term = 0
+	}
+	return r.term.Swap(term) != term
+}
+
+func (r *Replica) sendFromLoop(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
+		m.Commit = new(r.members().GetIndex()) // Raft does not use it here. It tells a new voter from a former one.
+	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		m.Index = new(r.wantedAfter.Load()) // Raft does not use it here
+	}
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		m.Index = new(r.ownWord())
+	}
+	if m.GetType() == raftpb.MsgApp && r.holdNotice(m) {
+		return
+	}
+	// An append with no entries only passes on the commit index, which can share the next frame.
+	r.send(m, r.voter.incarnations, m.GetType() != raftpb.MsgApp || len(m.Entries) > 0)
+	if m.GetType() == raftpb.MsgSnap {
+		// The follower fetches the copy itself. The leader goes back to probing until that is done.
+		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (r *Replica) appendToLog(m *raftpb.Message) {
+	voter := r.voter
+	if m.Term != nil {
+		r.voter.term, r.voter.vote = m.GetTerm(), m.GetVote()
+	}
+	if len(m.Entries) == 0 && voter == r.voter {
+		r.persist(nil, m.Responses)
+		return
+	}
+	if len(m.Entries) > 0 {
+		r.log.append(m.Entries)
+	}
+	if !r.belowFloor() {
+		r.voter.floor = entryID{}
+	}
+	r.persist(&wire.LogRecord{Entries: loggedEntries(m.Entries)}, m.Responses)
+}
+
+func loggedEntries(entries []*raftpb.Entry) []*wire.LogEntry {
+	logged := make([]*wire.LogEntry, len(entries))
+	for i, e := range entries {
+		logged[i] = &wire.LogEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data, ChangesMembers: changesMembers(e)}
+	}
+	return logged
+}

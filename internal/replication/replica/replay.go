@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// replay applies what the log holds as committed and the last checkpoint lacks, before the node takes
+// any part. Nothing else runs yet, so the groups share all the cores. In the loop they would take turns on one.
+func (h *Host) replay() {
+	var groups errgroup.Group
+	groups.SetLimit(runtime.GOMAXPROCS(0))
+	for _, r := range h.Replicas() {
+		groups.Go(func() error { r.replay(); return nil })
+	}
+	_ = groups.Wait()
+}
+
+// replay stops at an entry that it cannot apply. The loop meets the same one, and knows what to do about it.
+func (r *Replica) replay() {
+	applied, committed := r.store.Applied(), r.voter.committed
+	if committed.index <= applied.Index || !r.log.holds(entryID{applied.Term, applied.Index}) || !r.log.holds(committed) {
+		return
+	}
+	for _, e := range r.log.entries[applied.Index-r.log.base.index : committed.index-r.log.base.index] {
+		if r.applyToStore(e) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// A disk is full once less than the reserve is free: a tenth of it, or at most maxReserveBytes.
+	// The reserve pays for writes in flight, checkpoints, elections and the barriers that reads need.
+	maxReserveBytes = 1 << 30
+	// barrierBytes is more than an entry of barriers takes, and less than one with a change.
+	barrierBytes = 48
+)
+
+type diskSpace struct{ free, reserve atomic.Uint64 }
+
+func (d *diskSpace) full() bool { return d.free.Load() < d.reserve.Load() }
+
+// refuses reports whether a follower must leave entries to the others, having spent half its reserve.
+func (d *diskSpace) refuses(entries []*raftpb.Entry) bool {
+	return d.free.Load() < d.reserve.Load()/2 && bytesOf(entries) > len(entries)*(entryOverheadBytes+barrierBytes)
+}
+
+// DiskSpace returns the bytes that are free, and whether that is too few to take writes.
+func (h *Host) DiskSpace() (free uint64, full bool) { return h.disk.free.Load(), h.disk.full() }
+
+func (h *Host) watchDisk(ctx context.Context) error {
+	for awake := true; awake; awake = wait.Sleep(ctx, 2*tickEvery) {
+		usage, err := h.WAL.FS.GetDiskUsage(h.WAL.Dir)
+		if err != nil {
+			return fmt.Errorf("measuring free space: %w", err)
+		}
+		if err := h.journal.log.Sweep(); err != nil {
+			return fmt.Errorf("deleting a spare file of the log: %w", err)
+		}
+		wasFull := h.disk.full()
+		h.disk.free.Store(usage.AvailBytes)
+		h.disk.reserve.Store(min(usage.TotalBytes/10, maxReserveBytes))
+		if full := h.disk.full(); full != wasFull {
+			h.Log.Warn("the disk's state has changed", "nearly_full", full, "free_bytes", usage.AvailBytes)
+			h.journal.queue.put(journalItem{then: func() {}}) // has the journal give up the log that it keeps for peers
+		}
+	}
+	return nil
+}
+
+func (h *Host) errDiskFull() error {
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disk of node %s is nearly full (%d MiB free); writes resume when there is room",
+		h.Layout().Node(h.Self).Name, h.disk.free.Load()>>20)
+}
+
+// checkSpace refuses a write that no majority with this leader in it has room for.
+func (r *Replica) checkSpace() error {
+	h := r.host
+	if h.disk.full() {
+		return h.errDiskFull()
+	}
+	m, roomy := r.members(), 0
+	for _, id := range m.GetVoters() {
+		if !h.probes.diskFull(cluster.NodeID(id)) {
+			roomy++
+		}
+	}
+	if roomy < m.quorum() {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// tally decides when a doubtful replica has heard enough. For each membership that may be in force, it
+// needs answers from all the other voters, or from a majority of the voters that are not doubtful themselves.
+//
+// With all, the one other holder of a write is among them, whoever else has forgotten. A majority that
+// leaves out the asker shares a voter with every majority that the asker was part of, or that an older
+// incarnation of it could yet be part of. Of three voters the two rules ask the same; of five, the second asks for three.
+type tally struct {
+	self cluster.NodeID
+	// memberships has the voters of each.
+	memberships [][]cluster.NodeID
+	// answers says, for each node that has answered, whether it was doubtful then.
+	answers map[cluster.NodeID]bool
+}
+
+func newTally(self cluster.NodeID) tally {
+	return tally{self: self, answers: map[cluster.NodeID]bool{}}
+}
+
+func (t *tally) require(voters []cluster.NodeID) {
+	if !slices.ContainsFunc(t.memberships, func(m []cluster.NodeID) bool { return cluster.SameNodes(m, voters) }) {
+		t.memberships = append(t.memberships, voters)
+	}
+}
+
+// wants reports whether an answer would add anything.
+func (t *tally) wants(from cluster.NodeID, doubtful bool) bool {
+	wasDoubtful, answered := t.answers[from]
+	return slices.Contains(t.voters(), from) && (!answered || wasDoubtful && !doubtful)
+}
+
+// voters returns the other voters of all the memberships.
+func (t *tally) voters() (all []cluster.NodeID) {
+	for _, voters := range t.memberships {
+		all = append(all, cluster.Without(cluster.Without(voters, t.self), all...)...)
+	}
+	return all
+}
+
+// waitingFor returns the voters whose answers could still end the doubt. It is empty once there are enough.
+func (t *tally) waitingFor() (all []cluster.NodeID) {
+	for _, voters := range t.memberships {
+		var missing []cluster.NodeID
+		sound := 0
+		for _, id := range cluster.Without(voters, t.self) {
+			if doubtful, answered := t.answers[id]; !answered {
+				missing = append(missing, id)
+			} else if !doubtful {
+				sound++
+			}
+		}
+		if sound <= len(voters)/2 {
+			all = append(all, cluster.Without(missing, all...)...)
+		}
+	}
+	return all
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Priority says who waits for a transaction.
+type Priority uint8
+
+const (
+	// Foreground is a single edit, or anything else that is small and that a person waits for.
+	Foreground Priority = iota
+	// Bulk goes after all Foreground transactions, and is refused first.
+	Bulk
+)
+
+// Proposals in flight are bounded for the whole node, because a backlog only makes a slow cluster
+// slower. Bulk's bound holds the largest batch, and about a second of the peak.
+var maxProposedBytes = [...]int64{Foreground: 128 << 20, Bulk: 64 << 20}
+
+const overloadRetryMs = 100
+
+// Proposal is a transaction on its way through the log.
+type Proposal struct {
+	replica  *Replica
+	fragment []byte
+	stamp    hlc.Timestamp
+	done     chan struct{}
+	err      error
+}
+
+func (p *Proposal) bytes() int64 { return int64(len(p.fragment)) + entryOverheadBytes }
+
+func (p *Proposal) settle(err error) {
+	p.replica.host.proposedBytes.Add(-p.bytes())
+	p.err = err
+	close(p.done)
+}
+
+// Wait returns nil once the transaction is durable on a majority and applied here.
+func (p *Proposal) Wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+			"a majority of the replicas of %s has not answered in time; send the write again with the same idempotency key", p.replica)
+	}
+}
+
+// Update runs fn under the group's write lock, and returns once what it wrote is committed and
+// applied, all or nothing. What fn read, too, is only certain once Update has returned nil.
+func (r *Replica) Update(ctx context.Context, priority Priority, fn func(w *store.Writer) error) error {
+	p, err := r.Propose(ctx, priority, fn)
+	if err != nil {
+		return err
+	}
+	return p.Wait(ctx)
+}
+
+// Propose is Update without the wait. An error means that nothing was written.
+func (r *Replica) Propose(ctx context.Context, priority Priority, fn func(w *store.Writer) error) (*Proposal, error) {
+	return r.ProposeAfter(ctx, priority, func() {}, fn)
+}
+
+// ProposeAfter is Propose with work that needs no lock, such as waiting for the disk. A batch does that in its turn.
+func (r *Replica) ProposeAfter(ctx context.Context, priority Priority, prepare func(), fn func(w *store.Writer) error) (*Proposal, error) {
+	l := r.lead.Load()
+	if l == nil {
+		return nil, ErrNotLeader
+	}
+	if err := r.checkSpace(); err != nil {
+		return nil, err
+	}
+	if r.host.proposedBytes.Load() > maxProposedBytes[priority] {
+		err := recantpb.Errorf(recantpb.Code_CODE_OVERLOADED, "the leader of %s has too many writes in flight", r)
+		err.RetryAfterMs = overloadRetryMs
+		return nil, err
+	}
+	if priority == Foreground {
+		prepare()
+		return l.transact(ctx, fn)
+	}
+	var p *Proposal
+	err := r.host.Budget.Bulk(ctx, func() (err error) {
+		prepare()
+		select {
+		case l.bulkLock <- struct{}{}:
+		default:
+			if r.host.Budget.Aside(func() { err = l.acquire(ctx, l.bulkLock) }); err != nil {
+				return err
+			}
+		}
+		defer func() { <-l.bulkLock }()
+		p, err = l.transact(ctx, fn)
+		return err
+	})
+	return p, err
+}
+
+func (l *leadership) transact(ctx context.Context, fn func(w *store.Writer) error) (*Proposal, error) {
+	clock := l.replica.host.Clock
+	if !clock.Known() {
+		return nil, ErrNotLeader
+	}
+	if err := l.acquire(ctx, l.writing); err != nil {
+		return nil, err
+	}
+	defer func() { <-l.writing }()
+	if l.ctx.Err() != nil {
+		return nil, ErrNotLeader
+	}
+	l.writer.Begin(clock.Now())
+	if err := fn(l.writer); err != nil {
+		l.writer.Discard()
+		if l.ctx.Err() != nil { // another leader's entries may have been applied under fn
+			return nil, ErrNotLeader
+		}
+		return nil, err
+	}
+	return l.enqueue()
+}
+
+func (l *leadership) acquire(ctx context.Context, lock chan struct{}) error {
+	select {
+	case lock <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the leader of %s was too busy to start the write in time", l.replica)
+	}
+}
+
+// Barrier returns once the leader has applied a stamp of at least t, so that no change at or below t
+// can follow. Callers share entries. t must not be in the future.
+func (r *Replica) Barrier(ctx context.Context, t hlc.Timestamp) error {
+	l := r.lead.Load()
+	if l == nil {
+		return ErrNotLeader
+	}
+	p := l.reaching(t)
+	if r.store.Applied().Stamp >= t {
+		return nil
+	}
+	if p == nil {
+		var err error
+		if p, err = l.transact(ctx, func(w *store.Writer) error { w.Raise(t); return nil }); err != nil {
+			return err
+		}
+	}
+	if p.Wait(ctx) != nil {
+		return ErrNotLeader // a barrier is harmless to repeat
+	}
+	return nil
+}

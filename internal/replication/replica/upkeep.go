@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+const (
+	// A checkpoint lets the log be cut, and bounds both a restart's replay and the rows in memory.
+	checkpointEvery      = 30 * time.Second
+	checkpointDirtyBytes = 128 << 20
+	checkpointLogFiles   = 2
+
+	firstScrubAfter = time.Minute
+	scrubEvery      = 24 * time.Hour
+)
+
+func (h *Host) checkpoints(ctx context.Context) error {
+	// Replicas' logs grow in step, so with one limit they would all be busy at the same moment.
+	drawLimit := func() int64 {
+		return checkpointLogFiles*h.WAL.FileBytes - h.WAL.FileBytes/2 + rand.Int64N(h.WAL.FileBytes)
+	}
+	for last, limit := time.Now(), drawLimit(); wait.Sleep(ctx, 2*tickEvery); {
+		if h.Store.RowsDamaged() { // all groups share them, so no one group's copy can mend them
+			return fmt.Errorf("the heads and indexes: %w", store.ErrDamaged)
+		}
+		if time.Since(last) < checkpointEvery && h.Store.DirtyBytes() < checkpointDirtyBytes && h.journal.written.Load() < limit {
+			continue
+		}
+		last, limit = time.Now(), drawLimit()
+		h.journal.written.Store(0)
+		if err := h.Store.Checkpoint(); err != nil {
+			return fmt.Errorf("making history durable: %w", err)
+		}
+		h.inbox.put(h.logContradictedAgain)
+		h.journal.queue.put(journalItem{then: func() {}}) // has the journal release files
+	}
+	return nil
+}
+
+// scrub reads everything, so that damage is found while the other replicas can still mend it.
+func (h *Host) scrub(ctx context.Context) error {
+	job := h.Budget.Start(budget.Upkeep, "scrub")
+	for pause := firstScrubAfter; wait.Sleep(ctx, pause); pause = scrubEvery {
+		// The one that has waited longest goes first, so that restarts starve none.
+		for _, r := range slices.SortedStableFunc(slices.Values(h.Replicas()), func(a, b *Replica) int { return a.store.Scrubbed().Compare(b.store.Scrubbed()) }) {
+			err := r.store.ScrubOn(func() error { return job.Step(ctx) })
+			job.Pause()
+			if r.Dropped() {
+				continue
+			}
+			if errors.Is(err, store.ErrDamaged) {
+				h.Log.Warn("the scrub found damage", "shards", r, "error", err)
+			} else if err != nil && ctx.Err() == nil {
+				h.Log.Warn("the scrub did not finish", "shards", r, "error", err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	if to.node == m.router.host.Self {
+		m.runMetered(ctx, tasks).Release() // from here on, the caller has room for the replies
+	} else {
+		m.runOn(ctx, to, tasks)
+	}
+}
+
+func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp]) {
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > attemptLimit {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, attemptLimit)
+		defer cancel()
+	}
+	var apart []*task[Req, Resp]
+	for _, t := range tasks {
+		if t.replica = m.router.host.Replica(t.group); t.replica == nil {
+			t.rest = Failed[Resp](m.router.whyAbsent(t.group))
+		} else if m.mode&AnyReplica == 0 && (t.replica.Leader() != m.router.host.Self || t.replica.Sealed()) {
+			t.rest = Failed[Resp](replica.ErrNotLeader)
+		} else if err := t.replica.Store().Disowned(); err != nil {
+			t.rest = Failed[Resp](err)
+		} else {
+			t.rest = m.start(ctx, t.replica, t.req)
+		}
+		if t.rest.Apart {
+			apart = append(apart, t)
+		}
+	}
+	inParallel(apart, (*task[Req, Resp]).finishHere)
+	for _, t := range tasks {
+		if !t.rest.Apart {
+			t.finishHere()
+		}
+	}
+}
+
+func (t *task[Req, Resp]) finishHere() {
+	t.resp, t.err = t.rest.Run()
+	t.elsewhere = t.err != nil && (t.replica == nil || errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) ||
+		errors.Is(t.err, store.ErrDamaged) || errors.Is(t.err, store.ErrMissing) ||
+		t.replica.Dropped() && recantpb.CodeOf(t.err) != recantpb.Code_CODE_OUTCOME_UNKNOWN)
+}
+
+// serve is runHere, or relay, for another node.
+func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply {
+	tasks := make([]*task[Req, Resp], len(call.Parts))
+	var sound []*task[Req, Resp]
+	for i, part := range call.Parts {
+		tasks[i] = &task[Req, Resp]{group: cluster.GroupID(part.Group)}
+		if tasks[i].err = checkRange(m.router.Layout(), part); tasks[i].err != nil {
+			tasks[i].elsewhere = true
+		} else if tasks[i].req, tasks[i].err = decode[Req](part.Body); tasks[i].err == nil {
+			sound = append(sound, tasks[i])
+		}
+	}
+	run := m.runMetered
+	if call.Relay {
+		run = m.relayMetered
+	}
+	meter := run(ctx, sound)
+
+	reply := &reply{meter: meter, repeatable: m.mode&Writes == 0}
+	for _, t := range tasks {
+		part := &wire.Part{Group: uint32(t.group), Elsewhere: t.elsewhere}
+		if t.err == nil {
+			part.Body, t.err = t.resp.MarshalVT()
+		}
+		if part.Error = recantpb.AsError(t.err, recantpb.Code_CODE_UNAVAILABLE); t.elsewhere && !awaitsHeir(t.err) {
+			part.Error = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", describe(t.err))
+		}
+		if call.Relay {
+			part.Leader = uint32(m.router.leaderOf(t.group))
+		} else if r := m.router.host.Replica(t.group); r != nil {
+			part.Leader = uint32(r.Leader())
+		}
+		reply.Parts = append(reply.Parts, part)
+	}
+	return reply
+}
+
+// checkRange keeps a group from answering for shards other than those that the caller will count as covered.
+func checkRange(layout *cluster.Layout, part *wire.Part) error {
+	expected := cluster.Range{Group: cluster.GroupID(part.Group), First: part.FirstShard, Last: part.LastShard, Epoch: part.Epoch}
+	if r := layout.RangeOf(expected.Group); !layout.HasGroup(r.Group) || r.Span() != expected.Span() || r.Epoch != expected.Epoch {
+		return fmt.Errorf("layout %d has no group %d with %s from epoch %d", layout.Version, part.Group, expected, part.Epoch)
+	}
+	return nil
+}
+
+func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	rt, node := m.router, to.node
+	reply, err := m.exchange(ctx, to, tasks)
+	if err != nil {
+		_, unsent := errors.AsType[peer.UnreachableError](err)
+		code := recantpb.Code_CODE_UNAVAILABLE
+		if m.mode&Writes != 0 && !unsent {
+			code = recantpb.Code_CODE_OUTCOME_UNKNOWN
+		}
+		for _, t := range tasks {
+			t.err = recantpb.Errorf(code, "node %s did not answer for %s: %v", rt.Layout().Node(node).Name, rt.Layout().Describe(t.group), err)
+			t.elsewhere = code == recantpb.Code_CODE_UNAVAILABLE
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				rt.hint(t.group, 0)
+				rt.slow.add(node)
+			}
+		}
+		return
+	}
+	rt.Clock().Observe(hlc.Timestamp(reply.Clock))
+	rt.host.View.Heard(node, reply.LayoutVersion)
+	for i, part := range reply.Parts {
+		t := tasks[i]
+		rt.hint(t.group, cluster.NodeID(part.Leader))
+		if t.elsewhere = part.Elsewhere; part.Error != nil {
+			t.err = part.Error
+		} else {
+			t.resp, t.err = decode[Resp](part.Body)
+		}
+	}
+}
+
+func (m *Method[Req, Resp]) exchange(ctx context.Context, to hop, tasks []*task[Req, Resp]) (reply *wire.Bundle, err error) {
+	call := &wire.Bundle{Method: m.name, Relay: to.relay, Clock: uint64(m.router.Clock().Latest())}
+	for _, t := range tasks {
+		body, err := t.req.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		r := m.router.Layout().RangeOf(t.group)
+		call.Parts = append(call.Parts, &wire.Part{Group: uint32(t.group), FirstShard: r.First, LastShard: r.Last, Epoch: r.Epoch, Body: body})
+	}
+	if m.mode&(AnyReplica|once) == 0 && !to.relay {
+		var cancel context.CancelFunc
+		ctx, cancel = m.router.untilReplaced(ctx, to.node, call.Parts, m.brief != nil)
+		defer cancel()
+	}
+	err = m.router.host.Peers.Call(ctx, to.node, func(ctx context.Context, conn *grpc.ClientConn) error {
+		if m.allBrief(tasks, call) {
+			if reply, err = m.router.briefCaller(to.node).call(ctx, conn, call); err != nil || !reply.AskAlone {
+				return err
+			}
+		}
+		reply, err = wire.NewRoutingClient(conn).Call(ctx, call)
+		return err
+	})
+	if err == nil && len(reply.Parts) != len(tasks) {
+		return nil, errors.New("its reply has the wrong number of parts")
+	}
+	return reply, err
+}
+
+func decode[M Message](body []byte) (M, error) {
+	m, _ := reflect.TypeAssert[M](reflect.New(reflect.TypeFor[M]().Elem()))
+	return m, strict.Unmarshal(body, m)
+}

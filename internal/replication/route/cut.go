@@ -1,0 +1,76 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// lagPatience is how long a follower may take to apply what its leader has, before another replica is asked.
+const lagPatience = 250 * time.Millisecond
+
+var errBehind = errors.New("the replica is behind")
+
+// Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
+// the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
+func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
+	stamps, err := Replan(func() (map[cluster.GroupID]*wire.Stamp, error) {
+		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.Stamp, len(groups))
+		for _, g := range groups {
+			for _, present := range layout.HeirsOf(g) {
+				reqs[present.Group] = &wire.Stamp{}
+			}
+		}
+		return rt.stamp.CallAll(ctx, reqs)
+	})
+	cut := max(after, 1)
+	for _, stamp := range stamps {
+		cut = max(cut, hlc.Timestamp(stamp.At))
+	}
+	rt.Clock().Observe(cut)
+	return cut, err
+}
+
+// Reach waits, inside a handler, until r holds every change that its group will ever have at or
+// below t. Versions rise along the log, so that is when it has applied a stamp of at least t.
+// t must come from Now or have been admitted by the clock.
+func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp) error {
+	if r.Store().Applied().Stamp >= t {
+		return nil
+	}
+	if !r.Following() {
+		return errBehind
+	}
+	if _, err := rt.barrier.Call(ctx, r.ID(), &wire.Stamp{At: uint64(t)}); errors.Is(err, ErrDivided) {
+		return errBehind // the caller asks again until it has heard of the split
+	} else if err != nil {
+		return err
+	}
+	for giveUp := time.After(lagPatience); ; {
+		changed := r.Changed()
+		if r.Store().Applied().Stamp >= t {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-giveUp:
+			return errBehind
+		}
+	}
+}
+
+func confirmStamp(ctx context.Context, r *replica.Replica, _ *wire.Stamp) (*wire.Stamp, error) {
+	stamp, err := r.Confirm(ctx)
+	return &wire.Stamp{At: uint64(stamp)}, err
+}
+
+func putBarrier(ctx context.Context, r *replica.Replica, req *wire.Stamp) (*wire.Stamp, error) {
+	return req, r.Barrier(ctx, hlc.Timestamp(req.At))
+}

@@ -1,0 +1,38 @@
+package route
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+)
+
+// Replica returns this node's replica of a group, or nil.
+func (rt *Router) Replica(g cluster.GroupID) *replica.Replica { return rt.host.Replica(g) }
+
+// OtherLeader returns the node that probably leads a group, or zero if that is this one, is silent or is not known.
+func (rt *Router) OtherLeader(g cluster.GroupID) cluster.NodeID {
+	if leader := rt.leaderOf(g); leader != 0 && leader != rt.host.Self && !rt.host.Peers.Silent(leader) {
+		return leader
+	}
+	return 0
+}
+
+// RunOn is Run with one attempt, on one node.
+func (m *Method[Req, Resp]) RunOn(ctx context.Context, node cluster.NodeID, calls []Call[Req, Resp]) {
+	tasks := make([]*task[Req, Resp], len(calls))
+	for i := range calls {
+		tasks[i] = &calls[i].task
+	}
+	m.attempt(ctx, hop{node: node}, tasks)
+	for _, t := range tasks {
+		t.err = t.finalErr(m.router)
+	}
+}
+
+// CallOn runs the method on one node's replica of a group. It makes one attempt, and asks no other.
+func (m *Method[Req, Resp]) CallOn(ctx context.Context, node cluster.NodeID, g cluster.GroupID, req Req) (Resp, error) {
+	calls := []Call[Req, Resp]{NewCall[Resp](g, req)}
+	m.RunOn(ctx, node, calls)
+	return calls[0].Result()
+}

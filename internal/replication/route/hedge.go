@@ -1,0 +1,89 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/moving"
+)
+
+const (
+	// A call is also sent elsewhere once it has taken hedgeFactor times the method's usual time, and at least minHedgeAfter.
+	minHedgeAfter = 25 * time.Millisecond
+	hedgeFactor   = 4
+	// slowFor is how long a node that was clearly overtaken, or did not answer, is asked last.
+	slowFor = 5 * time.Second
+)
+
+// pace is how long a method usually takes. It follows the cluster's load, so that a
+// cluster that is slow everywhere is not given twice the work.
+type pace struct{ usual moving.Average }
+
+func (p *pace) note(took time.Duration) { p.usual.Add(took, 8) }
+
+func (p *pace) hedgeAfter() time.Duration {
+	return max(minHedgeAfter, hedgeFactor*p.usual.Get())
+}
+
+type slowNodes struct{ until sync.Map }
+
+func (s *slowNodes) add(id cluster.NodeID) { s.until.Store(id, time.Now().Add(slowFor)) }
+
+func (s *slowNodes) has(id cluster.NodeID) bool {
+	until, ok := s.until.Load(id)
+	return ok && time.Now().Before(until.(time.Time))
+}
+
+// attemptHedged is attempt, but asks other replicas too if the node is late, and takes the first
+// whole answer. It waits for the loser to give up, so no handler outlives the call.
+func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pace := &m.directPace
+	if to.relay {
+		pace = &m.relayedPace
+	}
+	var spares []*task[Req, Resp] // set if they all succeeded
+	began, after, done := time.Now(), pace.hedgeAfter(), make(chan struct{})
+	hedge := time.AfterFunc(after, func() {
+		defer close(done)
+		if spares = m.attemptElsewhere(ctx, to, tasks); spares != nil {
+			cancel()
+		}
+	})
+	m.attempt(ctx, to, tasks)
+	took := time.Since(began)
+	if !hedge.Stop() {
+		cancel()
+		<-done
+	}
+	if spares != nil {
+		for i, t := range tasks {
+			t.resp, t.err, t.elsewhere = spares[i].resp, nil, false
+		}
+		if took -= after; took < after {
+			m.router.slow.add(to.node)
+		}
+	}
+	pace.note(took)
+}
+
+// attemptElsewhere runs copies of the tasks on other nodes, and returns them if all succeed.
+func (m *Method[Req, Resp]) attemptElsewhere(ctx context.Context, late hop, tasks []*task[Req, Resp]) []*task[Req, Resp] {
+	spares := make([]*task[Req, Resp], len(tasks))
+	for i, t := range tasks {
+		spares[i] = &task[Req, Resp]{group: t.group, req: t.req, mayRelay: t.mayRelay, refused: append(slices.Clip(t.refused), late.node)}
+	}
+	byHop := m.assign(slices.Clone(spares))
+	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.to == late }) {
+		return nil
+	}
+	inParallel(byHop, func(tasks []*task[Req, Resp]) { m.attempt(ctx, tasks[0].to, tasks) })
+	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.err != nil }) {
+		return nil
+	}
+	return spares
+}

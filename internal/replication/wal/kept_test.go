@@ -1,0 +1,97 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+func upTo(index uint64) func(cluster.GroupID) uint64 {
+	return func(cluster.GroupID) uint64 { return index }
+}
+
+// readTo returns the first and last index that a reader gives, which must be consecutive, before it reaches last or fails.
+func readTo(t *testing.T, r *Reader, last uint64) (from, to uint64, err error) {
+	for to < last && err == nil {
+		var entries []*wire.LogEntry
+		entries, err = r.Next()
+		for _, e := range entries {
+			if from == 0 {
+				from = e.Index
+			} else if e.Index != to+1 {
+				t.Fatalf("entry %d follows %d", e.Index, to)
+			}
+			if to = e.Index; len(e.Data) > 0 && e.Data[0] != byte(r.group) {
+				t.Fatalf("entry %d is of group %d, not %d", e.Index, e.Data[0], r.group)
+			}
+		}
+	}
+	return from, to, err
+}
+
+// sharedLog has groups 0 and 7 write entries 1 to count in the same frames. Some are longer than one read.
+func sharedLog(count uint64, keep Keep) *Log {
+	l, _, err := Open(Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 2 * readBytes})
+	must(0, err)
+	rng := rand.New(rand.NewPCG(1, 0))
+	for index := uint64(1); index <= count; index++ {
+		var records []*wire.LogRecord
+		for _, group := range []uint32{0, 7} {
+			e := &wire.LogEntry{Index: index, Term: 1, Data: bytes.Repeat([]byte{byte(group)}, rng.IntN(2<<rng.IntN(21)))}
+			records = append(records, &wire.LogRecord{Group: group, Entries: []*wire.LogEntry{e}, State: &wire.VoterState{LastIndex: index}})
+		}
+		must(0, l.Append(records))
+		must(0, l.Release(upTo(index), keep))
+	}
+	return l
+}
+
+func TestReleasedEntriesAreReadWhileTheyAreWanted(t *testing.T) {
+	const count, wanted = 200, 50
+	l := sharedLog(count, Keep{After: upTo(wanted), MaxBytes: math.MaxInt64})
+	for _, group := range []cluster.GroupID{0, 7} {
+		if from, to, err := readTo(t, l.ReadFrom(group, 1), count); from == 1 || from > wanted+1 || to != count || err != nil {
+			t.Errorf("group %d has entries %d to %d, and %v", group, from, to, err)
+		}
+	}
+	if _, _, err := readTo(t, l.ReadFrom(7, count), count+1); !errors.Is(err, ErrGone) {
+		t.Errorf("reading past the end gave %v", err)
+	}
+	_, groups, err := Open(l.Options)
+	if replayed := len(must(groups, err)[7].Entries); replayed > count/4 {
+		t.Errorf("a restart replays %d entries", replayed)
+	}
+}
+
+func TestKeptFilesAreBoundedAndThenSweptAway(t *testing.T) {
+	const count = 200
+	l := sharedLog(count, Keep{After: upTo(0), MaxBytes: math.MaxInt64})
+	overtaken := l.ReadFrom(7, 1)
+	must(overtaken.Next())
+	must(0, l.Release(upTo(count), Keep{After: upTo(0), MaxBytes: 2 * l.FileBytes}))
+	if _, _, err := readTo(t, overtaken, count); !errors.Is(err, ErrGone) {
+		t.Errorf("a reader whose file has gone gave %v", err)
+	}
+	for range count {
+		must(0, l.Sweep())
+	}
+	if files := len(must(l.FS.List(l.Dir))); files != spareFiles+2+1 {
+		t.Errorf("%d files are left", files)
+	}
+}
+
+func FuzzReadingOneGroupOfAFrame(f *testing.F) {
+	f.Add(must((&wire.LogFrame{Sequence: 3, Records: []*wire.LogRecord{{}, {Group: 7, Entries: []*wire.LogEntry{{Index: 1}}}}}).MarshalVT()))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if entries, _ := (&Reader{group: 7}).appendEntries(nil, frame); len(entries) > len(frame) {
+			t.Fatalf("%d bytes gave %d entries", len(frame), len(entries))
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package wal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// bootMark notes the last frame that was synced, somewhere that survives the process but not the machine.
+// A restored disk looks like an honest one from the inside; the mark is the outside witness.
+//
+// It holds the frame's lineage and sequence, and a hash of the boot. That is zero where the boot is not known.
+type bootMark struct {
+	file vfs.File
+	boot uint64
+	buf  [24]byte
+}
+
+func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	m := &bootMark{file: file}
+	if boot != "" {
+		sum := sha256.Sum256([]byte(boot))
+		m.boot = binary.BigEndian.Uint64(sum[:]) | 1
+	}
+	if _, err = file.ReadAt(m.buf[:], 0); err == nil || errors.Is(err, io.EOF) {
+		_, err = file.WriteAt(m.buf[:], 0) // finds out now if there is no room
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return m, nil
+}
+
+// vouchesFor reports whether a log that ends at p holds every frame that was acknowledged on this machine.
+func (m *bootMark) vouchesFor(p position) bool {
+	lineage, sequence, boot := binary.BigEndian.Uint64(m.buf[:]), binary.BigEndian.Uint64(m.buf[8:]), binary.BigEndian.Uint64(m.buf[16:])
+	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
+}
+
+func (m *bootMark) set(p position) error {
+	binary.BigEndian.PutUint64(m.buf[:], p.lineage)
+	binary.BigEndian.PutUint64(m.buf[8:], p.sequence)
+	binary.BigEndian.PutUint64(m.buf[16:], m.boot)
+	_, err := m.file.WriteAt(m.buf[:], 0)
+	return err
+}

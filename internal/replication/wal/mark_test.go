@@ -1,0 +1,53 @@
+package wal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// restart writes an entry, lets change have its way, and reports whether the next start is doubtful.
+func restart(t *testing.T, o Options, change func(*Log, *Options)) (doubtful bool, _ *Log) {
+	l, _, err := Open(o)
+	must(0, err)
+	add(t, l, 1, 1)
+	change(l, &o)
+	l, groups, err := Open(o)
+	must(0, err)
+	if g := cmp.Or(groups[7], Unknown()); len(g.Entries) != 1 {
+		t.Fatalf("the log holds %v", g.Entries)
+	}
+	return groups[7].State.Doubtful, l
+}
+
+func onBoot(boot string) Options {
+	return Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", Boot: boot, FileBytes: 500}
+}
+
+func TestAMarkThatOutlastsARebootIsVoid(t *testing.T) {
+	for next, want := range map[string]bool{"first": false, "second": true, "": true} {
+		if doubtful, _ := restart(t, onBoot("first"), func(_ *Log, o *Options) { o.Boot = next }); doubtful != want {
+			t.Errorf("on the boot %q doubtful is %v", next, doubtful)
+		}
+	}
+}
+
+func TestAMarkOfTheFirstFormatIsUnderstood(t *testing.T) {
+	doubtful, _ := restart(t, onBoot("first"), func(l *Log, o *Options) {
+		old := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.position.lineage), l.position.sequence)
+		must(must(o.MarkFS.Create(o.MarkPath, vfs.WriteCategoryUnspecified)).Write(old))
+	})
+	if doubtful {
+		t.Error("it was taken for a reboot")
+	}
+}
+
+func TestWithNoPlaceForTheMarkEachStartIsAReboot(t *testing.T) {
+	o := onBoot("first")
+	o.MarkPath = "/missing/mark"
+	if doubtful, l := restart(t, o, func(*Log, *Options) {}); !doubtful || l.MarkError() == nil {
+		t.Errorf("doubtful is %v, and the mark's error %v", doubtful, l.MarkError())
+	}
+}

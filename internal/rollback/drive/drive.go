@@ -1,0 +1,141 @@
+// Package drive takes a rollback from its record to its end.
+//
+// The driver is the leader of the record's group. It keeps every group deciding while the trace runs
+// alongside, gathers the findings, and records the pass as finished. It then keeps the trace of a
+// complete rollback moving (follow.go). It keeps nothing that it cannot read back, so the next
+// leader starts from the record alone.
+package drive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/plan"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/tracer"
+	"github.com/harbor-mutual/recant/internal/rollback/undone"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
+)
+
+// Deps are what the driver is built on.
+type Deps struct {
+	Router    *route.Router
+	Terms     *term.Runner
+	System    *system.Records
+	Rollbacks *record.Store
+	Decider   *decide.Decider
+	Trace     *tracer.Tracer
+	Planner   *plan.Planner
+	Undone    *undone.Registry
+}
+
+type driver struct {
+	rt        *route.Router
+	terms     *term.Runner
+	system    *system.Records
+	rollbacks *record.Store
+	decider   *decide.Decider
+	trace     *tracer.Tracer
+	planner   *plan.Planner
+	undone    *undone.Registry
+
+	// followTurn is held by the one complete rollback on this node that is catching up.
+	followTurn chan struct{}
+}
+
+// Register has the node drive the rollbacks of the groups that it comes to lead.
+func Register(d Deps) {
+	s := &driver{d.Router, d.Terms, d.System, d.Rollbacks, d.Decider, d.Trace, d.Planner, d.Undone, make(chan struct{}, 1)}
+	s.terms.Watch(record.Prefix, s.drive)
+}
+
+// traceEvery is how often the trace moves up to the present while the groups decide.
+const traceEvery = 500 * time.Millisecond
+
+// drive does what one version of a rollback's record calls for. It can be repeated from any point.
+func (s *driver) drive(ctx context.Context, lead *term.Term, value []byte, version hlc.Timestamp) error {
+	rec, err := record.Parse(value, version)
+	if err != nil {
+		return err
+	}
+	if !rec.Pass().GetDry() {
+		s.trace.Stop(lead, &pb.Pass{Id: rec.ID, Dry: true})
+	}
+	if err := s.undone.Announce(ctx, rec); err != nil {
+		return err
+	}
+	switch rec.State {
+	case record.Planning, record.Running:
+		return s.finish(ctx, lead, rec)
+	case record.Paused, record.Cancelled:
+		s.trace.Stop(lead, rec.Pass())
+		_, err := s.decider.SumTallies(ctx, rec)
+		return err
+	case record.Complete:
+		return s.follow(ctx, lead, rec)
+	default:
+		return nil
+	}
+}
+
+// finish takes a pass to its end: every group has decided, and the trace has passed all the decisions.
+func (s *driver) finish(ctx context.Context, lead *term.Term, rec *record.Record) error {
+	t, err := s.trace.TraceOf(lead, rec.Pass())
+	if err != nil {
+		return err
+	}
+	deciding, decided := context.WithCancel(ctx)
+	var tracing sync.WaitGroup
+	tracing.Go(func() { s.traceAlongside(deciding, lead, rec, t) })
+	tallies := s.decider.DecideAll(ctx, rec)
+	decided()
+	tracing.Wait()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+
+	end := rec.Cut
+	rec.Totals = record.Totals{}
+	for _, tally := range tallies {
+		rec.Totals.Add(tally)
+		end = max(end, hlc.Timestamp(tally.GetDecidedAt()))
+	}
+	var last errgroup.Group
+	last.Go(func() error { return t.Await(ctx, end, true) })
+	last.Go(func() (err error) {
+		if rec.Findings, err = s.planner.Inspect(ctx, rec); err != nil {
+			return err
+		}
+		return s.undone.Announce(ctx, rec)
+	})
+	if err := last.Wait(); err != nil {
+		return err
+	}
+	state, by := record.Complete, rec.Starter()
+	if rec.State == record.Planning {
+		state = record.Planned
+	}
+	by.After = uint64(end)
+	if _, err := s.rollbacks.MoveTo(ctx, *rec, state, by); !errors.Is(err, system.ErrRaced) {
+		return err
+	}
+	return nil
+}
+
+// traceAlongside keeps the trace near the present without saving it, so that most keys' spans are
+// saved in one row when the pass ends.
+func (s *driver) traceAlongside(ctx context.Context, lead *term.Term, rec *record.Record, t *tracer.Trace) {
+	for upTo := rec.Cut; s.terms.Persist(ctx, rec.Key(), func() error { return t.Await(ctx, upTo, false) }) && wait.Sleep(ctx, traceEvery); {
+		upTo = max(upTo, lead.Replica.Store().Applied().Stamp)
+	}
+}

@@ -1,0 +1,133 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// findingNames of each kind fit in a rollback's record beside the largest selector.
+const findingNames = 20
+
+// askGroups takes each group that can hold a target through an inspection.
+func (s *Planner) askGroups(ctx context.Context, method *inspection, req *pb.InspectRequest, take func(*pb.InspectResponse) error) error {
+	return fanout.ReadThrough(ctx, s.rollbacks.TargetGroups(req.GetTargets()), func(ctx context.Context, g cluster.GroupID, from string) (*pb.InspectResponse, error) {
+		return method.Call(ctx, g, &pb.InspectRequest{Pass: req.GetPass(), Targets: req.GetTargets(), Others: req.GetOthers(), From: from})
+	}, take)
+}
+
+func countingIn(sum *names.Counts) func(*pb.InspectResponse) error {
+	return func(resp *pb.InspectResponse) error {
+		sum.Merge(resp.GetCounts())
+		return nil
+	}
+}
+
+// Inspect is for a pass in which every group has decided.
+func (s *Planner) Inspect(ctx context.Context, rec *record.Record) (record.Findings, error) {
+	sel, req := rec.Selector, &pb.InspectRequest{Pass: rec.Pass(), Targets: rec.Targets()}
+	f := record.Findings{BringsBack: rec.Findings.BringsBack}
+	var resolves names.Counts
+	var err error
+	switch {
+	case sel.GetRollback() != "":
+		err = s.askGroups(ctx, s.standingResolves, req, countingIn(&resolves))
+	case len(sel.GetChanges()) > 0 && rec.Started():
+		err = s.askGroups(ctx, s.undid, req, countingIn(&f.Undid))
+	case sel.GetFrom() != 0 && (len(sel.GetActors()) > 0 || sel.GetVia() != "" || sel.GetRun() != ""):
+		f.BeforeFrom, err = s.findEarlier(ctx, req)
+	}
+	if err == nil && !rec.Started() && rec.Totals.Reverted > 0 {
+		f.BringsBack, err = s.findBroughtBack(ctx, req)
+	}
+	f.ResolvesLeft, f.BringsBack = resolves[sel.GetRollback()], f.BringsBack.Top(findingNames)
+	return f, err
+}
+
+func (s *Planner) findEarlier(ctx context.Context, req *pb.InspectRequest) (map[string]record.EarlierChanges, error) {
+	found := map[string]record.EarlierChanges{}
+	err := s.askGroups(ctx, s.earlier, req, func(resp *pb.InspectResponse) error {
+		for _, part := range resp.GetActors() {
+			e := found[part.GetName()]
+			found[part.GetName()] = record.EarlierChanges{
+				Changes: e.Changes + part.GetChanges(), First: min(cmp.Or(e.First, hlc.Max), hlc.Timestamp(part.GetFirst())), Last: max(e.Last, hlc.Timestamp(part.GetLast())),
+			}
+		}
+		return nil
+	})
+	latestFirst := slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Or(cmp.Compare(found[b].Last, found[a].Last), cmp.Compare(a, b)) })
+	for _, actor := range latestFirst[min(len(found), findingNames):] {
+		delete(found, actor)
+	}
+	return found, err
+}
+
+// findBroughtBack compares what a plan would restore with the targets of every rollback that has
+// been started. A page of their records goes to the groups at a time.
+func (s *Planner) findBroughtBack(ctx context.Context, req *pb.InspectRequest) (sum names.Counts, err error) {
+	scan := &recantpb.ScanRequest{Prefix: record.Prefix, Limit: recantpb.MaxPageRows}
+	for more := true; more; more = scan.Cursor != "" {
+		page, err := s.records.Scan(ctx, records.Author{Subject: req.GetPass().GetId()}, scan)
+		if err != nil {
+			return nil, err
+		}
+		req.Others, scan.Cursor = map[string]*pb.Targets{}, page.GetCursor()
+		for _, stored := range page.GetRecords() {
+			other, err := record.Parse(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+			if err != nil {
+				return nil, err
+			}
+			if other.Started() {
+				req.Others[other.ID] = other.Targets()
+			}
+		}
+		if len(req.Others) == 0 {
+			continue
+		}
+		if err := s.askGroups(ctx, s.broughtBack, req, countingIn(&sum)); err != nil {
+			return nil, err
+		}
+	}
+	return sum, nil
+}
+
+// probePatience bounds the wait for a check that only guards against a slip. If the check cannot be
+// finished, the rollback is created, and says in the end that it matched nothing.
+const probePatience = 10 * time.Second
+
+var errTargeted = errors.New("the selector has a target")
+
+// CheckNotOnlyReverts refuses to select an actor who has done nothing but run rollbacks. No filter
+// selects a revert, so it would report success and undo nothing.
+func (s *Planner) CheckNotOnlyReverts(ctx context.Context, sel *recantpb.Selector) error {
+	if len(sel.GetActors()) == 0 && sel.GetVia() == "" || sel.GetRun() != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	var reverts names.Counts
+	onlyReverts := s.askGroups(ctx, s.probe, &pb.InspectRequest{Targets: &pb.Targets{Select: sel}}, func(resp *pb.InspectResponse) error {
+		if resp.GetTargeted() {
+			return errTargeted
+		}
+		reverts.Merge(resp.GetCounts())
+		return nil
+	}) == nil && len(reverts) > 0
+	if !onlyReverts {
+		return nil
+	}
+	return recantpb.Invalidf("the selector matches only reverts, and no filter selects those. They belong to %s. To undo a rollback, select it by its ID: --rollback %s",
+		names.Listed(reverts.Sorted(), "revert"), reverts.Sorted()[0].GetName())
+}

@@ -1,0 +1,225 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// inspector reads one group's part of a rollback's findings, on its leader, for the length of one call.
+type inspector struct {
+	review.Reader
+	req   *pb.InspectRequest
+	holds func(key string) bool
+	cut   hlc.Timestamp
+	// after is where the last call stopped.
+	after hlc.Timestamp
+	began time.Time
+	resp  *pb.InspectResponse
+}
+
+// serveInspection makes a handler. A request with no cut is about all that the group has applied.
+func (s *Planner) serveInspection(inspect func(inspector) error) func(context.Context, *replica.Replica, *pb.InspectRequest) (*pb.InspectResponse, error) {
+	return func(ctx context.Context, r *replica.Replica, req *pb.InspectRequest) (*pb.InspectResponse, error) {
+		if _, err := r.Confirm(ctx); err != nil {
+			return nil, err
+		}
+		in := inspector{req: req, holds: fanout.HeldBy(s.rt, r), began: time.Now(), resp: &pb.InspectResponse{}}
+		in.cut = cmp.Or(hlc.Timestamp(req.GetTargets().GetCut()), r.Store().Applied().Stamp)
+		var err error
+		if req.GetFrom() != "" {
+			if in.after, err = hlc.Parse(req.GetFrom()); err != nil {
+				return nil, err
+			}
+		}
+		job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
+		defer job.Pause()
+		in.Reader = review.NewReader(ctx, job, r.Store(), &pb.Targets{Select: req.GetTargets().GetSelect(), Cut: uint64(in.cut)})
+		return in.resp, inspect(in)
+	}
+}
+
+func (in inspector) count(rollback string) { (*names.Counts)(&in.resp.Counts).Add(rollback, 1) }
+
+// stopsAt reports whether the call has worked long enough, and if so has the next go on from a stamp.
+func (in inspector) stopsAt(stamp hlc.Timestamp) bool {
+	if time.Since(in.began) > fanout.CallWork {
+		in.resp.Next = stamp.String()
+	}
+	return in.resp.Next != ""
+}
+
+// passing yields the changes up to the cut that pass the selector's filter, until the call stops.
+func (in inspector) passing() iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range in.Targets.Candidates(in.Ctx, in.Job, in.Group, in.holds, in.after) {
+			if (err != nil || in.Targets.Passes(c)) && !yield(c, err) || err != nil || in.stopsAt(c.Version) {
+				return
+			}
+		}
+	}
+}
+
+// probe looks for a target, and until it finds one counts the reverts that pass the filter.
+func (in inspector) probe() error {
+	for c, err := range in.passing() {
+		if err != nil {
+			return err
+		}
+		if in.resp.Targeted = c.Op != change.Revert; in.resp.Targeted {
+			break
+		}
+		in.count(c.Rollback)
+	}
+	return nil
+}
+
+// standingResolves counts the resolves of the rollback being undone that are on their keys' lines.
+func (in inspector) standingResolves() error {
+	for c, err := range in.passing() {
+		if err != nil {
+			return err
+		}
+		if c.Op != change.Resolve {
+			continue
+		}
+		version, err := in.Group.VersionAt(c.Key, in.cut)
+		for err == nil && version > c.Version {
+			var later *change.Change
+			if later, err = in.Change(version); err == nil {
+				version = below(later)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if version == c.Version {
+			in.count(c.Rollback)
+		}
+	}
+	return nil
+}
+
+// below returns the next version down a key's line from a change that is not a target.
+func below(c *change.Change) hlc.Timestamp {
+	if c.Op == change.Revert {
+		return c.Restores
+	}
+	return c.Prev
+}
+
+// The search before a selector's from goes back by these steps, the nearest first, so that where
+// it runs out of candidates it has seen what matters most. The last covers a clock that is an hour behind.
+var earlierSteps = [...]time.Duration{0, time.Second, 10 * time.Second, time.Minute, 10 * time.Minute, time.Hour}
+
+// earlierCandidates take some tens of milliseconds to read.
+const earlierCandidates = 100_000
+
+// earlier counts, by actor, the changes that would be targets if the selector began a little sooner.
+func (in inspector) earlier() error {
+	sel := proto.CloneOf(in.req.GetTargets().GetSelect())
+	from, found, looked := sel.GetFrom(), map[string]*recantpb.Count{}, 0
+	for i := 1; i < len(earlierSteps) && from > uint64(earlierSteps[i]); i++ {
+		sel.From, sel.To = from-uint64(earlierSteps[i]), from-uint64(earlierSteps[i-1])
+		set := target.NewSet(sel, in.cut)
+		for c, err := range set.Candidates(in.Ctx, in.Job, in.Group, in.holds, 0) {
+			if looked++; err != nil || looked > earlierCandidates {
+				return err
+			}
+			if !set.Contains(c) {
+				continue
+			}
+			n := found[c.Actor]
+			if n == nil {
+				n = &recantpb.Count{Name: strings.Clone(c.Actor), First: uint64(c.Version)}
+				found[n.Name], in.resp.Actors = n, append(in.resp.Actors, n)
+			}
+			n.Changes, n.First, n.Last = n.Changes+1, min(n.First, uint64(c.Version)), max(n.Last, uint64(c.Version))
+		}
+	}
+	return nil
+}
+
+// eachRevert calls visit for each key with the outcome reverted. It gets the targeted reverts that this one
+// takes off the key's line, and the changes whose value it restores: one that wrote the value, after
+// any reverts that had restored it before.
+func (in inspector) eachRevert(visit func(undone, restored []*change.Change)) error {
+	for d, err := range decide.DecisionsAfter(in.Group, in.req.GetPass(), in.after) {
+		if err != nil {
+			return err
+		}
+		for _, key := range d.Keys.GetReverted() {
+			undone, restored, err := in.revertOf(key, d.Stamp)
+			if err != nil {
+				return err
+			}
+			visit(undone, restored)
+		}
+		if in.stopsAt(d.Stamp) {
+			break
+		}
+	}
+	return nil
+}
+
+func (in inspector) revertOf(key string, decided hlc.Timestamp) (undone, restored []*change.Change, err error) {
+	version, err := in.Group.VersionAt(key, decided)
+	for err == nil && version != 0 {
+		var c *change.Change
+		switch c, err = in.Change(version); {
+		case err != nil:
+		case c.Op == change.Revert && c.Rollback == in.req.GetPass().GetId():
+			version = c.Prev
+		case in.Targets.Contains(c):
+			if restored, version = nil, c.Prev; c.Op == change.Revert {
+				undone = append(undone, c)
+			}
+		case c.Op == change.Revert:
+			restored, version = append(restored, c), c.Restores
+		default:
+			return undone, append(restored, c), nil
+		}
+	}
+	return undone, restored, err
+}
+
+// broughtBack counts, for each of the other rollbacks, the keys on which one of its targets is restored.
+func (in inspector) broughtBack() error {
+	others := map[string]*target.Set{}
+	for id, targets := range in.req.GetOthers() {
+		others[id] = target.SetOf(targets)
+	}
+	return in.eachRevert(func(_, restored []*change.Change) {
+		for id, other := range others {
+			if slices.ContainsFunc(restored, other.Contains) {
+				in.count(id)
+			}
+		}
+	})
+}
+
+// undid counts, by rollback, the reverts among the targets that were undone.
+func (in inspector) undid() error {
+	return in.eachRevert(func(undone, _ []*change.Change) {
+		for _, c := range undone {
+			in.count(c.Rollback)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package record
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Store loads and saves rollbacks' records from any node.
+type Store struct {
+	rt     *route.Router
+	system *system.Records
+}
+
+// NewStore returns a node's store.
+func NewStore(rt *route.Router, sys *system.Records) *Store {
+	system.Date(sys, Prefix, Parse)
+	return &Store{rt, sys}
+}
+
+// Load returns a rollback's newest record.
+func (s *Store) Load(ctx context.Context, id string) (*Record, error) {
+	if err := recantpb.CheckText("rollback", id, recantpb.MaxNameBytes); err != nil {
+		return nil, err
+	}
+	stored, err := s.system.Read(ctx, Prefix+id, 0)
+	if err != nil {
+		return nil, err
+	}
+	return Of(id, stored)
+}
+
+// LoadStarted is Load for those who would resolve the rollback's conflicts.
+func (s *Store) LoadStarted(ctx context.Context, id string) (*Record, error) {
+	rec, err := s.Load(ctx, id)
+	switch {
+	case err != nil:
+	case rec.Abandoned:
+		err = recantpb.Invalidf("rollback %s is a plan that was cancelled before it started, and has no conflicts", id)
+	case !rec.Started():
+		err = recantpb.Invalidf("rollback %s is only a plan; start it before resolving its conflicts", id)
+	}
+	return rec, err
+}
+
+// MoveTo stores rec, with whatever else the caller has changed in it, in a new state.
+func (s *Store) MoveTo(ctx context.Context, rec Record, state recantpb.RollbackState, by *pb.Author) (*Record, error) {
+	rec = rec.In(state)
+	var err error
+	rec.Version, err = s.system.Write(ctx, rec.Key(), rec.Version, rec.Document, by, rec.Reason)
+	return &rec, err
+}
+
+// TargetGroups returns the groups that have keys to decide.
+func (s *Store) TargetGroups(t *pb.Targets) []cluster.GroupID {
+	return target.SetOf(t).Groups(s.rt.Layout())
+}
+
+// AskTargeted calls the groups that have keys to decide, through any split.
+func AskTargeted[Req, Resp route.Message](ctx context.Context, s *Store, m *route.Method[Req, Resp], t *pb.Targets, req Req) (map[cluster.GroupID]Resp, error) {
+	return route.Replan(func() (map[cluster.GroupID]Resp, error) { return m.CallAll(ctx, fanout.ToEach(s.TargetGroups(t), req)) })
+}

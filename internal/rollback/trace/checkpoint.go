@@ -1,0 +1,76 @@
+package trace
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// Progress is how far a trace has come.
+type Progress struct {
+	// Through is the watermark: every event at or below it is accounted for, and no other.
+	Through hlc.Timestamp
+	// LastFlag is the newest tainted change that is not a target.
+	LastFlag hlc.Timestamp
+	Counts
+}
+
+// checkpoint is all that a part or a whole trace has come to, apart from its spans. A divided group leaves its counts
+// to one heir, so a part's counts mean nothing alone, and may wrap around. Their sum is exact.
+type checkpoint struct {
+	Progress
+	// unconditional counts, by actor, the writes with no condition to keys that had had a target.
+	unconditional names.Counts
+}
+
+func (c checkpoint) clone() checkpoint { return checkpoint{c.Progress, maps.Clone(c.unconditional)} }
+
+// countsAs reports whether two checkpoints differ in nothing but their watermarks.
+func (c checkpoint) countsAs(other checkpoint) bool {
+	return c.Counts == other.Counts && c.LastFlag == other.LastFlag && maps.Equal(c.unconditional, other.unconditional)
+}
+
+// add takes in another group's.
+func (c *checkpoint) add(other checkpoint) {
+	c.LastFlag = max(c.LastFlag, other.LastFlag)
+	c.Counts = Counts{
+		c.Targets + other.Targets, c.AfterCut + other.AfterCut,
+		c.Derived + other.Derived, c.Open + other.Open, c.Resolved + other.Resolved, c.Undecided + other.Undecided,
+	}
+	c.unconditional.Merge(other.unconditional)
+}
+
+// encode gives the Progress, and then each actor with its count. So checkpoints sort by their watermarks.
+func (c checkpoint) encode() []byte {
+	value, _ := binary.Append(nil, binary.BigEndian, c.Progress) // it fails only for a type of no fixed size
+	for _, actor := range c.unconditional.Sorted() {
+		value = codec.AppendUvarints(codec.AppendBytes(value, actor.GetName()), actor.GetCount())
+	}
+	return value
+}
+
+func decodeCheckpoint(value []byte) (c checkpoint, err error) {
+	size, err := binary.Decode(value, binary.BigEndian, &c.Progress)
+	if err != nil {
+		return c, errMalformed
+	}
+	r := codec.NewReader(value[size:])
+	for r.More() {
+		c.unconditional.Add(string(r.Bytes()), r.Uvarint())
+	}
+	return c, malformed(&r)
+}
+
+// readCheckpoint returns the zero checkpoint if there is no such row.
+func readCheckpoint(rows Rows, name string) (checkpoint, error) {
+	for row, err := range rows.Scan(name, name) {
+		if err != nil {
+			return checkpoint{}, err
+		}
+		return decodeCheckpoint(row.Value)
+	}
+	return checkpoint{}, nil
+}

@@ -1,0 +1,307 @@
+package trace
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Cluster is the groups as one pass's driver sees them.
+type Cluster interface {
+	// Groups returns them as they are now.
+	Groups() Groups
+	// Start returns a time below the first target, and no later than the cut.
+	Start(ctx context.Context) (hlc.Timestamp, error)
+	// AboutChanges guesses how many changes all the groups have in a range.
+	AboutChanges(ctx context.Context, r store.Range) (int64, error)
+	// Call has some groups' parts handle their requests. A reply may say that one is pending, and is to be sent again.
+	Call(ctx context.Context, reqs Requests) (Replies, error)
+	// Shared returns a window that all the groups hold, and that has this pass's first events above a time, or nil.
+	Shared(after hlc.Timestamp) *Prepared
+	// Unshare says that some group no longer has it.
+	Unshare(w *Prepared)
+	// HandOut gives the groups the spans that an earlier release kept with the driver, up to a time.
+	HandOut(ctx context.Context, through hlc.Timestamp) error
+}
+
+// DriverConfig is what a driver works with.
+type DriverConfig struct {
+	Cluster Cluster
+	Pass    *pb.Pass
+	Targets *pb.Targets
+	Pacer   Pacer
+	// Rows are in the driver's own group.
+	Rows Rows
+	// Plan is the driver's rows of the plan, for a real pass whose plan was finished before it was started.
+	Plan Rows
+	// LeastAllowance is what a search may cost however short the history. Tests set it, to have more searches.
+	LeastAllowance int64
+	// RoundBytes is the most for all the groups' windows together.
+	RoundBytes int
+}
+
+const (
+	// settledRow is the driver's checkpoint. Every group has saved all its spans up to there.
+	settledRow = "w"
+	// maxUnstoredTime of history that changed nothing may be traced again, if the driver and a group both get new leaders.
+	maxUnstoredTime = time.Minute
+	// A group's new leader wastes the work on maxPatience times patienceBytes of windows at most: a second or two of each group's.
+	maxPatience, patienceBytes = 16, 32 << 20
+	// Windows are small at first, as fresh memory is slow. But one takes about as many rounds whatever its size,
+	// and on a busy node each of those waits its turn. So they double after each that took over manyTurns.
+	firstRoundBytes, manyTurns = 64 << 20, 8
+)
+
+// Driver moves the parts of one pass's trace. It is for one goroutine at a time.
+type Driver struct {
+	DriverConfig
+	// inherited is the checkpoint of a trace that an earlier release kept in Rows. The parts count from there.
+	inherited checkpoint
+	adopt     bool
+	start     hlc.Timestamp // zero until it is needed
+
+	// seen is the last checkpoint at which all the parts stood together, and saved the last at which they had saved.
+	seen, saved, stored checkpoint
+	// Invariant: all the parts have saved up to settled.
+	settled hlc.Timestamp
+	// The parts' watermarks lie from least to most, unless groups is empty. Then they have to be asked.
+	groups      Groups
+	least, most hlc.Timestamp
+	// justAsked says that no step has ended since they were.
+	justAsked bool
+
+	// searchCost is no more than the next search would cost.
+	searchCost int64
+	// unsaved counts the bytes of windows since the last save, and patience bounds that.
+	unsaved, patience int
+	// roundBytes is what the next windows may take.
+	roundBytes int
+	found      atomic.Int64
+}
+
+// NewDriver returns a driver that goes on from its checkpoint, if it has one.
+func NewDriver(c DriverConfig) (*Driver, error) {
+	d := &Driver{DriverConfig: c, patience: maxPatience, roundBytes: min(c.RoundBytes, firstRoundBytes)}
+	var errs [3]error
+	d.inherited, errs[0] = readCheckpoint(c.Rows, checkpointRow)
+	d.stored, errs[1] = readCheckpoint(c.Rows, settledRow)
+	if c.Plan != nil {
+		var plans checkpoint
+		plans, errs[2] = readCheckpoint(c.Plan, checkpointRow)
+		d.adopt = d.inherited.Through == 0 && plans.Through == 0
+	}
+	if d.seen, d.saved, d.settled = d.stored, d.stored, d.stored.Through; d.settled == 0 {
+		d.seen = d.inherited
+	}
+	return d, errors.Join(errs[:]...)
+}
+
+// Progress returns how far the trace has come.
+func (d *Driver) Progress() Progress { return d.seen.Progress }
+
+// Unconditional counts, by actor and up to the watermark, the writes with no condition to keys that
+// had had a target. They may have been built on a bad value that they did not replace. It must not be changed.
+func (d *Driver) Unconditional() names.Counts { return d.seen.unconditional }
+
+// Saved returns how far all the groups' rows can be read.
+func (d *Driver) Saved() Progress { return d.saved.Progress }
+
+// Found returns about how many events the search under way has found, or zero. Any goroutine may call it.
+func (d *Driver) Found() int64 { return d.found.Load() }
+
+// Advance traces up to a time that is not in the future, or beyond it if some group is there already. With
+// save, the groups' rows can then be read up to there. It calls moved as the watermark rises.
+func (d *Driver) Advance(ctx context.Context, upTo hlc.Timestamp, save bool, moved func()) error {
+	for d.saved.Through < upTo && (save || d.seen.Through < upTo) {
+		err := d.advance(ctx, upTo, save, moved)
+		if d.Pacer.Pause(); err == nil {
+			break
+		}
+		d.groups, d.patience = Groups{}, d.patience/2 // so that it gets on, however often leaders change
+		if !errors.Is(err, ErrLost) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Driver) advance(ctx context.Context, upTo hlc.Timestamp, save bool, moved func()) error {
+	if now := d.Cluster.Groups(); !slices.Equal(now.IDs, d.groups.IDs) {
+		if err := d.open(ctx, now, false); err != nil {
+			return err
+		}
+	}
+	if upTo = max(upTo, d.most); d.least < upTo && d.Cluster.Shared(d.least) == nil {
+		if err := d.search(ctx, upTo, save); err != nil && !errors.Is(err, errTooDear) {
+			return err
+		}
+	}
+	for reach := hlc.Max; d.least < upTo; moved() {
+		if err := d.takeWindow(ctx, upTo, save, &reach); err != nil {
+			return err
+		}
+	}
+	if save && d.settled < d.least {
+		if err := d.open(ctx, d.groups, true); err != nil {
+			return err
+		}
+	}
+	if d.least < upTo || d.least < d.most { // a part had been unloaded, or another driver has moved one
+		return ErrLost
+	}
+	return nil
+}
+
+// open learns where the parts stand.
+func (d *Driver) open(ctx context.Context, groups Groups, save bool) (err error) {
+	if d.settled == 0 && d.inherited.Through != 0 {
+		if err := d.Cluster.HandOut(ctx, d.inherited.Through); err != nil {
+			return err
+		}
+		d.settled = d.inherited.Through
+	}
+	if d.settled == 0 && d.adopt {
+		d.settled = 1 // every part begins at the cut
+	}
+	if d.settled == 0 {
+		if d.settled, err = d.startOf(ctx); err != nil {
+			return err
+		}
+	}
+	d.groups, d.justAsked = groups, true
+	replies, err := d.newStep().ask(ctx, &pb.StepRequest{Do: pb.StepRequest_OPEN, Targets: d.Targets, Adopt: d.adopt, Save: save})
+	if err != nil {
+		return err
+	}
+	return d.takeReports(ctx, replies)
+}
+
+func (d *Driver) startOf(ctx context.Context) (_ hlc.Timestamp, err error) {
+	if d.start == 0 {
+		start, err := d.Cluster.Start(ctx)
+		if err != nil {
+			return 0, err
+		}
+		d.start = max(start, 1)
+	}
+	return d.start, nil
+}
+
+// takeReports adds up the parts' checkpoints, and stores the sum if they have all saved at one watermark.
+func (d *Driver) takeReports(ctx context.Context, replies Replies) error {
+	sum, settled := d.inherited.clone(), hlc.Max
+	d.least, d.most = hlc.Max, 0
+	for _, g := range d.groups.IDs {
+		c, err := decodeCheckpoint(replies[g].GetCheckpoint())
+		if err != nil {
+			return err
+		}
+		sum.add(c)
+		d.least, d.most, settled = min(d.least, c.Through), max(d.most, c.Through), min(settled, hlc.Timestamp(replies[g].GetThrough()))
+	}
+	if sum.Through, d.settled = d.least, max(d.settled, settled); d.least < d.most {
+		return nil
+	}
+	if d.seen = sum; settled < sum.Through {
+		return nil
+	}
+	if !sum.countsAs(d.stored) || sum.Through > d.stored.Through.Add(maxUnstoredTime) {
+		if err := d.Rows.Raise(ctx, store.Row{Key: settledRow, Value: sum.encode()}); err != nil {
+			return err
+		}
+		d.stored = sum
+	}
+	d.saved = sum
+	return nil
+}
+
+// search takes the parts to a time in one step, or returns errTooDear if it is quicker to read all the changes that are left.
+func (d *Driver) search(ctx context.Context, upTo hlc.Timestamp, save bool) error {
+	changes, err := d.Cluster.AboutChanges(ctx, store.Range{After: d.least, UpTo: upTo})
+	if err != nil {
+		return err
+	}
+	// A search that gives up has then added half to the cost.
+	allowance, groups := max(changes/2, d.LeastAllowance), int64(len(d.groups.IDs))
+	// It begins at the targets every time, so it will cost no less than the last one, or than the damage known.
+	damage := int64(d.seen.Targets + d.seen.AfterCut + d.seen.Derived)
+	if allowance <= max(d.searchCost, damage*(costOfBlock+costOfEvent)+3*groups*costOfCall) {
+		return errTooDear
+	}
+	start, err := d.startOf(ctx)
+	if err != nil {
+		return err
+	}
+	s := d.newStep()
+	s.allowance, s.found = allowance, &d.found
+	defer d.found.Store(0)
+	// Damage is seldom even, so a group may have twice its share.
+	replies, err := s.ask(ctx, &pb.StepRequest{Do: pb.StepRequest_SEARCH, After: uint64(start), UpTo: uint64(upTo), Allowance: min(2*allowance/groups, allowance)})
+	if err == nil {
+		err = s.spread(ctx, replies)
+	}
+	switch {
+	case errors.Is(err, errTooDear):
+		d.searchCost = 2 * allowance
+		return err
+	case err != nil:
+		// All of a search is lost with any group's leader. If that goes on, windows are the way that ends.
+		d.searchCost += s.spent()
+		return err
+	}
+	d.searchCost = s.spent()
+	// More than a window's worth of work has been done, however few the events.
+	return d.close(ctx, s, save || s.spent() > int64(d.patience*min(d.RoundBytes, patienceBytes)/usualEventBytes))
+}
+
+// takeWindow takes the parts one window on. reach is how long a window may be, and it sets that for the next.
+func (d *Driver) takeWindow(ctx context.Context, upTo hlc.Timestamp, save bool, reach *hlc.Timestamp) (err error) {
+	s, w := d.newStep(), d.Cluster.Shared(d.least)
+	shared := w != nil && slices.Equal(w.groups.IDs, d.groups.IDs)
+	begin := &pb.StepRequest{Do: pb.StepRequest_BEGIN}
+	if shared {
+		begin.Shared = w.id
+	} else if w, err = s.read(ctx, store.Range{After: d.least, UpTo: d.least + min(*reach, upTo-d.least)}); err != nil {
+		return err
+	}
+	end := min(w.UpTo, upTo)
+	begin.After, begin.UpTo, *reach = uint64(w.After), uint64(end), w.reach
+	replies, err := s.askWith(ctx, begin, w.inbound)
+	if shared && d.justAsked && errors.Is(err, ErrLost) { // otherwise it may be only this pass that a group has dropped
+		d.Cluster.Unshare(w)
+	}
+	if err == nil {
+		err = s.spread(ctx, replies)
+	}
+	if err != nil {
+		return err
+	}
+	if d.unsaved += w.Bytes; s.turns > manyTurns && end < upTo && d.roundBytes <= d.RoundBytes/2 {
+		d.roundBytes, *reach = 2*d.roundBytes, min(*reach, hlc.Max/2)*2
+	}
+	return d.close(ctx, s, save && end == upTo || d.unsaved > d.patience*min(d.RoundBytes, patienceBytes))
+}
+
+func (d *Driver) close(ctx context.Context, s *rounds, save bool) error {
+	replies, err := s.ask(ctx, &pb.StepRequest{Do: pb.StepRequest_CLOSE, Save: save})
+	if err != nil {
+		return err
+	}
+	if d.justAsked = false; save {
+		d.unsaved, d.patience = 0, min(d.patience+1, maxPatience)
+	}
+	return d.takeReports(ctx, replies)
+}
+
+func (d *Driver) newStep() *rounds {
+	s := newRounds(d.Cluster.Call, d.groups, d.Pacer, d.roundBytes)
+	s.pass, s.settled = d.Pass, d.settled
+	return s
+}

@@ -1,0 +1,106 @@
+package trace
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/bloom"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// mentions name tainted versions, each with the hash of its key. A read is taken for one of them only
+// if both agree, so a mix-up needs two keys with the same version as well as the same 64 bits.
+type mentions struct {
+	versions []hlc.Timestamp
+	hashes   []uint64
+}
+
+func (m *mentions) add(version hlc.Timestamp, hash uint64) {
+	m.versions, m.hashes = append(m.versions, version), append(m.hashes, hash)
+}
+
+func (m *mentions) len() int { return len(m.versions) }
+
+func (m *mentions) sort(pace func()) {
+	if slices.IsSorted(m.versions) {
+		return
+	}
+	items := make([]radix.Item, m.len())
+	for i, version := range m.versions {
+		items[i] = radix.Item{Digits: uint64(version), Place: uint32(i)}
+	}
+	radix.ByDigits(items, pace)
+	hashes := make([]uint64, m.len())
+	for i, item := range items {
+		m.versions[i], hashes[i] = hlc.Timestamp(item.Digits), m.hashes[item.Place]
+	}
+	m.hashes = hashes
+}
+
+// take removes the first n at most, which must be in order, and encodes them: each is the gap from the version before, and the hash.
+func (m *mentions) take(n int) (encoded []byte) {
+	n = min(n, m.len())
+	encoded = make([]byte, 0, 12*n)
+	var last hlc.Timestamp
+	for i, version := range m.versions[:n] {
+		encoded, last = binary.LittleEndian.AppendUint64(binary.AppendUvarint(encoded, uint64(version-last)), m.hashes[i]), version
+	}
+	m.versions, m.hashes = m.versions[n:], m.hashes[n:]
+	return encoded
+}
+
+func (m *mentions) addEncoded(encoded []byte, pace func()) error {
+	r := codec.NewReader(encoded)
+	m.versions, m.hashes = slices.Grow(m.versions, len(encoded)/9), slices.Grow(m.hashes, len(encoded)/9)
+	for last := hlc.Timestamp(0); r.More(); {
+		version := last + hlc.Timestamp(r.Uvarint())
+		if m.add(version, r.Uint64()); version < last {
+			r.Fail()
+		}
+		if last = version; m.len()%visitsPerPace == 0 {
+			pace()
+		}
+	}
+	return malformed(&r)
+}
+
+// sought are the mentions of one round, ready for look-ups.
+type sought struct {
+	mentions
+	filter bloom.Filter // of versions
+}
+
+// scatter spreads a version's bits, as the filter needs.
+func scatter(version hlc.Timestamp) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	mixed := uint64(version) * golden
+	return (mixed ^ mixed>>32) * golden
+}
+
+func decodeSought(encoded []byte, pace func()) (*sought, error) {
+	s := &sought{}
+	if err := s.addEncoded(encoded, pace); err != nil {
+		return nil, err
+	}
+	s.filter = bloom.New(s.len())
+	for i, version := range s.versions {
+		if s.filter.Add(scatter(version)); i%visitsPerPace == 0 {
+			pace()
+		}
+	}
+	return s, nil
+}
+
+func (s *sought) mayHave(version hlc.Timestamp) bool { return s.filter.MayHave(scatter(version)) }
+
+func (s *sought) has(version hlc.Timestamp, hash uint64) bool {
+	i, _ := slices.BinarySearch(s.versions, version)
+	for ; i < s.len() && s.versions[i] == version; i++ {
+		if s.hashes[i] == hash {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,303 @@
+package trace
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sort"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/base/bloom"
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Source is one group's history as one pass sees it. The methods with no comment are store.Group's.
+type Source interface {
+	KindOf(c *change.Change) Kind
+	// Selected yields the changes in a range that the selector names, on both sides of the cut, among others.
+	Selected(ctx context.Context, r store.Range) iter.Seq2[*change.Change, error]
+	// Decisions yields those in a range, ascending.
+	Decisions(r store.Range) iter.Seq2[Decision, error]
+
+	Skim(r store.Range) iter.Seq2[*change.Change, error]
+	ReadersOf(versions []hlc.Timestamp, r store.Range, pace func() error) iter.Seq2[*change.Change, error]
+	Scanners(r store.Range, pace func() error) iter.Seq2[*change.Change, error]
+	Change(version hlc.Timestamp) (*change.Change, error)
+	VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error)
+	PrefetchKeys(keys []string)
+	AboutChanges(r store.Range) (int64, error)
+}
+
+// Pacer keeps the trace within its share of the node, as a budget.Job does.
+type Pacer interface {
+	Step(ctx context.Context) error
+	Pause()
+}
+
+// paceOf is for long work that cannot stop halfway. If ctx ends, the work runs on, and the next Step fails.
+func paceOf(ctx context.Context, pacer Pacer) func() { return func() { _ = pacer.Step(ctx) } }
+
+// visitsPerPace take some microseconds, or tens of them if each misses the cache.
+const visitsPerPace = 256
+
+// Marks is told of a real pass's conflicts as they are saved.
+type Marks interface {
+	// Expect is called before any span up to a moment is saved.
+	Expect(ctx context.Context, through hlc.Timestamp) error
+	// Set says whether some keys have an open conflict as of that moment.
+	Set(through hlc.Timestamp, open, closed []string)
+}
+
+// Memory bounds what all of a node's parts hold together.
+type Memory struct {
+	// Keys is how many keys' states are held. Others are read back from their rows as they come up.
+	Keys int64
+	// SearchBytes is for the events that searches have found. One that needs more gives up.
+	SearchBytes int64
+
+	keys, searches atomic.Int64
+}
+
+// Config is what a part works with.
+type Config struct {
+	Source Source
+	Rows   Rows
+	Pacer  Pacer
+	Memory *Memory
+	Cut    hlc.Timestamp
+	// Plan is, for a real pass, the group's rows of its plan, which may be empty. It and Marks are nil for the plan itself.
+	Plan  Rows
+	Marks Marks
+	// Confirm returns once Rows has all that any leader of the group has saved.
+	Confirm func(context.Context) error
+	// Shared returns a window that was read for no pass in particular, as this one sees it, or ErrLost.
+	Shared func(ctx context.Context, id uint64) (*Window, error)
+	// MaxBacklogBytes bounds the spans that wait to be saved, give or take those of eventsPerTrim events.
+	MaxBacklogBytes int
+	// PackFrom is the fewest spans that are saved as a pack.
+	PackFrom int
+}
+
+// ErrLost says that a group does not have what a request goes on from. The driver then asks where each group is.
+var ErrLost = errors.New("a group has lost its place in the trace")
+
+// Part is one group's part in the trace of one pass, on its leader. It is for one goroutine at a time.
+type Part struct {
+	Config
+	opened bool
+	// Invariant: the rows hold every span up to saved.Through, and the backlog all later ones. The stored
+	// checkpoint differs from saved in nothing but its watermark.
+	progress, saved checkpoint
+	backlog         backlog
+	packs           []string // at least those that hold spans up to saved.Through
+	// atCut is a plan's cutRow, from when the part is there until that is saved.
+	atCut *store.Row
+
+	// table is nil while the part is not in memory. counted is its share of Memory.keys.
+	table     *table
+	counted   int
+	histories map[string]*History // saved spans that were needed lately
+	// scans is nil until a declared scan is met.
+	scans *scanIndex
+
+	// window is the part's own, for the step windowID.
+	window   *Window
+	windowID uint64
+	step     *step
+	found    atomic.Int64
+}
+
+// NewPart returns a part that has to be opened by its first request.
+func NewPart(c Config) *Part { return &Part{Config: c} }
+
+// Found returns about how many events the search under way has found, or zero. Any goroutine may call it.
+func (p *Part) Found() int64 { return p.found.Load() }
+
+func (p *Part) pace(ctx context.Context) func() { return paceOf(ctx, p.Pacer) }
+
+// Handle does one of a driver's requests. The group must have reached the end of its range. After an
+// error the part is still sound, though it has dropped the step, and may have fallen back to its last save.
+func (p *Part) Handle(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	defer p.Pacer.Pause()
+	defer p.account()
+	resp, err := p.handle(ctx, req)
+	if err != nil {
+		p.DropStep()
+	}
+	switch {
+	case errors.Is(err, ErrLost):
+		return &pb.StepResponse{Lost: true}, nil
+	case errors.Is(err, errTooDear):
+		return &pb.StepResponse{TooDear: true}, nil
+	case err == nil && p.step != nil:
+		if s, ok := p.step.finder.(*search); ok {
+			resp.Cost, resp.Found = s.spent, p.Found()
+		}
+	}
+	return resp, err
+}
+
+func (p *Part) handle(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	switch do := req.GetDo(); {
+	case do == pb.StepRequest_OPEN:
+		if err := p.open(ctx, req); err != nil {
+			return nil, err
+		}
+		return p.report(ctx, req.GetSave())
+	case !p.opened || p.saved.Through < hlc.Timestamp(req.GetSettled()):
+		return nil, ErrLost
+	case do == pb.StepRequest_READ:
+		p.DropStep()
+		p.window, p.windowID = spareWindows.Get().(*Window), req.GetStep()
+		return p.window.Read(ctx, p.Source, p.Pacer, req)
+	case do == pb.StepRequest_SEARCH, do == pb.StepRequest_BEGIN:
+		return p.begin(ctx, req)
+	case p.step == nil || p.step.id != req.GetStep() || p.step.turn+1 != req.GetTurn():
+		return nil, ErrLost
+	case do == pb.StepRequest_ROUND:
+		p.step.turn++
+		return p.step.round(ctx, req)
+	case do == pb.StepRequest_CLOSE:
+		if err := p.close(ctx); err != nil {
+			p.Unload() // it stopped between two watermarks
+			return nil, err
+		}
+		return p.report(ctx, req.GetSave())
+	}
+	return nil, errMalformed
+}
+
+// open goes on from the group's checkpoint, unless the part is at the settled watermark or beyond.
+func (p *Part) open(ctx context.Context, req *pb.StepRequest) error {
+	settled := hlc.Timestamp(req.GetSettled())
+	if p.DropStep(); p.opened && p.saved.Through >= settled {
+		return nil
+	}
+	p.opened = false
+	if err := p.Confirm(ctx); err != nil {
+		return err
+	}
+	stored, err := readCheckpoint(p.Rows, checkpointRow)
+	if err == nil && max(stored.Through, settled) < p.Cut && req.GetAdopt() && p.Plan != nil {
+		stored, err = p.adoptPlan(ctx, stored)
+	}
+	// Every change to the spans or the counts stores a checkpoint, so there has been none between the two.
+	stored.Through = max(stored.Through, settled)
+	p.saved, p.opened = stored, err == nil
+	p.Unload()
+	return err
+}
+
+func (p *Part) report(ctx context.Context, save bool) (*pb.StepResponse, error) {
+	if p.table != nil { // a step that took no event, or was dropped, may still have read keys back
+		if err := p.trim(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if save {
+		if err := p.save(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.StepResponse{Checkpoint: p.progress.encode(), Through: uint64(p.saved.Through)}, nil
+}
+
+func (p *Part) begin(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	if p.step != nil || p.windowID != req.GetStep() {
+		p.DropStep()
+	}
+	if p.table == nil {
+		if err := p.load(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s := &step{part: p, id: req.GetStep(), turn: req.GetTurn(), Range: rangeOf(req), causes: map[uint32]cause{}}
+	if req.GetDo() == pb.StepRequest_SEARCH {
+		found := newEvents()
+		s.events, s.finder = &found, &search{step: s, numbers: map[hlc.Timestamp]uint32{}, allowance: req.GetAllowance()}
+	} else {
+		w, err := p.window, error(nil)
+		switch {
+		case req.GetShared() != 0:
+			w, err = p.Shared(ctx, req.GetShared())
+		case w != nil:
+			err = w.Deliver(ctx, p.Pacer, req.GetReads())
+		}
+		if err != nil {
+			return nil, err
+		}
+		if w == nil || !w.delivered || w.After != s.After || w.UpTo < s.UpTo || p.progress.Through < s.After {
+			return nil, ErrLost
+		}
+		s.events, s.finder, s.reached = &w.events, windowed{s, w}, bloom.New(len(w.list)/2)
+	}
+	p.step, s.tainted = s, make([]bool, len(s.list))
+	if err := s.finder.begin(ctx); err != nil {
+		return nil, err
+	}
+	scans, err := s.declaredScans()
+	if err != nil {
+		return nil, err
+	}
+	resp, err := s.news(ctx, req)
+	if err == nil {
+		resp.Scans = scans
+	}
+	return resp, err
+}
+
+// DropStep frees the memory of the step under way, if there is one.
+func (p *Part) DropStep() {
+	if p.step != nil {
+		if s, ok := p.step.finder.(*search); ok {
+			s.release()
+		}
+	}
+	if p.window != nil {
+		p.window.recycle()
+	}
+	p.step, p.window = nil, nil
+}
+
+// close is the second half of the step.
+func (p *Part) close(ctx context.Context) error {
+	defer p.DropStep()
+	s := p.step
+	order := s.ordered(p.progress.Through, p.pace(ctx))
+	if p.Plan == nil && p.progress.Through < p.Cut && p.Cut <= s.UpTo {
+		n := sort.Search(len(order), func(i int) bool { return hlc.Timestamp(order[i].Digits) > p.Cut })
+		if err := p.takeAll(ctx, order[:n], p.Cut); err != nil {
+			return err
+		}
+		p.atCut, order = &store.Row{Key: cutRow, Value: p.progress.encode()}, order[n:]
+	}
+	return p.takeAll(ctx, order, s.UpTo)
+}
+
+// eventsPerTrim bounds how far a large step can take a part past its bounds on memory.
+const eventsPerTrim = 1 << 18
+
+// takeAll takes some of the step's events, which are all that it has up to a time.
+func (p *Part) takeAll(ctx context.Context, order []radix.Item, upTo hlc.Timestamp) error {
+	for s := p.step; p.progress.Through < upTo; {
+		n, through := len(order), upTo
+		if n > eventsPerTrim {
+			through = hlc.Timestamp(order[eventsPerTrim].Digits)
+			n = sort.Search(n, func(i int) bool { return hlc.Timestamp(order[i].Digits) > through })
+		}
+		err := p.eachKey(ctx, n, func(i int) hashed { return s.keyOf(&s.list[order[i].Place]) },
+			func(i int, k hashed) error { return p.take(order[i].Place, k) })
+		if err != nil {
+			return err
+		}
+		p.progress.Through, order = through, order[n:]
+		if err := p.trim(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

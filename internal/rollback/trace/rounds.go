@@ -1,0 +1,219 @@
+package trace
+
+import (
+	"context"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Groups are those that share the keys at one moment, in the order of their shards.
+type Groups struct {
+	IDs         []cluster.GroupID
+	FirstShards []uint32
+	Shards      uint32
+}
+
+type (
+	// Requests are for some groups.
+	Requests = map[cluster.GroupID]*pb.StepRequest
+	// Replies are from the same groups.
+	Replies = map[cluster.GroupID]*pb.StepResponse
+	// Caller is Cluster.Call.
+	Caller func(context.Context, Requests) (Replies, error)
+)
+
+// rounds is the driver's part in one step.
+type rounds struct {
+	call    Caller
+	groups  Groups
+	pacer   Pacer
+	pass    *pb.Pass
+	id      uint64
+	turns   uint32
+	settled hlc.Timestamp
+	// roundBytes is for all the groups together.
+	roundBytes int
+
+	// These are for a search. costs has the last that each group has said of its own.
+	allowance int64
+	costs     Replies
+	found     *atomic.Int64
+}
+
+const (
+	// The driver sends a round's tainted versions, of about 11 bytes each, to every group. It takes one for this
+	// many of a round's bytes and each group, counting no fewer groups than windowsPart, and no more than manyGroups.
+	bytesPerMention, manyGroups = 16, 256
+	// However few the groups, none reads more than this part of a round's bytes.
+	windowsPart = 8
+	// However large the windows, the mentions and the reads in a round fit in one message, even if one node leads every group.
+	maxSentBytes = 64 << 20
+	// While some groups are at work, the others are asked again once in remindEvery calls, so that they keep the step.
+	remindEvery = 32
+)
+
+func newRounds(call Caller, groups Groups, pacer Pacer, roundBytes int) *rounds {
+	return &rounds{call: call, groups: groups, pacer: pacer, roundBytes: roundBytes, id: max(rand.Uint64(), 1), allowance: math.MaxInt64, costs: Replies{}}
+}
+
+func (s *rounds) ask(ctx context.Context, req *pb.StepRequest) (Replies, error) {
+	return s.askWith(ctx, req, nil)
+}
+
+// askWith sends all the groups a request, each with its own reads, and returns once they have all done it.
+func (s *rounds) askWith(ctx context.Context, req *pb.StepRequest, reads map[cluster.GroupID][]*pb.Reads) (Replies, error) {
+	s.turns++
+	groups := len(s.groups.IDs)
+	req.Pass, req.Step, req.Turn, req.Settled = s.pass, s.id, s.turns, uint64(s.settled)
+	req.MaxTainted = uint32(min(s.roundBytes, maxSentBytes) / bytesPerMention / min(max(groups, windowsPart), manyGroups) / groups)
+	all, replies := make(Requests, groups), make(Replies, groups)
+	for _, g := range s.groups.IDs {
+		if all[g] = req; reads[g] != nil {
+			all[g] = cloneWith(req, reads[g])
+		}
+	}
+	s.pacer.Pause()
+	for calls := 0; len(replies) < groups; calls++ {
+		waiting := maps.Clone(all)
+		if calls%remindEvery != 0 {
+			maps.DeleteFunc(waiting, func(g cluster.GroupID, _ *pb.StepRequest) bool { return replies[g] != nil })
+		}
+		some, err := s.call(ctx, waiting)
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+		for g, reply := range some {
+			switch {
+			case reply.GetLost():
+				return nil, ErrLost
+			case reply.GetTooDear():
+				return nil, errTooDear
+			case !reply.GetPending():
+				replies[g] = reply
+			}
+			s.costs[g] = &pb.StepResponse{Cost: max(s.costs[g].GetCost(), reply.GetCost()), Found: max(s.costs[g].GetFound(), reply.GetFound())}
+		}
+		if s.found != nil {
+			var found int64
+			for _, c := range s.costs {
+				found += c.GetFound()
+			}
+			s.found.Store(found)
+		}
+	}
+	return replies, nil
+}
+
+// cloneWith copies a request that begins a step through a window.
+func cloneWith(req *pb.StepRequest, reads []*pb.Reads) *pb.StepRequest {
+	return &pb.StepRequest{
+		Do: req.GetDo(), Pass: req.GetPass(), Step: req.GetStep(), Turn: req.GetTurn(), Settled: req.GetSettled(), MaxTainted: req.GetMaxTainted(),
+		After: req.GetAfter(), UpTo: req.GetUpTo(), Reads: reads,
+	}
+}
+
+// spent returns what a search has cost so far.
+func (s *rounds) spent() int64 {
+	sum := int64(s.turns) * int64(len(s.groups.IDs)) * costOfCall
+	for _, c := range s.costs {
+		sum += c.GetCost()
+	}
+	return sum
+}
+
+// spread goes on from the groups' first replies, until they know all the taint in the step.
+func (s *rounds) spread(ctx context.Context, replies Replies) error {
+	scans, pace := newHearing(s.groups, replies), paceOf(ctx, s.pacer)
+	for {
+		var news mentions
+		for _, reply := range replies {
+			if err := news.addEncoded(reply.GetTainted(), pace); err != nil {
+				return err
+			}
+		}
+		news.sort(pace)
+		req := &pb.StepRequest{Do: pb.StepRequest_ROUND, Tainted: news.take(news.len())}
+		goesOn, err := scans.next(replies, req)
+		if err != nil || !goesOn && len(req.GetTainted()) == 0 {
+			return err
+		}
+		if s.spent() > s.allowance {
+			return errTooDear
+		}
+		if replies, err = s.ask(ctx, req); err != nil {
+			return err
+		}
+	}
+}
+
+// Prepared is a window that all the groups have read.
+type Prepared struct {
+	store.Range
+	// Bytes is what they hold of it together.
+	Bytes int
+
+	id     uint64
+	groups Groups
+	// inbound is what each group has yet to be told.
+	inbound map[cluster.GroupID][]*pb.Reads
+	// reach is how long the next window can be, if it is like this one, without any group's filling up.
+	reach hlc.Timestamp
+}
+
+// read has the groups read as much of a range as fits in a round.
+func (s *rounds) read(ctx context.Context, r store.Range) (*Prepared, error) {
+	each := max(s.roundBytes/max(len(s.groups.IDs), windowsPart), 1)
+	replies, err := s.ask(ctx, &pb.StepRequest{
+		Do: pb.StepRequest_READ, After: uint64(r.After), UpTo: uint64(r.UpTo),
+		WindowBytes: uint32(each), ReadBytes: uint32(maxSentBytes / len(s.groups.IDs)), Shards: s.groups.Shards, FirstShards: s.groups.FirstShards,
+	})
+	if err != nil {
+		return nil, err
+	}
+	w := &Prepared{Range: r, id: s.id, groups: s.groups, inbound: map[cluster.GroupID][]*pb.Reads{}, reach: hlc.Max}
+	for _, reply := range replies {
+		through := hlc.Timestamp(reply.GetThrough())
+		if through <= r.After {
+			return nil, errMalformed
+		}
+		w.UpTo, w.Bytes = min(w.UpTo, through), w.Bytes+int(reply.GetBytes())
+		room := float64(each) / float64(reply.GetBytes()+1)
+		if through < r.UpTo { // its reads may have filled it
+			room = min(room, 1)
+		}
+		if reach := 0.8 * room * float64(through-r.After); reach < float64(w.reach/2) {
+			w.reach = hlc.Timestamp(reach) + 1
+		}
+		for _, reads := range reply.GetReads() {
+			if int(reads.GetRange()) >= len(s.groups.IDs) {
+				return nil, errMalformed
+			}
+			g := s.groups.IDs[reads.GetRange()]
+			w.inbound[g] = append(w.inbound[g], reads)
+		}
+	}
+	return w, nil
+}
+
+// Share has the groups read the start of a range for no pass in particular. call gets a READ, and then a BEGIN
+// with the reads to deliver. Both name the window by their step.
+func Share(ctx context.Context, call Caller, groups Groups, pacer Pacer, r store.Range, roundBytes int) (*Prepared, error) {
+	s := newRounds(call, groups, pacer, roundBytes)
+	w, err := s.read(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.askWith(ctx, &pb.StepRequest{Do: pb.StepRequest_BEGIN}, w.inbound)
+	w.inbound = nil
+	return w, err
+}

@@ -1,0 +1,23 @@
+package trace
+
+import "testing"
+
+// A save writes the checkpoint at the cut, and is then cut short by the end of its group.
+func TestHeirsThatCrossTheCutAgainCountEachTargetOnce(t *testing.T) {
+	for seed := range seeds(30) {
+		whole, cut, end := sparseWorld(seed)
+		plan, _, _ := sparseWorld(seed)
+		started, _, _ := sparseWorld(seed)
+		whole.cut, plan.cut, started.cut, started.plan = cut, cut, cut, plan
+		traced(t, whole, end)
+		atCut, _ := whole.groups[0].rows.Get(cutRow)
+		plan.groups[0].rows.Set(cutRow, atCut)
+		plan.split(t, 0)
+		started.split(t, 0)
+		traced(t, plan, end)
+		traced(t, started, end)
+		if got, want := started.driver(t).Progress().Counts, whole.driver(t).Progress().Counts; got != want {
+			t.Fatalf("seed %d: the started plan counts %+v, want %+v", seed, got, want)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package trace
+
+import (
+	"context"
+	"math"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A declared scan reads keys of every group, so all of them judge it. Whenever the rounds come to rest, each
+// gives its verdict on each scan: the first of its keys of which that read a tainted version. The driver
+// announces the first of those. Taint only grows, so a verdict only moves to an earlier key, and the rounds are
+// over once none has moved.
+
+// hearing is the driver's part in that.
+type hearing struct {
+	// scans are numbered by their places. They are sent with the first request to judge them.
+	scans []*recantpb.ScanRange
+	first []string
+	sent  bool
+	// judging says that the last request was one to judge.
+	judging bool
+}
+
+// newHearing takes the groups' first replies in a step.
+func newHearing(groups Groups, replies Replies) *hearing {
+	h, known := &hearing{}, map[change.Scan]bool{}
+	for _, g := range groups.IDs {
+		for _, scan := range replies[g].GetScans() {
+			if s := change.ScanOf(scan); !known[s] {
+				known[s], h.scans = true, append(h.scans, scan)
+			}
+		}
+	}
+	h.first = make([]string, len(h.scans))
+	return h
+}
+
+// next adds to a round's request, and reports whether the scans call for that round.
+func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
+	moved := map[uint32]*pb.Verdict{}
+	for _, reply := range replies {
+		for _, v := range reply.GetVerdicts() {
+			if int(v.GetScan()) >= len(h.scans) {
+				return false, errMalformed
+			}
+			if first := &h.first[v.GetScan()]; *first == "" || v.GetRead().GetKey() < *first {
+				*first, moved[v.GetScan()] = v.GetRead().GetKey(), v
+			}
+		}
+	}
+	for _, v := range moved {
+		req.Verdicts = append(req.Verdicts, v)
+	}
+	req.Judge = len(h.scans) > 0 && !h.judging && len(req.GetTainted()) == 0
+	if h.judging = req.GetJudge(); h.judging && !h.sent {
+		req.Scans, h.sent = h.scans, true
+	}
+	return h.judging || len(moved) > 0, nil
+}
+
+// judged is a group's part.
+type judged struct {
+	scans []change.Scan
+	// first has the group's own verdicts. They are stale if there has been more taint since.
+	first []string
+	stale bool
+	// declarers has, for each scan, the group's events that declared it.
+	declarers [][]declarer
+}
+
+type declarer struct {
+	number uint32
+	place  int
+}
+
+const (
+	// firstScanPlace comes after the place of any read.
+	firstScanPlace = math.MaxInt32 / 2
+	// maxSearchedScans in each group are about as many as a window may have.
+	maxSearchedScans = 1 << 13
+)
+
+// declaredScans returns those of the step's events, each once.
+func (s *step) declaredScans() (scans []*recantpb.ScanRange, err error) {
+	known := map[change.Scan]bool{}
+	for _, c := range s.scanners {
+		for _, scan := range c.scans {
+			if !known[scan] && s.list[c.number].version <= s.UpTo {
+				known[scan], scans = true, append(scans, scan.Proto())
+			}
+		}
+	}
+	if _, searching := s.finder.(*search); searching && len(scans) > maxSearchedScans {
+		return nil, errTooDear
+	}
+	return scans, nil
+}
+
+func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
+	j, pace := &s.judged, s.part.pace(ctx)
+	if n := len(req.GetScans()); n > 0 {
+		*j = judged{scans: make([]change.Scan, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n)}
+		numbers := make(map[change.Scan]int, n)
+		for i, scan := range req.GetScans() {
+			pace()
+			j.scans[i] = change.ScanOf(scan)
+			numbers[j.scans[i]] = i
+		}
+		for _, c := range s.scanners {
+			pace()
+			for place, scan := range c.scans {
+				if i, ok := numbers[scan]; ok {
+					j.declarers[i] = append(j.declarers[i], declarer{c.number, firstScanPlace + place})
+				}
+			}
+		}
+	}
+	for _, v := range req.GetVerdicts() {
+		if int(v.GetScan()) >= len(j.scans) {
+			return errMalformed
+		}
+		key := []byte(v.GetRead().GetKey())
+		for _, d := range j.declarers[v.GetScan()] {
+			pace()
+			s.blame(d.number, cause{d.place, key, hlc.Timestamp(v.GetRead().GetVersion())})
+		}
+	}
+	return nil
+}
+
+// judgeScans returns the group's verdicts that have moved.
+func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) {
+	p, j, pace := s.part, &s.judged, s.part.pace(ctx)
+	if !j.stale {
+		return nil, nil
+	}
+	j.stale = false
+	x, after, err := s.indexOfScans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer s.showTaint(x, after, pace)()
+	for i := range j.scans {
+		key := x.root.first(&j.scans[i], pace)
+		if key == j.first[i] {
+			continue
+		}
+		version, err := p.Source.VersionAt(key, j.scans[i].AsOf)
+		if err != nil {
+			return nil, err
+		}
+		j.first[i], moved = key, append(moved, &pb.Verdict{Scan: uint32(i), Read: change.Ref{Key: key, Version: version}.Proto()})
+	}
+	return moved, ctx.Err()
+}
+
+// indexOfScans returns one that knows the keys under the step's scans, up to a time. A search's is empty: the
+// part's own may have a key as tainted whose later changes the search has yet to come to.
+func (s *step) indexOfScans(ctx context.Context) (_ *scanIndex, upTo hlc.Timestamp, err error) {
+	p := s.part
+	if _, searching := s.finder.(*search); searching {
+		x := newScanIndex()
+		for _, scan := range s.judged.scans {
+			if !x.follows([]byte(scan.Prefix)) {
+				x.follow(scan.Prefix, &backlog{}, p.pace(ctx))
+			}
+		}
+		return x, 0, nil
+	}
+	if p.scans == nil {
+		p.scans = newScanIndex()
+	}
+	for _, scan := range s.judged.scans {
+		if err := p.loadPrefix(ctx, scan.Prefix); err != nil {
+			p.scans = nil
+			return nil, 0, err
+		}
+	}
+	return p.scans, p.progress.Through, nil
+}
+
+// showTaint adds what the step knows so far above a time to an index of scans, until hide is called.
+func (s *step) showTaint(x *scanIndex, after hlc.Timestamp, pace func()) (hide func()) {
+	var keys [][]byte
+	for _, item := range s.ordered(after, pace) {
+		e := &s.list[item.Place]
+		if key := s.textAt(e.text); e.kind.plain() < Conflict && x.follows(key) {
+			pace()
+			x.update(key, func(n *timeline) { n.add(mark{e.version, s.tainted[item.Place]}) })
+			keys = append(keys, key)
+		}
+	}
+	return func() {
+		for _, key := range keys {
+			pace()
+			x.update(key, func(n *timeline) { n.cutAt(after) })
+		}
+	}
+}

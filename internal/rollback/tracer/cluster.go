@@ -1,0 +1,117 @@
+package tracer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// groups are the cluster as one pass's driver sees it.
+type groups struct {
+	*Tracer
+	pass    *pb.Pass
+	targets *pb.Targets
+	rows    table.Space
+	// completed is the version that completed the rollback, once it is followed.
+	completed atomic.Uint64
+}
+
+// Groups implements trace.Cluster.
+func (s *Tracer) Groups() trace.Groups {
+	layout := s.rt.Layout()
+	all := trace.Groups{Shards: layout.Shards}
+	for _, r := range layout.Ranges {
+		all.IDs, all.FirstShards = append(all.IDs, r.Group), append(all.FirstShards, r.First)
+	}
+	return all
+}
+
+func (s *groups) Start(ctx context.Context) (hlc.Timestamp, error) {
+	first, err := s.lookup.FirstTarget(ctx, s.targets)
+	return min(first-1, hlc.Timestamp(s.targets.GetCut())), err
+}
+
+func (s *groups) AboutChanges(ctx context.Context, r store.Range) (changes int64, err error) {
+	extents, err := s.extent.CallEvery(ctx, &pb.Range{After: uint64(r.After), UpTo: uint64(r.UpTo)})
+	for _, extent := range extents {
+		changes += extent.GetChanges()
+	}
+	return changes, err
+}
+
+func handleExtent(_ context.Context, r *replica.Replica, req *pb.Range) (*pb.Extent, error) {
+	changes, err := r.Store().AboutChanges(store.Range{After: hlc.Timestamp(req.GetAfter()), UpTo: hlc.Timestamp(req.GetUpTo())})
+	return &pb.Extent{Changes: changes}, err
+}
+
+func (s *groups) Call(ctx context.Context, reqs trace.Requests) (trace.Replies, error) {
+	replies, err := s.step.CallAll(ctx, reqs)
+	// An unknown outcome says that a leader changed while it was saving.
+	if errors.Is(err, route.ErrDivided) || recantpb.CodeOf(err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
+		return nil, trace.ErrLost
+	}
+	return replies, err
+}
+
+// Shared is for above the version that completed the rollback, where there is no target and no decision.
+func (s *groups) Shared(after hlc.Timestamp) *trace.Prepared {
+	completed := hlc.Timestamp(s.completed.Load())
+	if w := s.recent.windowAfter(after); w != nil && completed != 0 && completed <= w.After {
+		return w
+	}
+	return nil
+}
+
+func (s *groups) Unshare(w *trace.Prepared) { s.recent.drop(w) }
+
+// handedAtOnce rows are in flight, over all groups.
+const handedAtOnce = 8192
+
+// HandOut can be repeated, since span rows never change.
+func (s *groups) HandOut(ctx context.Context, through hlc.Timestamp) error {
+	job := s.budget.Start(budget.Trace, s.pass.GetId())
+	defer job.Pause()
+	layout, reqs, rows := s.rt.Layout(), map[cluster.GroupID]*pb.FileRequest{}, 0
+	send := func() error {
+		job.Pause()
+		err := s.index.File(ctx, reqs)
+		reqs, rows = map[cluster.GroupID]*pb.FileRequest{}, 0
+		return err
+	}
+	for h, err := range trace.Histories(s.rows, "", "", through) {
+		if err == nil {
+			err = job.Step(ctx)
+		}
+		if err == nil && rows >= handedAtOnce {
+			err = send()
+		}
+		if err != nil {
+			return err
+		}
+		g := layout.GroupOf(h.Key)
+		if reqs[g] == nil {
+			reqs[g] = &pb.FileRequest{Pass: s.pass, Through: uint64(through)}
+		}
+		req := reqs[g]
+		for _, row := range h.Rows() {
+			req.RowKeys, req.RowValues, rows = append(req.RowKeys, []byte(row.Key)), append(req.RowValues, row.Value), rows+1
+		}
+		if h.Open(through) {
+			req.Open = append(req.Open, h.Key)
+		} else {
+			req.Closed = append(req.Closed, h.Key)
+		}
+	}
+	return send()
+}

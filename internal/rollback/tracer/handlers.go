@@ -1,0 +1,161 @@
+package tracer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// savedRows returns a group's part of a trace. It has all that had been saved before the call, which a deposed leader might not.
+func savedRows(ctx context.Context, r *replica.Replica, p *pb.Pass) (trace.Rows, error) {
+	_, err := r.Confirm(ctx)
+	return table.SpaceOf(r, table.IndexRows(p)), err
+}
+
+func (s *Tracer) awaitTrace(r *replica.Replica, p *pb.Pass, await func(*Trace) error) (*Trace, error) {
+	lead, err := s.terms.Of(r)
+	if err != nil {
+		return nil, err
+	}
+	t, err := s.TraceOf(lead, p)
+	if err != nil {
+		return nil, err
+	}
+	err = await(t)
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
+		// The write in doubt is the trace's own. To the caller this is a read that failed.
+		err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s could not save the trace", s.rt.Layout().Describe(r.ID()))
+	}
+	return t, err
+}
+
+// readPage shows saved keys to add, which returns the length of its page, until that is limit or
+// the call has worked long enough. It returns the first key not shown, or "" at the end.
+func readPage(ctx context.Context, job *budget.Job, rows trace.Rows, prefix, from string, asOf hlc.Timestamp, limit uint32, add func(*trace.History) int) (next string, err error) {
+	const keysPerLook = 256 // at the clock, which costs as much as a key
+	began, shown, length := time.Now(), 0, 0
+	for h, err := range trace.Histories(rows, prefix, from, asOf) {
+		if err == nil {
+			err = job.Step(ctx)
+		}
+		if err != nil {
+			return "", err
+		}
+		if shown++; length == int(limit) || shown%keysPerLook == 0 && time.Since(began) > fanout.CallWork {
+			return h.Key, nil
+		}
+		length = add(h)
+	}
+	return "", nil
+}
+
+func (s *Tracer) handleProgress(ctx context.Context, r *replica.Replica, req *pb.TraceRequest) (*pb.TraceResponse, error) {
+	brief, cancel := context.WithTimeout(ctx, fanout.CallWork)
+	defer cancel()
+	t, err := s.awaitTrace(r, req.GetPass(), func(t *Trace) error {
+		if req.GetGlance() {
+			return t.glance(brief, hlc.Timestamp(req.GetAsOf()))
+		}
+		return t.Await(brief, hlc.Timestamp(req.GetAsOf()), true)
+	})
+	if err != nil && (t == nil || !errors.Is(err, brief.Err())) {
+		return nil, err
+	}
+	var tracing *recantpb.TraceProgress
+	if req.GetAsOf() == 0 {
+		tracing = t.outlook(brief)
+	}
+	t.mu.Lock()
+	p, unconditional := t.seen, t.unconditional
+	t.mu.Unlock()
+	return &pb.TraceResponse{Reached: err == nil, Tracing: tracing, Through: uint64(p.Through), Undecided: p.Undecided, Unconditional: unconditional, Counts: &recantpb.RollbackCounts{
+		Targets: p.Targets, AfterCut: p.AfterCut, Derived: p.Derived, Open: p.Open, Resolved: p.Resolved,
+	}}, nil
+}
+
+func handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
+	asOf := hlc.Timestamp(req.GetAsOf())
+	rows, err := savedRows(ctx, r, req.GetPass())
+	if err != nil {
+		return nil, err
+	}
+	h, err := trace.HistoryOf(rows, req.GetKey(), asOf)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pb.ConflictResponse{Conflict: h.Conflict(asOf), Onset: uint64(h.Onset(asOf)), FirstTainted: uint64(h.FirstTainted(asOf))}
+	for _, versions := range h.Flagged(asOf) {
+		resp.Flagged = append(resp.Flagged, &pb.Range{After: uint64(versions.After), UpTo: uint64(versions.UpTo)})
+	}
+	return resp, nil
+}
+
+func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb.OutcomesRequest) (*pb.OutcomesResponse, error) {
+	asOf := hlc.Timestamp(req.GetAsOf())
+	rows, err := savedRows(ctx, r, req.GetPass())
+	if err != nil {
+		return nil, err
+	}
+	job := s.budget.StartPage(budget.ListingOf("outcomes of "+req.GetPass().GetId(), req.GetAsOf()), budget.Export, req.GetCaller())
+	defer job.Pause()
+	resp := &pb.OutcomesResponse{}
+	resp.Next, err = readPage(ctx, job, rows, "", req.GetFrom(), asOf, req.GetLimit(), func(h *trace.History) int {
+		if outcome := h.Outcome(asOf); outcome != 0 && fanout.Admits(req.GetOutcome(), outcome) {
+			resp.Keys = append(resp.Keys, &recantpb.KeyOutcome{Key: h.Key, Outcome: outcome})
+		}
+		return len(resp.Keys)
+	})
+	return resp, err
+}
+
+func handleTaint(ctx context.Context, r *replica.Replica, req *pb.TaintRequest) (*pb.TaintResponse, error) {
+	asOf := hlc.Timestamp(req.GetAsOf())
+	rows, err := savedRows(ctx, r, req.GetPass())
+	if err != nil {
+		return nil, err
+	}
+	resp := &pb.TaintResponse{}
+	for _, ref := range req.GetRefs() {
+		h, err := trace.HistoryOf(rows, ref.GetKey(), asOf)
+		if err != nil {
+			return nil, err
+		}
+		resp.Since = append(resp.Since, uint64(h.TaintedSince(hlc.Timestamp(ref.GetVersion()))))
+	}
+	return resp, nil
+}
+
+func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *pb.ScanTaintRequest) (*pb.ScanTaintResponse, error) {
+	scan := change.ScanOf(req.GetScan())
+	rows, err := savedRows(ctx, r, req.GetPass())
+	if err != nil {
+		return nil, err
+	}
+	job := s.budget.Start(budget.Query, req.GetCaller())
+	defer job.Pause()
+	resp := &pb.ScanTaintResponse{}
+	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), scan.AsOf, 1, func(h *trace.History) int {
+		place := scan.Place(h.Key)
+		if place < 0 || place == 0 && h.TaintedSince(scan.AsOf) == 0 {
+			return 0
+		}
+		if place == 0 {
+			resp.Key = h.Key
+		}
+		return 1
+	})
+	if resp.GetKey() == "" && scan.Place(next) == 0 {
+		resp.Next = next
+	}
+	return resp, err
+}

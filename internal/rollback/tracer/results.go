@@ -1,0 +1,110 @@
+package tracer
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Await waits, from any node and for as long as the trace is moving, until it can be read as of a moment.
+func (s *Tracer) Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
+	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
+}
+
+// AwaitNow is Await for the present, which it returns.
+func (s *Tracer) AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error) {
+	now, err := s.system.Now(ctx, max(after, rec.Version))
+	if err != nil {
+		return 0, err
+	}
+	return now, s.Await(ctx, rec.Pass(), now)
+}
+
+// Glance is AwaitNow for one who can do without. Unless somebody else needs the trace, it stops soon after ctx ends.
+func (s *Tracer) Glance(ctx context.Context, rec *record.Record, after hlc.Timestamp) error {
+	now, err := s.system.Now(ctx, max(after, rec.Version))
+	if err != nil {
+		return err
+	}
+	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: rec.Pass(), AsOf: uint64(now), Glance: true})
+}
+
+func (s *Tracer) askUntilReached(ctx context.Context, req *pb.TraceRequest) error {
+	for ctx.Err() == nil { // a local handler answers "not yet" even once ctx has ended
+		resp, err := s.progress.CallFor(ctx, record.Prefix+req.GetPass().GetId(), req)
+		if err != nil || resp.GetReached() {
+			return err
+		}
+	}
+	return recantpb.AsError(ctx.Err(), recantpb.Code_CODE_UNAVAILABLE)
+}
+
+// Progress returns the trace's counts as they stand. It does not move the trace.
+func (s *Tracer) Progress(ctx context.Context, p *pb.Pass) (*pb.TraceResponse, error) {
+	return s.progress.CallFor(ctx, record.Prefix+p.GetId(), &pb.TraceRequest{Pass: p})
+}
+
+// The methods below ask the groups, and are for a moment that has been awaited.
+
+// Outcomes returns a run of the decided keys in order, about as many as the request's limit, and the key at which it stopped.
+func (s *Tracer) Outcomes(ctx context.Context, req *pb.OutcomesRequest) ([]*recantpb.KeyOutcome, string, error) {
+	req.Limit = fanout.ShareOf(req.GetLimit(), s.rt.Layout().AllGroups())
+	resps, err := s.outcomes.CallEvery(ctx, req)
+	keys, next := fanout.MergeByKey(resps, (*pb.OutcomesResponse).GetKeys)
+	return keys, next, err
+}
+
+// Entry returns what the trace knows of a key. It has no conflict if the key is not in the list.
+func (s *Tracer) Entry(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, key string) (*pb.ConflictResponse, error) {
+	return s.conflict.CallFor(ctx, key, &pb.ConflictRequest{Pass: p, AsOf: uint64(asOf), Key: key})
+}
+
+// TaintedSince returns, for each version, where its key's run of tainted versions began, or zero if it is not tainted.
+func (s *Tracer) TaintedSince(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []*recantpb.Ref) ([]uint64, error) {
+	layout, reqs := s.rt.Layout(), map[cluster.GroupID]*pb.TaintRequest{}
+	for _, ref := range refs {
+		g := layout.GroupOf(ref.GetKey())
+		reqs[g] = &pb.TaintRequest{Pass: p, AsOf: uint64(asOf), Refs: append(reqs[g].GetRefs(), ref)}
+	}
+	resps, err := s.taint.CallAll(ctx, reqs)
+	if err != nil {
+		return nil, err
+	}
+	since := make([]uint64, len(refs))
+	for i, ref := range refs {
+		resp := resps[layout.GroupOf(ref.GetKey())]
+		since[i], resp.Since = resp.GetSince()[0], resp.GetSince()[1:]
+	}
+	return since, nil
+}
+
+// ScannedCause returns the first tainted version that some scans read, or nothing. Like the trace,
+// it takes the scans in order, and each one's keys in order.
+func (s *Tracer) ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, caller string) ([]*recantpb.Ref, error) {
+	for _, scan := range scans {
+		var key string
+		err := fanout.ReadThrough(ctx, s.rt.Layout().AllGroups(),
+			func(ctx context.Context, g cluster.GroupID, from string) (*pb.ScanTaintResponse, error) {
+				return s.scanTaint.Call(ctx, g, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: max(from, scan.GetAfter()), Caller: caller})
+			},
+			func(resp *pb.ScanTaintResponse) error {
+				if found := resp.GetKey(); found != "" && (key == "" || found < key) {
+					key = found
+				}
+				return nil
+			})
+		if err != nil {
+			return nil, err
+		}
+		if key != "" {
+			version, err := s.lookup.VersionAt(ctx, key, hlc.Timestamp(scan.GetAsOf()))
+			return []*recantpb.Ref{{Key: key, Version: uint64(version)}}, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,82 @@
+package tracer
+
+import (
+	"context"
+	"iter"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// source is a group's history as one pass sees it, or with no pass, as it is to most complete rollbacks.
+type source struct {
+	*store.Group
+	pass    *pb.Pass
+	targets *pb.Targets
+	set     *target.Set
+	job     *budget.Job
+	holds   func(key string) bool
+	// labels is only for no pass, and takes the names of each change that is read.
+	labels *target.Labels
+}
+
+func (s *source) KindOf(c *change.Change) trace.Kind {
+	var late, unconditional trace.Kind
+	if s.labels != nil {
+		s.labels.Add(c)
+	} else if s.set.Selects(c) {
+		if uint64(c.Version) <= s.targets.GetCut() {
+			return trace.Target
+		}
+		late = trace.AfterCut
+	}
+	if c.HadNoCondition() {
+		unconditional = trace.Unconditional
+	}
+	switch own := c.Rollback != "" && c.Rollback == s.pass.GetId(); {
+	case c.Op == change.Revert && own:
+		return trace.Undo
+	case c.Op == change.Revert:
+		return trace.Revert | late
+	case c.Op == change.Resolve && own:
+		return trace.Resolve | late
+	case c.ReadPrev():
+		return trace.Edit | late | unconditional
+	default:
+		return trace.Overwrite | late | unconditional
+	}
+}
+
+func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.Change, error] {
+	return target.NewSet(s.targets.GetSelect(), r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
+}
+
+func (s *source) Decisions(r store.Range) iter.Seq2[trace.Decision, error] {
+	return func(yield func(trace.Decision, error) bool) {
+		if s.pass == nil || r.UpTo <= hlc.Timestamp(s.targets.GetCut()) {
+			return
+		}
+		for d, err := range decide.DecisionsAfter(s.Group, s.pass, r.After) {
+			if err == nil && d.Stamp > r.UpTo || !yield(trace.Decision{Stamp: d.Stamp, Keys: s.keysOf(d)}, err) {
+				return
+			}
+		}
+	}
+}
+
+// keysOf leaves out real reverts, which speak for themselves.
+func (s *source) keysOf(d decide.Decision) iter.Seq2[trace.Kind, string] {
+	return func(yield func(trace.Kind, string) bool) {
+		for kind, key := range d.All() {
+			if (kind != trace.Revertible || s.pass.GetDry()) && !yield(kind, key) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package tracer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/term"
+)
+
+// glanceLasts keeps a trace moving between the requests of somebody who watches its status.
+const glanceLasts = 2 * time.Second
+
+// Trace drives one pass's trace in a goroutine of its own, as far as anybody has asked. So a long
+// trace outlives the request that began it, and all who wait share it.
+type Trace struct {
+	tracer *Tracer
+	lead   *term.Term
+	groups *groups
+	woken  chan struct{}
+	// driver is only for run, apart from its Found.
+	driver *trace.Driver
+
+	mu              sync.Mutex
+	traceTo, saveTo hlc.Timestamp
+	seen            trace.Progress // never goes back, though the trace may
+	unconditional   names.Counts   // as of seen; never changed
+	savedThrough    hlc.Timestamp
+	news            *news
+	// needed says that more than a glance has asked for the present work. cancel ends that work.
+	needed  bool
+	cancel  context.CancelFunc
+	glanced *time.Timer
+	stint   stint
+}
+
+// news tells those who wait that the trace has moved, or why it has not.
+type news struct {
+	ready chan struct{}
+	err   error
+}
+
+// tell wakes those who wait, and returns the next news.
+func (n *news) tell(err error) *news {
+	n.err = err
+	close(n.ready)
+	return &news{ready: make(chan struct{})}
+}
+
+func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Trace, err error) {
+	t = &Trace{
+		tracer: s, lead: lead, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})},
+		groups: &groups{Tracer: s, pass: p, targets: rec.Targets(), rows: table.SpaceOf(lead.Replica, table.TraceRows(p))},
+	}
+	c := trace.DriverConfig{
+		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: t.groups.rows,
+		LeastAllowance: s.leastAllowance, RoundBytes: int(min(max(s.memory.SearchBytes/2, leastBytes), mostRoundBytes)),
+	}
+	if !p.GetDry() && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
+		c.Plan = table.SpaceOf(lead.Replica, table.TraceRows(&pb.Pass{Id: p.GetId(), Dry: true}))
+	}
+	t.driver, err = trace.NewDriver(c)
+	t.publish(nil)
+	return t, err
+}
+
+func (t *Trace) run() {
+	for ctx := t.lead.Ctx; ; {
+		select {
+		case <-t.woken:
+			t.publish(t.work(ctx))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Trace) work(ctx context.Context) error {
+	wanted, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.mu.Lock()
+	traceTo, save := t.traceTo, t.saveTo > t.savedThrough
+	t.cancel, t.stint = cancel, stint{began: time.Now()}
+	t.mu.Unlock()
+	err := t.driver.Advance(wanted, traceTo, save, t.moved)
+	if wanted.Err() != nil {
+		err = nil // whoever still waits will ask again
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.needed, t.stint = t.needed && (t.traceTo > traceTo || err != nil), stint{}
+	return err
+}
+
+func (t *Trace) stop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stopLocked()
+}
+
+func (t *Trace) stopLocked() {
+	if t.traceTo, t.saveTo, t.needed = 0, 0, false; t.cancel != nil {
+		t.cancel()
+	}
+}
+
+// glance is Await for one who can do without. Unless somebody needs it, the work stops soon after the last glance.
+func (t *Trace) glance(ctx context.Context, upTo hlc.Timestamp) error {
+	t.mu.Lock()
+	if t.glanced != nil {
+		t.glanced.Stop()
+	}
+	t.glanced = time.AfterFunc(glanceLasts, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if !t.needed {
+			t.stopLocked()
+		}
+	})
+	t.mu.Unlock()
+	return awaitNews(ctx, t.lead, func() *news { return t.ask(upTo, true, false) })
+}
+
+func (t *Trace) publish(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.driver.Progress(); p.Through > t.seen.Through {
+		t.seen, t.unconditional = p, t.driver.Unconditional()
+	}
+	t.savedThrough = t.driver.Saved().Through
+	t.news = t.news.tell(err)
+}
+
+// Progress returns how far the trace has been.
+func (t *Trace) Progress() trace.Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seen
+}
+
+// Await returns once the trace has passed upTo and, if saved is set, its rows can be read up to there.
+func (t *Trace) Await(ctx context.Context, upTo hlc.Timestamp, saved bool) error {
+	return awaitNews(ctx, t.lead, func() *news { return t.ask(upTo, saved, true) })
+}
+
+// awaitNews waits for one news after another, until ask has none to wait for.
+func awaitNews(ctx context.Context, lead *term.Term, ask func() *news) error {
+	for {
+		news := ask()
+		if news == nil {
+			return nil
+		}
+		select {
+		case <-news.ready:
+		case <-lead.Ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if lead.Ctx.Err() != nil {
+			return replica.ErrNotLeader
+		}
+		if news.err != nil {
+			return news.err
+		}
+	}
+}
+
+// ask returns the news to wait for, or nil if the trace is already there.
+func (t *Trace) ask(upTo hlc.Timestamp, saved, needed bool) *news {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.savedThrough >= upTo || !saved && t.seen.Through >= upTo {
+		return nil
+	}
+	t.traceTo, t.needed = max(t.traceTo, upTo), t.needed || needed
+	if saved {
+		t.saveTo = max(t.saveTo, upTo)
+	}
+	wait.Nudge(t.woken)
+	return t.news
+}

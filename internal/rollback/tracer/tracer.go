@@ -1,0 +1,143 @@
+// Package tracer runs each pass's trace on the cluster, and answers questions about its results.
+// The rules of taint are in package trace.
+//
+// The leader of the group of a rollback's record, its driver, runs a Trace (trace.go). That has each group's
+// leader move its own part (parts.go), and save it as the group's conflict index. None of this holds up a write.
+//
+// Complete rollbacks follow new changes together (recent.go).
+//
+// Other packages use the methods in results.go, and the driver moves the trace with Trace.Await.
+package tracer
+
+import (
+	"context"
+	"sync"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
+)
+
+// Index is the groups' conflict indexes.
+type Index interface {
+	File(ctx context.Context, reqs map[cluster.GroupID]*pb.FileRequest) error
+	MarksFor(lead *term.Term, id string) trace.Marks
+}
+
+// Limits are a node's.
+type Limits struct {
+	// CacheBytes sizes what traces may hold: a quarter as much for keys, and as much again for searches.
+	CacheBytes int64
+	// LeastAllowance is trace.DriverConfig's.
+	LeastAllowance int64
+}
+
+const (
+	// leastBytes is for each of those however small the cache, and for all the groups' windows in a step.
+	leastBytes = 64 << 20
+	// With a large cache those may grow to mostRoundBytes.
+	mostRoundBytes = 512 << 20
+)
+
+// Tracer is one node's part in every trace.
+type Tracer struct {
+	rt        *route.Router
+	budget    *budget.Budget
+	terms     *term.Runner
+	system    *system.Records
+	rollbacks *record.Store
+	lookup    *lookup.Lookup
+	index     Index
+
+	// progress is a call to a rollback's driver, and the others are to the groups that have the keys.
+	progress    *route.Method[*pb.TraceRequest, *pb.TraceResponse]
+	step, share *route.Method[*pb.StepRequest, *pb.StepResponse]
+	extent      *route.Method[*pb.Range, *pb.Extent]
+	conflict    *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
+	outcomes    *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
+	taint       *route.Method[*pb.TaintRequest, *pb.TaintResponse]
+	scanTaint   *route.Method[*pb.ScanTaintRequest, *pb.ScanTaintResponse]
+
+	leastAllowance int64
+	memory         trace.Memory
+	traces         term.Local[traces]
+	parts          term.Local[parts]
+	recent         recent
+}
+
+// traces are those that one term has started to drive.
+type traces struct {
+	mu     sync.Mutex
+	byRows map[string]*Trace // by their rows' prefix
+}
+
+// New registers the node's handlers.
+func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Records, rollbacks *record.Store, history *lookup.Lookup, index Index, limits Limits) *Tracer {
+	s := &Tracer{rt: rt, budget: b, terms: terms, system: sys, rollbacks: rollbacks, lookup: history, index: index, leastAllowance: limits.LeastAllowance}
+	bytes := max(limits.CacheBytes/4, leastBytes)
+	s.memory.Keys, s.memory.SearchBytes = bytes/trace.BytesPerKey, bytes
+	s.recent.turn = make(chan struct{}, 1)
+	s.traces = term.NewLocal(terms, func(*term.Term) *traces { return &traces{byRows: map[string]*Trace{}} })
+	s.parts = term.NewLocal(terms, func(lead *term.Term) *parts { return &parts{lead: lead, byRows: map[string]*worker{}} })
+	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
+	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep)
+	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
+	s.extent = route.Register(rt, "rollback.extent", route.AnyReplica, handleExtent)
+	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, handleConflict)
+	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
+	s.taint = route.Register(rt, "rollback.taint", route.Leader, handleTaint)
+	s.scanTaint = route.Register(rt, "rollback.scanTaint", route.Leader, s.handleScanTaint)
+	return s
+}
+
+// Stop ends whatever work a pass's trace is doing for nobody. Those who still wait for it start it again.
+func (s *Tracer) Stop(lead *term.Term, p *pb.Pass) {
+	all := s.traces.In(lead)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if t := all.byRows[table.TraceRows(p)]; t != nil {
+		t.stop()
+	}
+}
+
+// TraceOf returns a pass's trace, which it starts if need be.
+func (s *Tracer) TraceOf(lead *term.Term, p *pb.Pass) (*Trace, error) {
+	all := s.traces.In(lead)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if lead.Over() {
+		return nil, replica.ErrNotLeader
+	}
+	if t := all.byRows[table.TraceRows(p)]; t != nil {
+		return t, nil
+	}
+	stored, err := lead.Replica.Store().Record(record.Prefix+p.GetId(), hlc.Max)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Value == nil {
+		return nil, replica.ErrNotLeader // a newer leader has created it
+	}
+	rec, err := record.Parse(stored.Value, stored.Version)
+	if err != nil {
+		return nil, err
+	}
+	t, err := newTrace(s, lead, p, rec)
+	if err != nil {
+		return nil, err
+	}
+	if !lead.Go(t.run) {
+		return nil, replica.ErrNotLeader
+	}
+	all.byRows[table.TraceRows(p)] = t
+	return t, nil
+}

@@ -1,0 +1,37 @@
+package rollback
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// warningsOf puts in words what a status's counts would let an operator overlook.
+func warningsOf(r *recantpb.Rollback) (warnings []string) {
+	warnf := func(format string, args ...any) { warnings = append(warnings, fmt.Sprintf(format, args...)) }
+	if r.GetMatchedNothing() {
+		warnf("No change matches the selector, so there is nothing to undo. Check its names and times against an audit.")
+	}
+	for _, earlier := range r.GetBeforeFrom() {
+		warnf("%s also wrote just before the selector's from: %s since %s, which this rollback does not undo. If the job began earlier, or a clock was behind, use an earlier from.",
+			earlier.GetName(), names.Counted(earlier.GetChanges(), "change"), hlc.Timestamp(earlier.GetFirst()).Time().UTC().Format(time.RFC3339Nano))
+	}
+	if actors := r.GetUnconditionalActors(); len(actors) > 0 {
+		warnf("These actors wrote to targeted keys with no condition since the first target: %s. The trace cannot see what they had read, so check their changes for bad values.",
+			names.Listed(actors, "write"))
+	}
+	if n := r.GetResolvesLeft(); n > 0 {
+		warnf("This undoes only the reverts of %s, and leaves %s in place. To undo those too, roll back their run or list them as changes.",
+			r.GetSelect().GetRollback(), names.Counted(n, "resolve"))
+	}
+	if others := r.GetBringsBack(); len(others) > 0 {
+		warnf("As planned, this brings back values that another rollback targeted: %s.", names.Listed(others, "key"))
+	}
+	if undoers := r.GetUndoneBy(); len(undoers) > 0 {
+		warnf("Reverts of this rollback have since been undone by %s, which brought its targets back. The counts do not allow for that.", names.Listed(undoers, "key"))
+	}
+	return warnings
+}

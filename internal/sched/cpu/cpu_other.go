@@ -1,0 +1,17 @@
+//go:build !linux
+
+package cpu
+
+import (
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// AwaitIdle lets the goroutines that are runnable go first.
+func AwaitIdle() { runtime.Gosched() }
+
+// Disk is the system's files.
+var Disk = vfs.Default
+
+func shortenTimeSlices() {}

@@ -1,0 +1,6 @@
+package arena
+
+// reserve uses the heap, as no node runs on Windows.
+func reserve(size int) ([]byte, error) { return make([]byte, size), nil }
+
+func release([]byte) {}

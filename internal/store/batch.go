@@ -1,0 +1,111 @@
+package store
+
+import (
+	"runtime"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/arena"
+)
+
+// A cached value is three waits for memory away: its head and its slot, then its entry, then its bytes.
+// One key at a time, those waits are most of a read. So a batch asks for one step of many keys at once,
+// with no lock, and only then looks them up. What it reads with no lock serves as a hint and nothing else.
+const (
+	// keysAhead is about how many fetches a core can have in flight.
+	keysAhead = 32
+	// Past maxBytesAhead, the processor has noticed the copy and fetches ahead of it by itself.
+	maxBytesAhead = 4 << 10
+)
+
+// Batch is some keys whose newest values are about to be read, in order. It hashes each key once.
+type Batch struct {
+	group  *Group
+	keys   []string
+	seeds  headSeeds
+	hashes []keyHash
+}
+
+// Batch returns a batch of keys, which must not change while it is in use.
+func (g *Group) Batch(keys []string) Batch {
+	b := Batch{group: g, keys: keys, seeds: g.seeds(), hashes: make([]keyHash, len(keys))}
+	for i, key := range keys {
+		b.hashes[i] = b.seeds.hash(key)
+	}
+	return b
+}
+
+// Missing returns those of the next PrefetchBatch keys that may need the disk. It never waits for that itself.
+func (b Batch) Missing(from int) (missing []string) {
+	s := b.group.store
+	_, trusted := b.group.cacheKey("")
+	for i := from; i < min(from+PrefetchBatch, len(b.keys)); i++ {
+		b.fetchEntries(i)
+		if head, known, _ := s.heads.get(b.hashes[i]); !known || head != 0 && !s.values.has(b.hashes[i], head, trusted) {
+			missing = append(missing, b.keys[i])
+		}
+	}
+	return missing
+}
+
+// Newest is Group.RecordIn for the present state of one of the keys.
+func (b Batch) Newest(room Room, i int) (Record, error) {
+	g := b.group
+	b.fetchEntries(i)
+	b.FetchValue(i + 1)
+	g.mu.RLock()
+	version, known, _ := g.store.heads.get(b.hashes[i])
+	known, trusted := known && g.headSeeds == b.seeds, g.trusted
+	g.mu.RUnlock()
+	if known {
+		if record, ok := g.store.values.get(room, b.hashes[i], version, trusted, fullLives); ok {
+			return record, nil
+		}
+	}
+	return g.RecordIn(room, b.keys[i], hlc.Max)
+}
+
+// FetchValue starts to bring a key's value from memory, if there is such a key and its value is cached.
+func (b Batch) FetchValue(i int) {
+	if i >= len(b.keys) {
+		return
+	}
+	values := b.group.store.values
+	if e := values.guess(b.hashes[i]); e != nil {
+		arena.Fetch(unsafe.Pointer(e), entryBytes+int(min(atomic.LoadUint32(&e.room), maxBytesAhead)))
+	}
+	runtime.KeepAlive(values)
+}
+
+// fetchEntries starts to bring the heads and entries of the next keysAhead keys from memory, if i is the first of them.
+func (b Batch) fetchEntries(i int) {
+	if i%keysAhead != 0 {
+		return
+	}
+	s, hashes := b.group.store, b.hashes[i:min(i+keysAhead, len(b.hashes))]
+	for _, hash := range hashes {
+		heads, _ := s.heads.setOf(hash)
+		arena.Fetch(unsafe.Pointer(heads), int(unsafe.Sizeof(*heads)))
+		arena.Fetch(unsafe.Pointer(s.values.ringOf(hash).setOf(hash)), lineBytes)
+	}
+	for _, hash := range hashes {
+		if e := s.values.guess(hash); e != nil {
+			arena.Fetch(unsafe.Pointer(e), lineBytes)
+		}
+	}
+	runtime.KeepAlive(s)
+}
+
+// guess returns where a key's entry probably is, or nil. It takes no lock, so anything may be there.
+func (c *valueCache) guess(hash keyHash) *valueEntry {
+	r := c.ringOf(hash)
+	set := r.setOf(hash)
+	for i := range set {
+		if s := atomic.LoadUint64(&set[i]); s != 0 && s&(1<<slotTagBits-1) == tagOf(hash) {
+			e, _ := r.at(s >> slotTagBits * lineBytes)
+			return e
+		}
+	}
+	return nil
+}

@@ -1,0 +1,255 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// An heir has links to its parent's finished files, copies of the few that still grow, and a copy of the rows. Most of those
+// can be written while the parent serves. What is left at its end is what a sequel would carry (sequel.go).
+
+// Division says what a group that has ended is divided into.
+type Division struct {
+	Shards uint32
+	Heirs  cluster.Ranges
+	// The heirs start at this entry, with these members.
+	Index, Term uint64
+	Members     []byte
+	Rows        NewRowDivider
+}
+
+// RowDivider is given the rows of a group's tables in order, and gives each heir its rows in any order. Every replica's must do the same.
+type RowDivider func(Table, Row) error
+
+// NewRowDivider returns a divider for some heirs. heirOf returns the position of the one that has a key.
+type NewRowDivider func(heirs int, heirOf func(key string) int, give func(heir int, t Table, row Row)) RowDivider
+
+// preparation says that some unborn heirs have all the rows that a sequel leaves out.
+type preparation struct {
+	sequel
+	heirs []cluster.GroupID
+}
+
+// HeirsPrepared reports whether PrepareHeirs has succeeded since the store was opened.
+func (g *Group) HeirsPrepared() bool { return g.preparation.Load() != nil }
+
+// PrepareHeirs does the part of Divide that grows with the history and the keys, while the group goes on. It needs only the
+// division's shards and heirs. It must not run beside Divide or Drop, or the Add of an heir.
+func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
+	s := g.store
+	if err := cmp.Or(g.Disowned(), s.Checkpoint()); err != nil {
+		return err
+	}
+	rows, state, err := g.stateAndRows()
+	if err != nil {
+		return g.notice(err)
+	}
+	defer rows.Close()
+	if state.lack != nil {
+		return ErrMissing
+	}
+	p := &preparation{sequel{end: Place{state.position.Stamp, state.chain}}, d.Heirs.Groups()}
+	if p.block, err = g.columns[metaColumn].BlockOf(p.end.Stamp); err != nil {
+		return g.notice(err)
+	}
+	heirs, err := s.beginHeirs(d, false)
+	defer func() {
+		if err = errors.Join(err, heirs.close()); err == nil {
+			g.preparation.Store(p)
+		} else {
+			err = errors.Join(g.notice(err), s.abandonAll(p.heirs))
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	noTables := rowFilter(func(key, _ string) string {
+		if key >= tablePrefix {
+			return afterTableRows
+		}
+		return ""
+	})
+	if err := heirs.take(ctx, rows, noTables); err != nil {
+		return err
+	}
+	return inParallel(heirs.due, (*unborn).commit)
+}
+
+// abandonPreparation deletes the heirs that were prepared and never finished.
+func (g *Group) abandonPreparation() error {
+	if p := g.preparation.Swap(nil); p != nil {
+		return g.store.abandonAll(p.heirs)
+	}
+	return nil
+}
+
+// Divide durably adds those of a group's heirs that the store lacks. The group must apply no more fragments. What it
+// lacks or has damaged, they do too. Divide must not run beside Drop, or the Add of an heir.
+func (g *Group) Divide(ctx context.Context, d Division) (err error) {
+	s, filter := g.store, rowFilter(allRows)
+	defer s.db.Hurry()()
+	p := g.preparation.Swap(nil) // after a failure, all is done anew
+	prepared := p != nil && slices.Equal(p.heirs, d.Heirs.Groups()) && g.checkShares(p.end) == nil
+	if prepared {
+		filter = p.skip
+	}
+	heirs, err := s.beginHeirs(d, prepared)
+	defer func() { err = errors.Join(g.notice(err), heirs.close()) }()
+	if err := cmp.Or(err, g.Disowned()); err != nil {
+		return err
+	}
+	var files errgroup.Group
+	rows, state, err := g.shareFiles(&files, heirs.due)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	state.position.Index, state.position.Term, state.members = d.Index, d.Term, d.Members
+	for _, u := range heirs.due {
+		u.tables.Set(shareKey, (&share{d.Shards, u.own, state.position.Stamp}).encode())
+		err = cmp.Or(err, u.set(stateKey, string(state.encode())))
+	}
+	if err = cmp.Or(err, heirs.take(ctx, rows, filter)); err == nil {
+		err = inParallel(heirs.due, (*unborn).commit)
+	}
+	if err := cmp.Or(files.Wait(), err); err != nil {
+		return err
+	}
+	return inParallel(heirs.due, (*unborn).finish)
+}
+
+// shareFiles takes a checkpoint of the group alone, and returns its rows and its state. Meanwhile work gives heirs its files.
+func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, groupState, error) {
+	s := g.store
+	s.syncMu.Lock() // until the work is done, or a copy or the archive could take files away
+	if err := s.fail(s.storeChanged([]*Group{g})); err != nil {
+		s.syncMu.Unlock()
+		return nil, groupState{}, err
+	}
+	rows, state, err := g.stateAndRows()
+	if err != nil {
+		s.syncMu.Unlock()
+		return nil, state, err
+	}
+	columns := state.columns
+	work.Go(func() error {
+		defer s.syncMu.Unlock()
+		return inParallel(heirs, func(u *unborn) error {
+			shares := []func() error{func() error { return g.live.files.Share(u.dir()) }}
+			for i, col := range g.columns {
+				shares = append(shares, func() error { return col.Share(columns[i], u.dir()) })
+			}
+			return inParallel(shares, func(share func() error) error { return share() })
+		})
+	})
+	return rows, state, nil
+}
+
+// brood is the heirs of one division.
+type brood struct {
+	Division
+	// all is by position, with nil for an heir that the store has already. due has the others.
+	all, due []*unborn
+	strayKey error
+}
+
+// beginHeirs starts from nothing, unless the heirs are prepared. The result must be closed, even with an error.
+func (s *Store) beginHeirs(d Division, prepared bool) (*brood, error) {
+	b := &brood{Division: d, all: make([]*unborn, len(d.Heirs))}
+	for i, r := range d.Heirs {
+		if s.Group(r.Group) == nil {
+			b.all[i] = &unborn{store: s, id: r.Group, own: r.Span(), tables: kv.NewLayer()}
+			b.due = append(b.due, b.all[i])
+		}
+	}
+	if prepared {
+		return b, nil
+	}
+	return b, inParallel(b.due, (*unborn).begin)
+}
+
+func (b *brood) close() (err error) {
+	for _, u := range b.due {
+		err = errors.Join(err, u.closeBatch())
+	}
+	return err
+}
+
+func (b *brood) heirOf(key string) int {
+	shard := recantpb.ShardOf(key, b.Shards)
+	for heir := range b.Heirs {
+		if b.Heirs[heir].Span().Has(shard) {
+			return heir
+		}
+	}
+	b.strayKey = codec.Damaged("there is a row for %q, which is another group's key", key)
+	return 0
+}
+
+func (b *brood) give(heir int, t Table, row Row) {
+	if u := b.all[heir]; u != nil {
+		u.tables.Set(t.rowKey(row.Key), viewString(row.Value))
+	}
+}
+
+// take gives the heirs those of the rows after the current one that pass a filter.
+func (b *brood) take(ctx context.Context, rows *kv.Cursor, filter rowFilter) error {
+	var divideTables RowDivider
+	err := filter.each(rows, func(key, value string) (err error) {
+		switch key[:1] {
+		case chainPrefix, indexPrefix:
+			for _, u := range b.due {
+				err = cmp.Or(err, u.set(key, value))
+			}
+		case headPrefix:
+			if u := b.all[b.heirOf(key[1:])]; u != nil {
+				err = u.set(key, value)
+			}
+		case shareKey:
+		case tablePrefix:
+			if divideTables == nil {
+				divideTables = b.Rows(len(b.all), b.heirOf, b.give)
+			}
+			if t, row := Table(key[1]), (Row{key[2:], []byte(value)}); t == Archive {
+				err = divideArchive(row, len(b.all), b.give)
+			} else {
+				err = divideTables(t, row)
+			}
+		default:
+			err = fmt.Errorf("this build cannot divide the row %q", key)
+		}
+		for _, u := range b.due {
+			if err == nil && u.batchBytes+u.tables.Bytes() >= dividedRowBytes {
+				err = cmp.Or(ctx.Err(), u.commit())
+			}
+		}
+		return err
+	})
+	return cmp.Or(err, b.strayKey)
+}
+
+// divideArchive gives every heir all the bundles. Only the first counts their size, as the groups' sizes are added up.
+func divideArchive(row Row, heirs int, give func(int, Table, Row)) error {
+	for heir := range heirs {
+		if heir == 1 && row.Key == marksRow {
+			marks, err := readMarks(func(Table, string) ([]byte, error) { return row.Value, nil })
+			if err != nil {
+				return err
+			}
+			marks.Bytes = 0
+			row.Value = marks.encode()
+		}
+		give(heir, Archive, row)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package live
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/direct"
+)
+
+// Send passes emit the parts up to the floor, for another replica's Receive: their list, and then each file's
+// bytes. If there is no floor, or one of those parts is bad, the list is empty.
+func (d *Dir) Send(bypass bool, emit func([]byte) error) error {
+	l := d.holdFloor()
+	defer func() {
+		for _, p := range l.parts {
+			p.file.release()
+		}
+	}()
+	if err := emit(l.encode()); err != nil {
+		return err
+	}
+	for _, p := range l.parts {
+		if err := p.file.send(bypass, emit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SendNothing is Send of an empty Dir.
+func SendNothing(emit func([]byte) error) error { return emit(new(list).encode()) }
+
+// holdFloor returns a list of the parts up to the floor, whose files it has acquired.
+func (d *Dir) holdFloor() *list {
+	d.turn <- struct{}{}
+	defer func() { <-d.turn }()
+	l := d.list.Load()
+	parts := slices.DeleteFunc(slices.Clone(l.parts), func(p part) bool { return p.upTo > l.floor })
+	held := &list{floor: l.floor, proof: l.proof}
+	for _, p := range parts {
+		if p.file.acquire() {
+			held.parts = append(held.parts, p)
+			p.file.load() // a file that is open can be read after a sweep has deleted it
+		}
+	}
+	if len(parts) > 0 && len(held.parts) == len(parts) && !slices.ContainsFunc(parts, func(p part) bool { return p.file.bad.Load() }) {
+		return held
+	}
+	for _, p := range held.parts {
+		p.file.release()
+	}
+	return &list{}
+}
+
+// total returns the length of a finished file, without the zeros at its end.
+func (s *size) total() int64 { return s.end + int64(s.blocks)*indexEntryBytes }
+
+func (f *file) send(bypass bool, emit func([]byte) error) error {
+	h, s := f.load()
+	unreadable := fmt.Errorf("%s cannot be read", f.path)
+	if h == nil {
+		return unreadable
+	}
+	for offset := int64(0); offset < s.total(); offset += direct.MaxBytes {
+		var data []byte
+		direct.ReadAll([]direct.Range{h.rangeOf(offset, min(offset+direct.MaxBytes, s.total()), bypass)}, func(_ int, read []byte) { data = slices.Clone(read) })
+		if data == nil {
+			f.bad.Store(true)
+			return unreadable
+		}
+		if err := emit(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Arrival is another replica's parts, durable but not listed. It ends with Discard.
+type Arrival struct {
+	dir  *Dir
+	list *list
+}
+
+// Receive stores what Send emitted, which next returns piece by piece.
+func (d *Dir) Receive(bypass bool, next func() ([]byte, error)) (*Arrival, error) {
+	encoded, err := next()
+	if err != nil {
+		return nil, err
+	}
+	sent := d.decodeList(slices.Clone(encoded))
+	a := &Arrival{d, &list{floor: sent.floor, proof: sent.proof}}
+	for _, p := range sent.parts {
+		f := d.newFile(d.lastNumber.Add(1))
+		f.size.Store(p.file.size.Load())
+		a.list.parts = append(a.list.parts, part{p.after, p.upTo, f})
+		if err := f.receive(bypass, next); err != nil {
+			a.Discard()
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+func (f *file) receive(bypass bool, next func() ([]byte, error)) error {
+	out, err := direct.Create(f.fs, f.path, bypass)
+	if err != nil {
+		return err
+	}
+	defer out.Abandon()
+	for left := f.size.Load().total(); left > 0; {
+		data, err := next()
+		if err != nil {
+			return err
+		}
+		if left -= int64(len(data)); left < 0 || len(data) == 0 {
+			return errors.New("a file of the live state has another size than its list says")
+		}
+		if err := out.Write(data); err != nil {
+			return err
+		}
+	}
+	return out.Close()
+}
+
+// Floor returns the sender's floor, or zero if it sent nothing.
+func (a *Arrival) Floor() hlc.Timestamp { return a.list.floor }
+
+// Proof returns the sender's proof.
+func (a *Arrival) Proof() []byte { return a.list.proof }
+
+// Install durably replaces all that the Dir holds. Like Clear, it may not run beside a Builder.
+func (a *Arrival) Install(proof []byte) error {
+	err := a.dir.change(func() []byte { return proof }, func(*list) (*list, error) { return a.list, nil })
+	if err == nil {
+		a.list = &list{}
+	}
+	return err
+}
+
+// Discard deletes the files, unless they have been installed.
+func (a *Arrival) Discard() {
+	for _, p := range a.list.parts {
+		p.file.remove()
+	}
+	a.list = &list{}
+}

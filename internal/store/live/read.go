@@ -1,0 +1,146 @@
+package live
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/direct"
+)
+
+// A gap of up to bridgeBytes is read too, which costs less than another request to the disk.
+const bridgeBytes = 16 << 10
+
+// Visitor is given a record, which lasts until it returns.
+type Visitor func(version hlc.Timestamp, record []byte)
+
+// run is some neighbouring blocks of one file, which are read at once.
+type run struct {
+	file        *file
+	size        *size
+	first, last int
+	wanted      []hlc.Timestamp
+}
+
+// Read visits the records that it has of some ascending versions, in any order. It asks for them all at
+// once, and for neighbours together. With bypass it reads past the system's cache.
+func (d *Dir) Read(versions []hlc.Timestamp, bypass bool, visit Visitor) {
+	var runs []run
+	var ranges []direct.Range
+	for l := d.list.Load(); len(versions) > 0; {
+		p, count := l.find(versions[0]), 1
+		if p != nil && !p.file.forged.Load() && p.file.acquire() {
+			defer p.file.release()
+			count = sort.Search(len(versions), func(i int) bool { return versions[i] > p.upTo })
+			if h, s := p.file.load(); h != nil {
+				runs = appendRuns(runs, p.file, s, versions[:count])
+				for _, r := range runs[len(ranges):] {
+					ranges = append(ranges, r.rangeIn(h, bypass))
+				}
+			}
+		}
+		versions = versions[count:]
+	}
+	direct.ReadAll(ranges, func(i int, data []byte) { runs[i].visit(data, visit) })
+}
+
+func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
+	for i, version := range versions {
+		block := sort.Search(s.blocks, func(b int) bool { return s.index.first(b) > version }) - 1
+		if block < 0 {
+			continue
+		}
+		if n := len(runs) - 1; n >= 0 && runs[n].file == f && runs[n].reaches(block) {
+			runs[n].last, runs[n].wanted = block, versions[i-len(runs[n].wanted):i+1]
+		} else {
+			runs = append(runs, run{f, s, block, block, versions[i : i+1]})
+		}
+	}
+	return runs
+}
+
+func (r *run) reaches(block int) bool {
+	x := r.size.index
+	return block == r.last ||
+		x.offset(block) <= r.size.endOf(r.last)+bridgeBytes && r.size.endOf(block)-x.offset(r.first) <= direct.MaxBytes
+}
+
+func (r *run) rangeIn(h *handles, bypass bool) direct.Range {
+	return h.rangeOf(r.size.index.offset(r.first), r.size.endOf(r.last), bypass)
+}
+
+func (h *handles) rangeOf(offset, end int64, bypass bool) direct.Range {
+	where := direct.Range{File: h.cached, Offset: offset, End: end}
+	if bypass {
+		where.Direct = h.direct
+	}
+	return where
+}
+
+// visit passes on the wanted records in the run's bytes. It does not look at the blocks in between.
+func (r *run) visit(data []byte, visit Visitor) {
+	x, wanted := r.size.index, r.wanted
+	start := x.offset(r.first)
+	for block := r.first; block <= r.last; block++ {
+		count := len(wanted)
+		if block < r.last {
+			count, _ = slices.BinarySearch(wanted, x.first(block+1))
+		}
+		sound := count == 0 || eachInBlock(data[x.offset(block)-start:r.size.endOf(block)-start], func(version hlc.Timestamp, record []byte) {
+			if _, has := slices.BinarySearch(wanted[:count], version); has {
+				visit(version, record)
+			}
+		})
+		if !sound {
+			r.file.bad.Store(true)
+		}
+		wanted = wanted[count:]
+	}
+}
+
+// Check reads every finished file whole, and marks those that are bad. It passes judge the records of each
+// piece of about direct.MaxBytes. If judge finds them unsound, the file is bad too, and is read no more. It stops at
+// judge's first error.
+func (d *Dir) Check(bypass bool, judge func(versions []hlc.Timestamp, records [][]byte) (sound bool, err error)) error {
+	for _, p := range d.list.Load().parts {
+		if !p.file.size.Load().finished || !p.file.acquire() {
+			continue
+		}
+		sound, err := p.file.check(bypass, judge)
+		p.file.release()
+		if err != nil {
+			return err
+		}
+		if !sound {
+			p.file.bad.Store(true)
+		}
+	}
+	return nil
+}
+
+func (f *file) check(bypass bool, judge func([]hlc.Timestamp, [][]byte) (bool, error)) (sound bool, err error) {
+	h, s := f.load()
+	sound = h != nil && (s.blocks == 0 || readIndex(h.cached, s) != nil)
+	for next := 0; sound && err == nil && next < s.blocks; {
+		r := run{file: f, size: s, first: next, last: next}
+		for r.last+1 < s.blocks && r.reaches(r.last+1) {
+			r.last++
+		}
+		var data []byte
+		direct.ReadAll([]direct.Range{r.rangeIn(h, bypass)}, func(_ int, read []byte) { data = slices.Clone(read) })
+		var versions []hlc.Timestamp
+		var records [][]byte
+		sound = data != nil
+		for start := s.index.offset(r.first); sound && next <= r.last; next++ {
+			sound = eachInBlock(data[s.index.offset(next)-start:s.endOf(next)-start], func(version hlc.Timestamp, record []byte) {
+				versions, records = append(versions, version), append(records, record)
+			})
+		}
+		if sound {
+			if sound, err = judge(versions, records); !sound && err == nil {
+				f.forged.Store(true)
+			}
+		}
+	}
+	return sound, err
+}

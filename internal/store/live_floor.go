@@ -1,0 +1,158 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/live"
+)
+
+// RaiseFloor durably makes Floor at least an applied time, so that the history up to it may leave
+// the disk. It reads every head, and the change records since that time. It calls step often, and stops at its error.
+func (g *Group) RaiseFloor(to hlc.Timestamp, step func() error) error {
+	g.live.sweeping.take()
+	defer g.live.sweeping.give()
+	switch {
+	case !g.canTend():
+		return fmt.Errorf("group %d's live state cannot be written now", g.id)
+	case to > g.Applied().Stamp:
+		return fmt.Errorf("group %d has not reached %v", g.id, to)
+	case to <= g.Floor():
+		return nil
+	}
+	return g.notice(g.raiseFloor(to, step))
+}
+
+// raiseFloor also replaces the bad parts below the floor.
+func (g *Group) raiseFloor(to hlc.Timestamp, step func() error) error {
+	step = g.interruptible(step)
+	if err := g.store.Checkpoint(); err != nil {
+		return err
+	}
+	parts, err := g.claim(to)
+	if err != nil {
+		return err
+	}
+	// A part that lies across the new floor is rewritten whole, so the heads must be as new as its end.
+	from, end := g.Floor(), to
+	if i := slices.IndexFunc(parts, func(p live.Part) bool { return p.After < to && p.UpTo > to }); i >= 0 {
+		end, err = parts[i].UpTo, g.store.Checkpoint()
+	}
+	if err != nil {
+		return err
+	}
+	wanted, restored, err := g.wantedAt(to, step)
+	if err != nil {
+		return err
+	}
+	newer := sweep{span: Range{from, end}, fillUpTo: to, wanted: wanted, cut: to, lacks: func(Range) bool { return true }}
+	if err := g.rewrite(&newer, parts, step); err != nil {
+		return err
+	}
+	// Until the floor has risen, the parts below the old one must keep what that wants too.
+	if lacking := g.withoutKits(within(restored, Range{UpTo: from})); len(lacking) > 0 {
+		before, _, err := g.wantedAt(from, step)
+		if err != nil {
+			return err
+		}
+		older := sweep{span: Range{UpTo: from}, fillUpTo: from, wanted: union(before, wanted)}
+		older.lacks = func(span Range) bool { return len(within(lacking, span)) > 0 }
+		if err := g.rewrite(&older, parts, step); err != nil {
+			return err
+		}
+	}
+	if err := g.live.files.SetFloor(to, g.proof); err != nil {
+		return err
+	}
+	return g.rewrite(&sweep{span: Range{UpTo: from}, fillUpTo: from, wanted: wanted, share: busyShare}, g.live.files.Parts(), step)
+}
+
+func union(a, b []hlc.Timestamp) []hlc.Timestamp {
+	both := slices.Concat(a, b)
+	slices.Sort(both)
+	return slices.Compact(both)
+}
+
+// wantedAt returns, in order, the versions that must have kits if the floor is at a durable time,
+// and those of them that only reverts want.
+func (g *Group) wantedAt(floor hlc.Timestamp, step func() error) (wanted, restored []hlc.Timestamp, err error) {
+	if wanted, err = g.storedHeads(step); err != nil {
+		return nil, nil, err
+	}
+	slices.Sort(wanted)
+	r := g.borrowReader()
+	defer r.giveBack()
+	for later := range slices.Chunk(within(wanted, Range{floor, hlc.Max - 1}), PrefetchBatch) {
+		g.prefetchRevisions(slices.Clone(later), func(l revision, _ int) hlc.Timestamp {
+			return cmp.Or(above(l.skip, floor), above(l.prev, floor))
+		})
+		for _, head := range later {
+			at, _, err := r.seekFrom(head, floor)
+			if err := errors.Join(err, step()); err != nil {
+				return nil, nil, err
+			}
+			if at != 0 {
+				wanted = append(wanted, at)
+			}
+		}
+	}
+	restored, err = g.restoredSince(floor, step)
+	return union(wanted, restored), restored, err
+}
+
+// restoredSince returns, in order, the versions up to a time on which later reverts rest, but for those that
+// their keys' kits of that time hold. An edit rests only on what the version before it does.
+func (g *Group) restoredSince(floor hlc.Timestamp, step func() error) (restored []hlc.Timestamp, _ error) {
+	r, seen := g.borrowReader(), 0
+	defer r.giveBack()
+	for c, err := range g.Skim(Range{floor, hlc.Max}) {
+		if seen++; err == nil && (seen%warmRows == 0 || c.Op == change.Revert) {
+			err = step()
+		}
+		if err == nil && c.Op == change.Revert {
+			restored, err = r.appendRestored(restored, c.Version, floor)
+		}
+		if err != nil {
+			return nil, dangling(err)
+		}
+	}
+	return union(restored, nil), nil
+}
+
+func (r *reader) appendRestored(dst []hlc.Timestamp, revert, floor hlc.Timestamp) ([]hlc.Timestamp, error) {
+	atFloor, _, err := r.seekFrom(revert, floor)
+	if err != nil || atFloor == 0 {
+		return dst, err
+	}
+	if err := r.loadChain(atFloor); err != nil {
+		return nil, err
+	}
+	var held []hlc.Timestamp
+	for i := range r.chain {
+		held = append(held, r.chain[i].version)
+	}
+	heldCopy := r.chain[len(r.chain)-1].copyVersion()
+	if err := r.loadChain(revert); err != nil {
+		return nil, err
+	}
+	for i := range r.chain {
+		if version := r.chain[i].version; version <= floor && !slices.Contains(held, version) {
+			dst = append(dst, version)
+		}
+	}
+	if whole := r.chain[len(r.chain)-1].copyVersion(); whole != 0 && whole <= floor && whole != heldCopy {
+		dst = append(dst, whole)
+	}
+	return dst, nil
+}
+
+// withoutKits returns those of some ascending versions that have no kit.
+func (g *Group) withoutKits(versions []hlc.Timestamp) []hlc.Timestamp {
+	has := map[hlc.Timestamp]bool{}
+	g.readKits(versions, func(version hlc.Timestamp, _ []byte) { has[version] = true })
+	return slices.DeleteFunc(slices.Clone(versions), func(version hlc.Timestamp) bool { return has[version] })
+}

@@ -1,0 +1,330 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/sched/cpu"
+	"github.com/harbor-mutual/recant/internal/store/kv"
+	"github.com/harbor-mutual/recant/internal/store/live"
+)
+
+const (
+	// A part is rewritten once less than this share of its kits is wanted, or sooner while the history is short. By arithmetic, edits of random
+	// keys then write each kit 1.7 times, and the files are 1.5 times their least size.
+	busyShare = 0.4
+	// A quiet group has time for a tighter fit.
+	quietShare = 0.9
+	// A sweep of a busy group rests for sweepRest times as long as it has worked, after each sweepBurst.
+	sweepBurst = time.Millisecond
+	sweepRest  = 2
+)
+
+// sweeper is what sweepIfDue remembers.
+type sweeper struct {
+	// No sweep starts before notBefore, nor one for a busy group's gaps before nextFill.
+	notBefore, nextFill time.Time
+	// tidy is the hash chain at which the group was last swept while quiet.
+	tidy Hash
+	// untidyBytes is what follow had added between that and the last sweep.
+	untidyBytes int64
+}
+
+// sweepIfDue sweeps if there are gaps to fill, garbage to collect or bad parts to replace.
+func (g *Group) sweepIfDue() error {
+	l, settle, now := &g.live, g.store.opts.SettleTime, time.Now()
+	if l.notBefore.IsZero() { // a node that has just started has other work
+		l.notBefore = now.Add(settle / quietDivisor)
+	}
+	if !g.canTend() || now.Before(l.notBefore) || !l.following.try() {
+		return nil
+	}
+	quiet, chain, next := g.quiet(), l.chain, l.next
+	l.following.give()
+
+	floor, durable := g.Floor(), g.Durable().Stamp
+	plan := sweep{span: Range{floor, durable}, share: busyShare, thrifty: !g.eager()}
+	if !plan.thrifty {
+		settle /= quietDivisor
+	}
+	if plan.fillUpTo = g.Applied().Stamp; plan.fillUpTo > hlc.Timestamp(settle) {
+		plan.fillUpTo -= hlc.Timestamp(settle)
+	} else {
+		plan.fillUpTo = 0
+	}
+	if quiet {
+		plan.fillUpTo, plan.share = next, quietShare
+	}
+	if first, err := g.columns[metaColumn].BlockOf(0); !g.store.hasRoom() || err == nil && plan.fillUpTo < first {
+		plan.fillUpTo = 0
+	}
+	parts := l.files.Parts()
+	gaps := slices.ContainsFunc(plan.pieces(parts), func(p piece) bool { return p.gap })
+	grown := l.followed.Load() > max(l.files.Bytes()/sweepDivisor, g.partBytes())
+	loose := quiet && chain != l.tidy && l.untidyBytes+l.followed.Load() > l.files.Bytes()/10
+	bad := slices.IndexFunc(parts, func(p live.Part) bool { return p.Bad })
+
+	var err error
+	switch step := g.pacer(quiet); {
+	case bad >= 0 && parts[bad].After < floor:
+		err = g.raiseFloor(floor, step)
+	case bad >= 0 || grown || loose || gaps && (quiet && chain != l.tidy || now.After(l.nextFill)):
+		if l.nextFill = now.Add(settle / 2); quiet && next <= durable {
+			l.tidy, l.untidyBytes = chain, 0
+		} else {
+			l.untidyBytes += l.followed.Load()
+		}
+		err = g.sweepHeads(plan, step)
+	default:
+		return nil
+	}
+	if err != nil || quiet {
+		l.notBefore = time.Now().Add(g.store.opts.SettleTime / quietDivisor)
+	}
+	return err
+}
+
+// pacer returns a sweep's step.
+func (g *Group) pacer(quiet bool) func() error {
+	began := time.Now()
+	return func() error {
+		rest := time.Duration(0)
+		if worked := time.Since(began); worked >= sweepBurst {
+			if rest = sweepRest * min(worked, 4*sweepBurst); quiet {
+				rest /= 4
+			}
+			time.Sleep(rest)
+			began = time.Now()
+		}
+		cpu.AwaitIdle()
+		select {
+		case <-g.store.closing:
+			return errInterrupted
+		default:
+			return nil
+		}
+	}
+}
+
+// sweep is one pass over a range of the live state.
+type sweep struct {
+	// Parts that are not wholly within span are left alone, and so are gaps above fillUpTo.
+	span     Range
+	fillUpTo hlc.Timestamp
+	// thrifty leaves all the gaps, unless the group affords kits for its heads.
+	thrifty bool
+	// wanted is the versions to keep, in order.
+	wanted []hlc.Timestamp
+	// A part is rewritten if it is bad, if less than share of its kits is wanted, or if it lacks a wanted one.
+	share float64
+	lacks func(Range) bool
+	// No new part lies across cut.
+	cut hlc.Timestamp
+}
+
+// piece is a part, or a gap.
+type piece struct {
+	live.Part
+	gap bool
+}
+
+func (s *sweep) pieces(parts []live.Part) (pieces []piece) {
+	at := s.span.After
+	addGap := func(upTo hlc.Timestamp) {
+		if upTo = min(upTo, s.fillUpTo, s.span.UpTo); upTo > at {
+			pieces = append(pieces, piece{live.Part{After: at, UpTo: upTo}, true})
+		}
+	}
+	for _, p := range parts {
+		if addGap(p.After); p.After >= s.span.After && p.UpTo <= s.span.UpTo {
+			pieces = append(pieces, piece{Part: p})
+		}
+		at = max(at, p.UpTo)
+	}
+	addGap(hlc.Max)
+	return pieces
+}
+
+func within(versions []hlc.Timestamp, span Range) []hlc.Timestamp {
+	from, _ := slices.BinarySearch(versions, span.After+1)
+	to, _ := slices.BinarySearch(versions, span.UpTo+1)
+	return versions[from:to]
+}
+
+// runs returns the ranges to rewrite. Small neighbours are joined, so that the files stay few.
+func (s *sweep) runs(parts []live.Part, small int64) (runs []Range) {
+	var run Range
+	joined, due := 0, false
+	end := func() {
+		if due || joined > 1 {
+			runs = append(runs, run)
+		}
+		joined, due = 0, false
+	}
+	for _, p := range s.pieces(parts) {
+		span := Range{p.After, p.UpTo}
+		needs := p.gap || p.Bad || p.Records > 0 && s.wantedShare(p.Part) < s.share || s.lacks != nil && s.lacks(span)
+		if span.After != run.UpTo || !needs && p.Bytes >= small {
+			end()
+		}
+		if needs || p.Bytes < small {
+			if joined == 0 {
+				run.After = span.After
+			}
+			run.UpTo, joined, due = span.UpTo, joined+1, due || needs
+		}
+	}
+	end()
+	return runs
+}
+
+// claim keeps follow above a time, and returns the parts, which are then all finished.
+func (g *Group) claim(upTo hlc.Timestamp) ([]live.Part, error) {
+	l := &g.live
+	l.following.take()
+	defer l.following.give()
+	err := g.finishTip()
+	l.next = max(l.next, upTo)
+	return l.files.Parts(), err
+}
+
+// sweepHeads carries out a plan whose span is durable, and keeps the heads.
+func (g *Group) sweepHeads(plan sweep, step func() error) error {
+	step = g.interruptible(step)
+	g.live.followed.Store(0)
+	parts, err := g.claim(min(plan.fillUpTo, plan.span.UpTo))
+	if err != nil {
+		return err
+	}
+	if plan.wanted, err = g.storedHeads(step); err != nil {
+		return err
+	}
+	slices.Sort(plan.wanted)
+	plan.wanted = g.withoutReplaced(plan.wanted)
+	if plan.thrifty {
+		if fits, err := g.affords(within(plan.wanted, plan.span)); err != nil {
+			return err
+		} else if !fits {
+			plan.fillUpTo = 0
+		}
+	}
+	plan.tighten(parts, g.spareBytes())
+	return g.rewrite(&plan, parts, step)
+}
+
+func (g *Group) interruptible(step func() error) func() error {
+	return func() error {
+		if g.live.interrupts.Load() > 0 {
+			return errInterrupted
+		}
+		return step()
+	}
+}
+
+// storedHeads returns every key's head as of a checkpoint, which is at least as new as Durable was before.
+func (g *Group) storedHeads(step func() error) (heads []hlc.Timestamp, err error) {
+	rows, err := g.cursor()
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	return headsIn(rows, step)
+}
+
+func headsIn(rows *kv.Cursor, step func() error) (heads []hlc.Timestamp, _ error) {
+	for ok := rows.Seek(headPrefix); ok && strings.HasPrefix(rows.Key, headPrefix); ok = rows.Next() {
+		if heads = append(heads, versionOf(rows.Value)); len(heads)%warmRows == 0 {
+			if err := step(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return heads, rows.Err()
+}
+
+func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error {
+	for _, run := range plan.runs(parts, g.partBytes()/4) {
+		for run.After < run.UpTo {
+			span := run
+			if span.After < plan.cut {
+				span.UpTo = min(span.UpTo, plan.cut)
+			}
+			var err error
+			if run.After, err = g.writePart(span, within(plan.wanted, span), step); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writePart replaces the start of a range with one part, which has the kits of the versions there. It
+// returns where the part ends.
+func (g *Group) writePart(span Range, versions []hlc.Timestamp, step func() error) (hlc.Timestamp, error) {
+	var found kitBatch
+	return g.fillPart(span, versions, func(part *live.Builder, versions []hlc.Timestamp) (int, error) {
+		batch := versions[:found.nextSize(len(versions))]
+		return len(batch), cmp.Or(step(), g.collectKits(batch, &found), found.each(part.Add))
+	})
+}
+
+// fillPart is writePart, in which addSome adds the kits of the first few of the versions that are left.
+func (g *Group) fillPart(span Range, versions []hlc.Timestamp, addSome func(*live.Builder, []hlc.Timestamp) (int, error)) (hlc.Timestamp, error) {
+	part, err := g.live.files.Build(span.After, g.store.outgrown.Load())
+	if err != nil {
+		return 0, err
+	}
+	for full := g.partBytes(); len(versions) > 0; {
+		added, err := addSome(part, versions)
+		if err != nil {
+			part.Abandon()
+			return 0, err
+		}
+		batch := versions[:added]
+		if versions = versions[len(batch):]; len(versions) > 0 && part.Bytes() >= full {
+			span.UpTo = batch[len(batch)-1]
+			break
+		}
+	}
+	return span.UpTo, part.Finish(span.UpTo, g.proof)
+}
+
+// scrubLive checks the live state's checksums, and above the floor that each settled kit is what history
+// gives. A part that fails is built again, and is no damage to the group.
+func (g *Group) scrubLive(step func() error) error {
+	if !g.live.proven.Load() {
+		return nil
+	}
+	var want []byte
+	settled := hlc.Max - 1
+	if settle := g.store.opts.SettleTime; settle > 0 && g.eager() { // most of the newer kits will soon be garbage
+		settled = g.Applied().Stamp - min(g.Applied().Stamp, hlc.Timestamp(settle))
+	}
+	return g.live.files.Check(g.store.outgrown.Load(), func(versions []hlc.Timestamp, kits [][]byte) (sound bool, err error) {
+		r, floor := g.borrowReader(), g.Floor()
+		defer r.giveBack()
+		if err := step(); err != nil {
+			return false, err
+		}
+		versions = within(versions, Range{UpTo: settled})
+		for i, version := range versions {
+			if err := step(); err != nil {
+				return false, err
+			}
+			if i%PrefetchBatch == 0 {
+				g.prefetchValues(versions[i:min(i+PrefetchBatch, len(versions))], floor)
+			}
+			if version <= floor {
+				continue
+			}
+			if want, err = r.appendKit(want[:0], version); err != nil || !bytes.Equal(want, kits[i]) {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+}

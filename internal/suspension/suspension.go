@@ -1,0 +1,155 @@
+// Package suspension stops an actor's writes, and lets them go on again.
+//
+// A suspension is a system record. Each group keeps a row that follows it, which package records
+// checks under the write lock. The request copies the record to every group, and the leader of the
+// record's group does so too, in case the request fails half way.
+package suspension
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Suspensions is one node's part in every suspension. Its callers have already been authorized.
+type Suspensions struct {
+	rt      *route.Router
+	records *records.Records
+	system  *system.Records
+
+	suspend *route.Method[*recantpb.Suspension, *pb.Stamp]
+}
+
+// New registers the node's handler and its task.
+func New(rt *route.Router, recs *records.Records, sys *system.Records, terms *term.Runner) *Suspensions {
+	s := &Suspensions{rt: rt, records: recs, system: sys}
+	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
+	terms.Watch(suspensionPrefix, s.enforce)
+	return s
+}
+
+const suspensionPrefix = recantpb.SystemPrefix + "suspension/"
+
+// suspension is the system record that says whether an actor may write. Each group keeps a row that follows it.
+type suspension struct {
+	Actor     string `json:"actor"`
+	Suspended bool   `json:"suspended"`
+	Reason    string `json:"reason,omitzero"`
+}
+
+func parseSuspension(stored *recantpb.Record) (*recantpb.Suspension, error) {
+	var doc suspension
+	err := json.Unmarshal(stored.GetValue(), &doc, json.RejectUnknownMembers(true))
+	return &recantpb.Suspension{Actor: doc.Actor, Suspended: doc.Suspended, Reason: doc.Reason, By: stored.GetActor(), Version: stored.GetVersion()}, err
+}
+
+// SetSuspension suspends an actor or lifts that, and returns once every group obeys.
+func (s *Suspensions) SetSuspension(ctx context.Context, by records.Author, req *recantpb.SetSuspensionRequest) (*recantpb.Suspension, error) {
+	if err := cmp.Or(
+		recantpb.CheckRequired("actor", req.GetActor(), recantpb.MaxNameBytes),
+		recantpb.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes),
+	); err != nil {
+		return nil, err
+	}
+	recorded, err := s.recordSuspension(ctx, by, suspension{req.GetActor(), req.GetSuspended(), req.GetReason()})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.spread(ctx, recorded); err != nil {
+		return nil, system.Unfinished(err, "the change to the suspension is recorded and will reach every shard")
+	}
+	return recorded, nil
+}
+
+// recordSuspension writes doc, unless that is what the record already says.
+func (s *Suspensions) recordSuspension(ctx context.Context, by records.Author, doc suspension) (*recantpb.Suspension, error) {
+	stored, err := s.system.Amend(ctx, by, suspensionPrefix+doc.Actor, by.Request(strconv.FormatBool(doc.Suspended)), func(stored *recantpb.Record) (system.Amendment, error) {
+		if stored.GetVersion() != 0 {
+			if old, err := parseSuspension(stored); err != nil || old.GetSuspended() == doc.Suspended && old.GetReason() == doc.Reason {
+				return system.Amendment{}, err
+			}
+		}
+		return system.Amendment{Doc: doc, Reason: doc.Reason}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return parseSuspension(stored)
+}
+
+func (s *Suspensions) spread(ctx context.Context, recorded *recantpb.Suspension) error {
+	_, err := s.suspend.CallEvery(ctx, recorded)
+	return err
+}
+
+// enforce finishes the job if whoever recorded a suspension failed before every group had it.
+func (s *Suspensions) enforce(ctx context.Context, _ *term.Term, value []byte, version hlc.Timestamp) error {
+	recorded, err := parseSuspension(&recantpb.Record{Value: value, Version: uint64(version)})
+	if err != nil {
+		return err
+	}
+	return s.spread(ctx, recorded)
+}
+
+func handleSuspend(ctx context.Context, r *replica.Replica, req *recantpb.Suspension) (*pb.Stamp, error) {
+	value := []byte{0}
+	if req.GetSuspended() {
+		value[0] = 1
+	}
+	return &pb.Stamp{}, table.Obey(ctx, r, table.SuspensionRow(req.GetActor()), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
+		w.SetRow(store.Suspensions, req.GetActor(), value)
+	})
+}
+
+// ListSuspensions returns the actors that are suspended now, in order.
+func (s *Suspensions) ListSuspensions(ctx context.Context, by records.Author, _ *recantpb.ListSuspensionsRequest) (*recantpb.ListSuspensionsResponse, error) {
+	resp := &recantpb.ListSuspensionsResponse{}
+	for cursor := ""; ; {
+		page, err := s.records.Scan(ctx, by, &recantpb.ScanRequest{Prefix: suspensionPrefix, Limit: recantpb.DefaultPageRows, Cursor: cursor})
+		if err != nil {
+			return nil, err
+		}
+		for _, stored := range page.GetRecords() {
+			recorded, err := parseSuspension(stored)
+			if err != nil {
+				return nil, err
+			}
+			if recorded.GetSuspended() {
+				resp.Suspensions = append(resp.Suspensions, recorded)
+			}
+		}
+		if cursor = page.GetCursor(); cursor == "" {
+			return resp, nil
+		}
+	}
+}
+
+// CheckNotSuspended gives a clear answer at the start. The groups check again as they write.
+func (s *Suspensions) CheckNotSuspended(ctx context.Context, by records.Author) error {
+	for _, name := range []string{by.Subject, cmp.Or(by.Actor, by.Subject)} {
+		stored, err := s.system.Read(ctx, suspensionPrefix+name, 0)
+		if err != nil {
+			return err
+		}
+		if stored.GetVersion() == 0 {
+			continue
+		}
+		if suspension, err := parseSuspension(stored); err != nil || suspension.GetSuspended() {
+			return cmp.Or[error](err, records.Suspended(name))
+		}
+	}
+	return nil
+}

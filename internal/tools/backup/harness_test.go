@@ -1,0 +1,101 @@
+package backup_test
+
+import (
+	"fmt"
+	"iter"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// site is a real cluster, and a client with every role.
+type site struct {
+	t *testing.T
+	*nodetest.Cluster
+	*client.Client
+}
+
+func start(t *testing.T, nodes int) *site {
+	c := nodetest.Start(t, nodes)
+	return &site{t, c, c.Dial()}
+}
+
+func restore(t *testing.T, b *backup.Backup, nodes int) *site { return regroup(t, b, nodes, 0) }
+
+func regroup(t *testing.T, b *backup.Backup, nodes, groups int) *site {
+	c := nodetest.StartWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		o.Groups = groups
+		return b.Restore(t.Context(), o, &backup.Progress{})
+	})
+	return &site{t, c, c.Dial()}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func all[T any](seq iter.Seq2[T, error]) (items []T) {
+	for item, err := range seq {
+		items = append(items, must(item, err))
+	}
+	return items
+}
+
+func folderShelf(dir string) shelf.Shelf { return must(shelf.Open(dir, shelf.S3Config{})) }
+
+func (s *site) take(to shelf.Shelf) (*backup.Backup, *backup.Progress) {
+	sent := &backup.Progress{}
+	return must(backup.Take(s.t.Context(), s.Backups(), to, false, sent)), sent
+}
+
+func policy(i int) string { return fmt.Sprint("policy/", i) }
+
+// put overwrites the policies below end, in the name of an actor.
+func (s *site) put(actor string, end int) {
+	for first := 0; first < end; first += 5000 {
+		var writes []client.Write
+		for i := first; i < min(end, first+5000); i++ {
+			value := fmt.Appendf(nil, `{"premium":%d,"by":%q}`, i, actor)
+			writes = append(writes, client.Write{Op: client.OpPut, Key: policy(i), Value: value, Overwrite: true, Actor: actor})
+		}
+		for _, result := range s.Write(s.t.Context(), writes) {
+			must(result.Version, result.Err)
+		}
+	}
+}
+
+// history returns the changes to records up to a cut, or with none, all of them.
+func (s *site) history(prefix string, cut uint64) []*recantpb.Change {
+	req := &recantpb.AuditRequest{Prefix: prefix, Limit: recantpb.MaxPageRows}
+	if cut != 0 {
+		req.To = cut + 1
+	}
+	return all(s.Audit(s.t.Context(), req))
+}
+
+// wantCopyOf checks that the site has exactly the original's history up to a backup's cut, on every replica.
+func (s *site) wantCopyOf(original *site, b *backup.Backup) {
+	s.t.Helper()
+	for _, prefix := range []string{"", recantpb.SystemPrefix} {
+		got, want := s.history(prefix, uint64(b.Cut())), original.history(prefix, uint64(b.Cut()))
+		if !proto.Equal(&recantpb.AuditResponse{Changes: got}, &recantpb.AuditResponse{Changes: want}) {
+			s.t.Errorf("the restored history under %q differs: %d changes, and the original has %d", prefix, len(got), len(want))
+		}
+	}
+	changes, _ := b.Size()
+	if v := must(s.Evidence().Verify(s.t.Context(), &recantpb.VerifyRequest{Checkpoint: b.Signed, Key: b.Key()})); !v.Intact || v.Changes != changes {
+		s.t.Errorf("verifying %d changes: %v", changes, v)
+	}
+}

@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// restoreKeyPrefix begins the system record that says where a cluster came from.
+	restoreKeyPrefix = recantpb.SystemPrefix + "restore/"
+	// dirtyBytes of heads, indexes and rows gather between checkpoints. The nodes share them, down to a floor
+	// that keeps each checkpoint worth its syncs.
+	dirtyBytes, minDirtyBytes = 384 << 20, 8 << 20
+)
+
+// loader fills the stores of a new cluster from a backup. It gives all of a group's replicas the same
+// entries, so they start level.
+type loader struct {
+	*Backup
+	layout *cluster.Layout
+	// heirs has an element for each of the backup's groups, and stores one for each node.
+	heirs  [][]cluster.GroupID
+	stores []*store.Store
+}
+
+// open opens the store in each node's folder under dir.
+func (l *loader) open(dir string) error {
+	l.stores = make([]*store.Store, len(l.layout.Nodes))
+	workers := newWorkers()
+	for i, n := range l.layout.Nodes {
+		workers.Go(func() (err error) {
+			l.stores[i], err = store.Open(vfs.Default, node.StoreDir(filepath.Join(dir, n.Name)), l.layout.GroupsOn(n.ID), store.Options{CacheBytes: 16 << 20, Unpaced: true})
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// close drops whatever was loaded since the last checkpoint.
+func (l *loader) close() error {
+	workers := newWorkers()
+	for _, s := range l.stores {
+		if s != nil {
+			workers.Go(s.Close)
+		}
+	}
+	return workers.Wait()
+}
+
+func newWorkers() *errgroup.Group {
+	workers := &errgroup.Group{}
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	return workers
+}
+
+// checkpoint makes durable each store that has at least so many bytes of rows in memory.
+func (l *loader) checkpoint(from int) error {
+	workers := newWorkers()
+	for _, s := range l.stores {
+		if s.DirtyBytes() >= from {
+			workers.Go(s.Checkpoint)
+		}
+	}
+	return workers.Wait()
+}
+
+func (l *loader) replicas(g cluster.GroupID) (replicas []*store.Group) {
+	for _, id := range l.layout.Groups[g] {
+		replicas = append(replicas, l.stores[id-1].Group(g))
+	}
+	return replicas
+}
+
+// toHeirs loads something into every replica of each heir of one of the backup's groups.
+func (l *loader) toHeirs(g int, load func(heir int, replica *store.Group) error) error {
+	workers := newWorkers()
+	for heir, id := range l.heirs[g] {
+		for _, replica := range l.replicas(id) {
+			workers.Go(func() error { return load(heir, replica) })
+		}
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return l.checkpoint(max(dirtyBytes/len(l.stores), minDirtyBytes))
+}
+
+// stamps returns the least and the greatest stamp among the replicas of a group's heirs.
+func (l *loader) stamps(g int) (least, greatest hlc.Timestamp) {
+	least = hlc.Max
+	for _, id := range l.heirs[g] {
+		for _, replica := range l.replicas(id) {
+			least, greatest = min(least, replica.Applied().Stamp), max(greatest, replica.Applied().Stamp)
+		}
+	}
+	return least, greatest
+}
+
+// loadHistory gives each replica the runs that it lacks. A run is one entry for every heir, even one
+// that it has no change for, so a replica's stamp says which runs it has.
+func (l *loader) loadHistory(ctx context.Context, progress *Progress) error {
+	err := eachGroup(ctx, l.Groups, func(ctx context.Context, g int) error {
+		held, _ := l.stamps(g)
+		return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
+			fragments, err := heirs{l.layout, l.heirs[g]}.splitHistory(changes, upTo)
+			if err != nil {
+				return err
+			}
+			return l.toHeirs(g, func(heir int, replica *store.Group) error {
+				if replica.Applied().Stamp >= upTo {
+					return nil
+				}
+				return replica.Load(fragments[heir])
+			})
+		})
+	})
+	return errors.Join(err, l.checkpoint(0))
+}
+
+// loadRows takes every replica past the cut, after which no more history can be added.
+func (l *loader) loadRows(ctx context.Context) error {
+	if err := eachGroup(ctx, l.Groups, l.loadRowsOf); err != nil {
+		return err
+	}
+	if err := l.recordOrigin(); err != nil {
+		return err
+	}
+	return l.checkpoint(0)
+}
+
+func (l *loader) loadRowsOf(ctx context.Context, g int) error {
+	var histories []*store.Group
+	for _, id := range l.heirs[g] {
+		histories = append(histories, l.replicas(id)[0])
+	}
+	splitter, err := heirs{l.layout, l.heirs[g]}.newRowSplitter(histories, l.Cut())
+	if err != nil {
+		return err
+	}
+	load := func(page []byte) error {
+		pages, err := splitter.split(page)
+		if err != nil {
+			return err
+		}
+		return l.toHeirs(g, func(heir int, replica *store.Group) error { return replica.LoadRows(pages[heir], l.Cut()) })
+	}
+	if err := l.readRows(ctx, g, load); err != nil {
+		return err
+	}
+	// Even a group with no rows must be past the cut, or it could take a change that the checkpoint denies.
+	if err := load(nil); err != nil {
+		return err
+	}
+	if r := l.layout.RangeOf(l.heirs[g][0]); r.Stored() != r.Span() {
+		return l.toHeirs(g, func(_ int, replica *store.Group) error { return replica.Narrow(r.Span(), l.layout.Shards) })
+	}
+	return nil
+}
+
+// recordOrigin puts the restore in history, so that an auditor can see the seam and find the old key.
+func (l *loader) recordOrigin() error {
+	value, err := json.Marshal(map[string]string{"cluster": l.Checkpoint.Cluster, "backup": l.Cut().String(), "key": l.Key()}, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	key := restoreKeyPrefix + l.layout.ID
+	replicas := l.replicas(l.layout.GroupOf(key))
+	w := replicas[0].NewWriter()
+	w.Begin(0)
+	if err := w.Append(&change.Change{Key: key, Op: change.Put, Actor: "admin"}, store.Content{Value: value}); err != nil {
+		return fmt.Errorf("recording the restore: %w", err)
+	}
+	fragment, _ := w.Commit()
+	for _, replica := range replicas {
+		err = errors.Join(err, replica.Load(fragment))
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+// Package backup copies a running cluster, as it was at one cut, to a shelf, and builds a new cluster
+// from the copy. It runs in the caller's process; package source is the nodes' side.
+//
+// A backup is a manifest that lists pieces. A piece never changes and is named by its hash, so later
+// backups share it. The manifest is written last, and only if the history leads to the hash chains that
+// the cluster signed. docs/backup.md has the format.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/evidence"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	formatVersion   = cluster.FirstRolling
+	manifestSection = "backups"
+	manifestSuffix  = ".json"
+	// maxManifestBytes lists about four million pieces.
+	maxManifestBytes = 1 << 30
+	// parallelGroups is how many groups are copied at once, each with a piece in memory.
+	parallelGroups = 4
+)
+
+// Backup is one backup's manifest.
+type Backup struct {
+	Format cluster.Format `json:"format"`
+	// Signed is the cluster's checkpoint at the cut.
+	Signed jsontext.Value `json:"checkpoint"`
+	Groups []group        `json:"groups"`
+
+	// Checkpoint is what Signed states.
+	Checkpoint *evidence.Checkpoint `json:"-"`
+	shelf      shelf.Shelf
+	decoder    *zstd.Decoder
+}
+
+type group struct {
+	History []run   `json:"history"`
+	Rows    []piece `json:"rows"`
+}
+
+// run is a piece with the changes above the run before, up to UpTo, and the hash chain after them. The heirs of
+// a split have the same first runs. Over all groups, Changes counts each change once.
+type run struct {
+	Piece   piece          `json:",embed"`
+	Changes uint64         `json:"changes"`
+	UpTo    evidence.Stamp `json:"up_to"`
+	Chain   evidence.Hash  `json:"chain"`
+}
+
+// end returns where the group's last run ends.
+func (g *group) end() store.Place {
+	if len(g.History) == 0 {
+		return store.Place{}
+	}
+	return g.History[len(g.History)-1].end()
+}
+
+func (r run) end() store.Place {
+	return store.Place{Stamp: hlc.Timestamp(r.UpTo), Chain: store.Hash(r.Chain)}
+}
+
+// Cut returns the moment of the backup. As text, it is the backup's ID.
+func (b *Backup) Cut() hlc.Timestamp { return hlc.Timestamp(b.Checkpoint.Cut) }
+
+// Key returns the key that signed the backup's checkpoint.
+func (b *Backup) Key() string { return evidence.SignerOf(b.Signed) }
+
+// Size returns how many changes the backup holds, and the stored bytes of all its pieces.
+func (b *Backup) Size() (changes uint64, bytes int64) {
+	pieces := map[piece]bool{}
+	for _, g := range b.Groups {
+		for _, r := range g.History {
+			changes, pieces[r.Piece] = changes+r.Changes, true
+		}
+		for _, p := range g.Rows {
+			pieces[p] = true
+		}
+	}
+	for p := range pieces {
+		bytes += p.Bytes
+	}
+	return changes, bytes
+}
+
+func manifestName(id hlc.Timestamp) string {
+	return manifestSection + "/" + id.String() + manifestSuffix
+}
+
+// List returns the IDs of the backups on a shelf, oldest first.
+func List(ctx context.Context, s shelf.Shelf) (ids []hlc.Timestamp, err error) {
+	objects, err := s.List(ctx, manifestSection)
+	for _, name := range slices.Sorted(maps.Keys(objects)) {
+		text := strings.TrimSuffix(strings.TrimPrefix(name, manifestSection+"/"), manifestSuffix)
+		if id, err := hlc.Parse(text); err == nil && name == manifestName(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// Open reads a backup's manifest. A zero ID means the newest. Unless key is "", it must have signed it.
+func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Backup, error) {
+	if id == 0 {
+		ids, err := List(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		if len(ids) == 0 {
+			return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no backup in that place")
+		}
+		id = ids[len(ids)-1]
+	}
+	text, err := s.Get(ctx, manifestName(id), maxManifestBytes)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{shelf: s, decoder: newDecoder()}
+	if err := b.decode(text, id, key); err != nil {
+		return nil, fmt.Errorf("%s cannot be used: %s", manifestName(id), recantpb.AsError(err, recantpb.Code_CODE_INVALID).Message)
+	}
+	return b, nil
+}
+
+func (b *Backup) decode(text []byte, id hlc.Timestamp, key string) (err error) {
+	if err := json.Unmarshal(text, b, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	if err := cluster.CheckReadable("it", b.Format); err != nil {
+		return err
+	}
+	if key == "" {
+		key = b.Key()
+	}
+	if b.Checkpoint, err = evidence.OpenCheckpoint(b.Signed, key); err != nil {
+		return err
+	}
+	if b.Cut() != id || len(b.Groups) != len(b.Checkpoint.Groups) {
+		return fmt.Errorf("its checkpoint is of %d groups at %s", len(b.Checkpoint.Groups), b.Cut())
+	}
+	return nil
+}
+
+func (b *Backup) save(ctx context.Context) error {
+	text, err := json.Marshal(b)
+	if err != nil {
+		return err
+	}
+	return b.shelf.Put(ctx, manifestName(b.Cut()), append(text, '\n'))
+}

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// heirs are the groups of a new cluster that one group of a backup is divided into, in order.
+type heirs struct {
+	layout *cluster.Layout
+	groups []cluster.GroupID
+}
+
+// of returns the position of the heir that holds a key. It is out of range for another group's key.
+func (h heirs) of(key string) int { return int(h.layout.GroupOf(key)) - int(h.groups[0]) }
+
+// splitHistory returns a fragment for each heir, with its changes as they were and the given stamp.
+func (h heirs) splitHistory(changes []*store.Packed, stamp hlc.Timestamp) ([][]byte, error) {
+	parts, stored := make([][]*store.Packed, len(h.groups)), h.layout.RangeOf(h.groups[0]).Stored()
+	for _, c := range changes {
+		heir := h.of(c.Key())
+		if stored.Has(recantpb.ShardOf(c.Key(), h.layout.Shards)) { // after a split, that is its siblings' too
+			heir = 0
+		}
+		if heir < 0 || heir >= len(parts) {
+			return nil, fmt.Errorf("the change to %q is in another group's history; %w", c.Key(), errAltered)
+		}
+		parts[heir] = append(parts[heir], c)
+	}
+	fragments := make([][]byte, len(parts))
+	for heir, part := range parts {
+		fragments[heir] = store.Pack(part, stamp)
+	}
+	return fragments, nil
+}
+
+// rowSplitter turns each of a group's pages of rows, in order, into a page for each heir. The package that
+// keeps a table knows how it divides.
+type rowSplitter struct {
+	pages     [][]byte
+	retries   *records.RetrySplitter
+	rollbacks *rollback.Splitter
+	strayKey  string
+}
+
+// newRowSplitter takes a replica of each heir, with all its history.
+func (h heirs) newRowSplitter(replicas []*store.Group, cut hlc.Timestamp) (s *rowSplitter, err error) {
+	s = &rowSplitter{pages: make([][]byte, len(h.groups))}
+	if len(h.groups) == 1 {
+		return s, nil
+	}
+	s.rollbacks = rollback.NewSplitter(len(h.groups), func(key string) int {
+		heir := h.of(key)
+		if heir < 0 || heir >= len(h.groups) {
+			s.strayKey, heir = key, 0
+		}
+		return heir
+	}, s.adder(store.Rollbacks))
+	s.retries, err = records.NewRetrySplitter(replicas, cut)
+	return s, err
+}
+
+func (s *rowSplitter) adder(t store.Table) func(heir int, row store.Row) {
+	return func(heir int, row store.Row) { s.pages[heir] = store.AppendRow(s.pages[heir], t, row) }
+}
+
+func (s *rowSplitter) split(page []byte) ([][]byte, error) {
+	if len(s.pages) == 1 {
+		return [][]byte{page}, nil
+	}
+	s.pages = make([][]byte, len(s.pages))
+	err := store.EachRow(page, func(t store.Table, row store.Row) error {
+		switch t {
+		case store.Retries:
+			s.retries.Split(row, s.adder(t))
+		case store.Suspensions:
+			for heir := range s.pages {
+				s.adder(t)(heir, row)
+			}
+		case store.Rollbacks:
+			return s.rollbacks.Split(row)
+		default:
+			return fmt.Errorf("this build cannot divide table %d", t)
+		}
+		return nil
+	})
+	if err == nil && s.strayKey != "" {
+		err = fmt.Errorf("it has a row for %q, which is another group's key", s.strayKey)
+	}
+	return s.pages, err
+}

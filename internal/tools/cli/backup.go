@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const placeHelp = `PLACE is a folder, or s3://BUCKET/PREFIX. For S3, give --s3-endpoint or AWS_ENDPOINT_URL, the keys in
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and if need be AWS_SESSION_TOKEN and AWS_REGION. For keys that expire,
+name their source instead: AWS_SHARED_CREDENTIALS_FILE, AWS_WEB_IDENTITY_TOKEN_FILE with AWS_ENDPOINT_URL_STS,
+AWS_CONTAINER_CREDENTIALS_FULL_URI or AWS_EC2_METADATA_SERVICE_ENDPOINT.`
+
+// place holds the flags that find backups, and pick one.
+type place struct {
+	endpoint, key string
+	id            hlc.Timestamp
+}
+
+func placeFlags(cmd *cobra.Command) *place {
+	p := &place{}
+	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n\n" + placeHelp
+	cmd.Flags().StringVar(&p.endpoint, "s3-endpoint", "", "the `URL` of the S3 service (or AWS_ENDPOINT_URL)")
+	return p
+}
+
+func pickFlags(cmd *cobra.Command) *place {
+	p := placeFlags(cmd)
+	signedByFlag(cmd, &p.key, "the `key` that must have signed the backup")
+	cmd.Flags().Func("backup", "the backup's `ID` (default: the newest)", func(text string) (err error) {
+		p.id, err = hlc.Parse(text)
+		return err
+	})
+	return p
+}
+
+func (p *place) shelf(location string) (shelf.Shelf, error) {
+	config := shelf.S3FromEnvironment()
+	config.Endpoint = cmp.Or(p.endpoint, config.Endpoint)
+	return shelf.Open(location, config)
+}
+
+func (p *place) pick(ctx context.Context, location string) (*backup.Backup, error) {
+	s, err := p.shelf(location)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Open(ctx, s, p.id, p.key)
+}
+
+// counting shows a count of changes while work runs. work must print nothing.
+func (a *app) counting(verb string, work func(*backup.Progress) error) (*backup.Progress, error) {
+	progress, done := &backup.Progress{}, make(chan struct{})
+	var shower sync.WaitGroup
+	shower.Go(func() {
+		for {
+			a.progressf("%s %s", verb, counted(progress.Changes.Load(), "change"))
+			select {
+			case <-time.After(200 * time.Millisecond):
+			case <-done:
+				return
+			}
+		}
+	})
+	defer shower.Wait()
+	defer close(done)
+	return progress, work(progress)
+}
+
+// backupForm is a backup as --json shows it.
+type backupForm struct {
+	ID      string `json:"id"`
+	Time    string `json:"time"`
+	Cluster string `json:"cluster"`
+	Key     string `json:"key"`
+	Changes uint64 `json:"changes"`
+	Bytes   int64  `json:"bytes"`
+}
+
+func formOfBackup(b *backup.Backup) backupForm {
+	changes, bytes := b.Size()
+	return backupForm{b.Cut().String(), timeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes}
+}
+
+func (f backupForm) String() string {
+	return fmt.Sprintf("%s of %s: %s in %s", f.ID, f.Time, counted(f.Changes, "change"), bytesText(uint64(f.Bytes)))
+}
+
+func (a *app) backupCommand() *cobra.Command {
+	return parent("backup", "Back up a running cluster to a folder or to S3", a.backupCreateCommand(), a.backupListCommand(), a.backupCheckCommand())
+}
+
+func (a *app) backupCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create PLACE", Short: "Back up the whole cluster at one cut, sending only what is new", Args: takes(1, 1),
+		Example: `  recant backup create /backups/harbor
+  recant backup create s3://backups/harbor --s3-endpoint https://s3.example.com`,
+	}
+	p := placeFlags(cmd)
+	full := cmd.Flags().Bool("full", false, "send everything, even what the place seems to hold")
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		s, err := p.shelf(args[0])
+		if err != nil {
+			return err
+		}
+		var b *backup.Backup
+		sent, err := a.counting("Copied", func(progress *backup.Progress) (err error) {
+			b, err = backup.Take(ctx, c.Backups(), s, *full, progress)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if _, err := c.Backups().FinishBackup(ctx, &recantpb.FinishBackupRequest{Cut: uint64(b.Cut())}); err != nil {
+			a.notef("The backup is whole, but the cluster could not be told so, and its alert goes by the one before: %s", err.Error())
+		}
+		form := struct {
+			Backup     backupForm `json:",embed"`
+			NewChanges uint64     `json:"new_changes"`
+			NewBytes   int64      `json:"new_bytes"`
+		}{formOfBackup(b), sent.Changes.Load(), sent.Bytes.Load()}
+		return a.result(form, func() {
+			a.printf("Backup %s. New: %s in %s.\n", form.Backup, counted(form.NewChanges, "change"), bytesText(uint64(form.NewBytes)))
+		})
+	})
+}
+
+func (a *app) backupListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list PLACE", Short: "List the backups in a place, oldest first", Args: takes(1, 1), Example: "  recant backup list /backups/harbor",
+	}
+	p := placeFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := p.shelf(args[0])
+		if err != nil {
+			return err
+		}
+		ids, err := backup.List(cmd.Context(), s)
+		if err != nil {
+			return err
+		}
+		forms, rows := []map[string]string{}, [][]string{heading("id", "time")}
+		for _, id := range ids {
+			forms = append(forms, map[string]string{"id": id.String(), "time": timeText(uint64(id))})
+			rows = append(rows, []string{id.String(), timeText(uint64(id))})
+		}
+		return a.result(map[string]any{"backups": forms}, func() { a.printTable(rows) })
+	}
+	return cmd
+}
+
+func (a *app) backupCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "check PLACE", Short: "Read a whole backup, and check it against its signed checkpoint, with no cluster", Args: takes(1, 1),
+		Example: `  recant backup check /backups/harbor --signed-by "$(cat harbor.key)"`,
+	}
+	p := pickFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		b, err := p.pick(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		if _, err := a.counting("Checked", func(progress *backup.Progress) error { return b.Check(cmd.Context(), progress) }); err != nil {
+			return err
+		}
+		form := formOfBackup(b)
+		return a.result(form, func() { a.printf("Intact: backup %s, signed by %s.\n", form, form.Key) })
+	}
+	return cmd
+}

@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/readable"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (a *app) conflictsCommand() *cobra.Command {
+	return parent("conflicts", "Review and settle the changes that were built on a rollback's targets",
+		a.groupsCommand(), a.conflictListCommand(), a.conflictShowCommand(), a.pathCommand(),
+		a.resolveCommand(), a.jobsCommand(), a.jobCommand(), a.skippedCommand(), a.cancelJobCommand())
+}
+
+func (a *app) conflictListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list ID|last", Short: "List a rollback's conflicts, in key order", Args: takes(1, 1),
+		Long: `List a rollback's conflicts, in key order.
+
+An "edited" key was changed by someone else after a target, so the rollback left it alone. A "derived"
+key has a change that was built on a bad value, directly or through other records.`,
+		Example: `  recant conflicts list last
+  recant conflicts list ID --kind derived --state open --format csv > derived.csv`,
+	}
+	var asOf uint64
+	boundFlag(cmd.Flags(), &asOf, "as-of", "the conflicts as they were at this `time` or version")
+	filter, options := conflictFilterFlags(cmd), listFlags(cmd)
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(a, options, list[*recantpb.Conflict]{
+			name: "conflicts",
+			fetch: func(cursor string, limit uint32) (page[*recantpb.Conflict], error) {
+				req := filter.ListRequest(args[0])
+				req.AsOf, req.Cursor, req.Limit = asOf, cursor, limit
+				reply, err := c.ConflictsPage(ctx, req)
+				return page[*recantpb.Conflict]{reply.GetAsOf(), reply.GetConflicts(), reply.GetCursor()}, err
+			},
+			columns: []string{"key", "kind", "state", "because"},
+			cells: func(c *recantpb.Conflict) []string {
+				return []string{c.Key, apijson.Name(c.Kind), apijson.Name(c.State), readable.Ref(c.Because)}
+			},
+		})
+	})
+}
+
+func (a *app) conflictShowCommand() *cobra.Command {
+	var req recantpb.GetConflictRequest
+	cmd := &cobra.Command{
+		Use: "show ID|last KEY", Short: "Show one conflict: the value before, the value now, and the flagged changes", Args: takes(2, 2),
+		Example: "  recant conflicts show last policy/2",
+	}
+	cmd.Flags().Uint32Var(&req.Limit, "limit", recantpb.DefaultPageRows, "show at most this many flagged `changes`")
+	cmd.Flags().StringVar(&req.Cursor, "cursor", "", "continue from the `cursor` that --limit stopped at")
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		req.Id, req.Key = args[0], args[1]
+		detail, err := c.Conflict(ctx, &req)
+		if err != nil {
+			return err
+		}
+		if a.json {
+			return a.printJSON(detail)
+		}
+		changes, err := changeTable(ctx, c, detail.Changes)
+		if err != nil {
+			return err
+		}
+		a.printConflict(detail)
+		if len(changes) > 0 {
+			a.printf("\nFlagged changes:\n")
+			a.printTable(slices.Insert(changes, 0, heading(changeTableColumns...)))
+		}
+		a.noteCursor(detail.Cursor)
+		if detail.Conflict.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN {
+			a.notef("Settle it with: %s", a.nextCommand("conflicts resolve", []string{req.Id, req.Key},
+				"--if-version", readable.Version(detail.Current.GetVersion()), "--action", "ACTION"))
+			a.notef("ACTION is keep, restore, merge, or set with --value JSON.")
+		}
+		return nil
+	})
+}
+
+func (a *app) printConflict(d *recantpb.ConflictDetail) {
+	conflict, before, current := d.Conflict, d.Before.GetValue(), d.Current.GetValue()
+	rows := [][]string{{"Key", conflict.GetKey()}, {"Conflict", apijson.Name(conflict.GetKind()) + ", " + apijson.Name(conflict.GetState())}}
+	if conflict.GetBecause() != nil {
+		rows = append(rows, []string{"Built on", readable.Ref(conflict.GetBecause())})
+	}
+	merged := readable.Value(d.Merged, tableValueChars)
+	if len(d.Merged) == 0 {
+		merged = "not offered: " + d.NoMerge
+	}
+	rows = append(rows,
+		[]string{"Before", readable.Value(before, tableValueChars)},
+		[]string{"Current", readable.Value(current, tableValueChars)},
+		[]string{"Merged", merged},
+	)
+	// Long values look alike once they are cut, so each step is also given by its fields.
+	if bad := d.Bad.GetValue(); d.Bad != nil {
+		rows = append(rows, []string{"Before to bad", differences(before, bad)}, []string{"Bad to current", differences(bad, current)})
+	} else {
+		rows = append(rows, []string{"Before to current", differences(before, current)})
+	}
+	if len(d.Merged) > 0 {
+		rows = append(rows, []string{"Current to merged", differences(current, d.Merged)})
+	}
+	a.printTable(rows)
+}
+
+// conflictFilterFlags adds the flags that pick conflicts.
+func conflictFilterFlags(cmd *cobra.Command) *recantpb.ConflictFilter {
+	f, flags := &recantpb.ConflictFilter{}, cmd.Flags()
+	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited or derived")
+	enumFlag(flags, &f.State, "state", "only this `state`: open or resolved")
+	narrowingFlag(flags, func(v string) { f.Prefix = v }, "prefix", "only keys that begin with this `text`")
+	narrowingFlag(flags, func(v string) { f.Actors = append(f.Actors, v) }, "actor", "only keys with a later change by this `actor` (repeatable)")
+	narrowingFlag(flags, func(v string) { f.Fields = append(f.Fields, v) }, "field", "only keys with a later change to this `field`, such as billing.tax (repeatable)")
+	enumFlag(flags, &f.Match, "match", "`how` --actor and --field apply: a key has any of them (the default), only those, or exact")
+	flags.BoolFunc("mergeable", "only keys that can be merged; =false for those that cannot", func(text string) error {
+		mergeable, err := strconv.ParseBool(text)
+		f.Mergeable = &mergeable
+		return err
+	})
+	return f
+}
+
+// filterWords returns the flags that give a filter.
+func filterWords(f *recantpb.ConflictFilter) (words []string) {
+	add := func(flag string, values ...string) {
+		for _, value := range values {
+			if value != "" {
+				words = append(words, "--"+flag, value)
+			}
+		}
+	}
+	add("kind", apijson.Name(f.GetKind()))
+	add("state", apijson.Name(f.GetState()))
+	add("prefix", f.GetPrefix())
+	add("actor", f.GetActors()...)
+	add("field", f.GetFields()...)
+	add("match", apijson.Name(f.GetMatch()))
+	if f != nil && f.Mergeable != nil {
+		words = append(words, fmt.Sprint("--mergeable=", f.GetMergeable()))
+	}
+	if len(words) == 0 {
+		return []string{"--all"}
+	}
+	return words
+}
+
+func (a *app) pathCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "path ID|last KEY", Short: "Trace a conflict back to the bad change, one read at a time", Args: takes(2, 2),
+		Example: "  recant conflicts path last invoice/3",
+	}
+	options := listFlags(cmd)
+	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(a, options, list[*recantpb.PathStep]{
+			name: "steps",
+			fetch: func(cursor string, limit uint32) (page[*recantpb.PathStep], error) {
+				reply, err := c.Service().GetConflictPath(ctx, &recantpb.GetConflictPathRequest{Id: args[0], Key: args[1], Cursor: cursor, Limit: limit})
+				return page[*recantpb.PathStep]{reply.GetAsOf(), reply.GetSteps(), reply.GetCursor()}, err
+			},
+			columns: []string{"time", "version", "key", "actor", "op", "note"},
+			cells: func(s *recantpb.PathStep) []string {
+				note := "built on the next"
+				if s.Target {
+					note = "the bad change"
+				} else if s.Omitted > 0 {
+					note += ", through " + counted(s.Omitted, "more edit")
+				}
+				return []string{timeText(s.Version), readable.Version(s.Version), s.Key, s.Actor, apijson.Name(s.Op), note}
+			},
+		})
+	})
+}
+
+// noteConflicts warns that a record which was just read may be built on a bad value.
+func (a *app) noteConflicts(r *recantpb.Record) {
+	for _, id := range r.OpenConflicts {
+		a.notef("This record has an open conflict: %s", a.nextCommand("conflicts show", []string{id, r.Key}))
+	}
+}

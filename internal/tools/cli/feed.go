@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/shell"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// feedWaitMs is short, since a node that is stopping waits for its calls.
+	feedWaitMs = 2000
+	// feedPause comes after a call that failed for want of a leader.
+	feedPause = time.Second
+)
+
+// feedOptions holds the flags of audit --follow.
+type feedOptions struct {
+	fromNow    bool
+	cursorFile string
+	saved      string
+}
+
+// followChanges prints the change feed until it is interrupted or reaches the limit. A cursor is
+// saved only once every row before it is out, so a restart can repeat rows but never miss one.
+func (a *app) followChanges(ctx context.Context, c *client.Client, query *recantpb.AuditRequest, l list[*recantpb.Change], o *listOptions, f *feedOptions) error {
+	if o.format == formatJSON {
+		return recantpb.Invalidf("a feed has no end, so it cannot be one JSON document; use --format jsonl")
+	} else if a.json {
+		o.format = cmp.Or(o.format, formatJSONL)
+	}
+	if err := f.load(); err != nil {
+		return err
+	}
+	o.cursor = cmp.Or(o.cursor, f.saved)
+	req, printedTo, next := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow}, "", ""
+	l.fetch = func(cursor string, limit uint32) (none page[*recantpb.Change], _ error) {
+		if query.Cursor, query.Limit = cursor, limit; next != "" { // the cluster has accepted the first cursor
+			printedTo, req.WaitMs = cursor, feedWaitMs
+			if err := f.save(cursor); err != nil {
+				return none, err
+			}
+		}
+		for {
+			reply, err := c.FeedPage(ctx, req)
+			if code := client.CodeOf(err); ctx.Err() != nil || code != client.CodeUnavailable && code != client.CodeOverloaded {
+				next = reply.GetCursor()
+				return page[*recantpb.Change]{rows: reply.GetChanges(), cursor: next}, err
+			}
+			a.notef("Still trying: %s", err.Error())
+			wait.Sleep(ctx, feedPause)
+		}
+	}
+	err := printList(a, o, l)
+	if err == nil {
+		return f.save(next)
+	}
+	if printedTo != "" && f.cursorFile == "" {
+		a.notef("To go on from here, add: --cursor %s", shell.Word(printedTo))
+	}
+	if ctx.Err() != nil {
+		err = nil // an interrupt is how a feed is meant to end
+	}
+	return err
+}
+
+func (f *feedOptions) load() error {
+	if f.cursorFile == "" {
+		return nil
+	}
+	text, err := os.ReadFile(f.cursorFile)
+	if f.saved = strings.TrimSpace(string(text)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil && f.saved == "" {
+		return recantpb.Invalidf("%s holds no cursor; remove it to start afresh", f.cursorFile)
+	}
+	return err
+}
+
+func (f *feedOptions) save(cursor string) error {
+	if f.cursorFile == "" {
+		return nil
+	}
+	return durable.Replace(vfs.Default, f.cursorFile, []byte(cursor+"\n"))
+}

@@ -1,0 +1,218 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/tools/importer"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxReportedLines bounds the failures that the JSON result lists. Standard error has them all.
+	maxReportedLines = 1000
+	// loggedProgressEvery is how often a long import says how far it is, when it is not on a terminal.
+	loggedProgressEvery = 10 * time.Second
+)
+
+func (a *app) importCommand() *cobra.Command {
+	var form intake.Options
+	var how importer.Options
+	cmd := &cobra.Command{
+		Use: "import [FILE]", Short: "Write records from JSON Lines or CSV", Args: takes(0, 1),
+		Long: `Write records from JSON Lines, a JSON array or CSV, in FILE or on standard input.
+
+With --key, each row is stored whole under a key built from its fields. Without it, a row has a
+"key": a record as "recant scan" prints it, or a write with an "op", as in POST /v1/write.
+
+Records are only created, unless --overwrite is given. A row that "recant scan" printed replaces only
+the version that it was printed from. A row that fails is reported with its line, and the rest go on.
+A row that its record already matches is left alone, so after an interruption or a correction, run
+the same command again.`,
+		Example: `  recant import policies.csv --key 'policy/{id}' --type zip=text --dry-run
+  recant import policies.jsonl --run load-2027-03
+  recant rollback start --run load-2027-03 --reason "wrong file"`,
+	}
+	flags := cmd.Flags()
+	narrowingFlag(flags, func(v string) { form.Key = v }, "key", "build each key from a `template` such as 'policy/{id}'")
+	form.Types = typesFlag(flags)
+	flags.BoolVar(&form.AllRows, "all-rows", false, "take CSV rows that look like totals or footers for records")
+	flags.BoolVar(&form.DecimalComma, "decimal-comma", false, "read CSV numbers such as 1.234,5")
+	flags.StringVar(&form.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
+	flags.BoolVar(&form.Defaults.Overwrite, "overwrite", false, "let records replace those that exist")
+	flags.BoolVar(&form.IgnoreVersions, "ignore-versions", false, "with --overwrite, replace even records that have changed since the file was exported")
+	flags.BoolVar(&how.Replay, "replay", false, "send every row in order, even several for one key; not safe to repeat")
+	flags.BoolVar(&how.DryRun, "dry-run", false, "check the file's rows, and write nothing")
+	annotationFlags(cmd, &form.Defaults)
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if form.IgnoreVersions && !form.Defaults.Overwrite {
+			return recantpb.Invalidf("--ignore-versions needs --overwrite")
+		}
+		input, err := a.open(cmp.Or(append(args, "-")...))
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		run := &importRun{app: a, began: time.Now(), logged: time.Now(), input: input, overwrite: form.Defaults.Overwrite, report: importReport{Failures: []lineFailure{}}}
+		if file, ok := input.(*os.File); ok {
+			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+				run.size = info.Size()
+			}
+		}
+		form.Note = run.note
+		return run.finish(how, importer.Run(ctx, c, intake.Records(run, form), how, run.count))
+	})
+}
+
+var typeSetting = regexp.MustCompile(`(?s)^(?:"(.+?)=(\w+)"|(.+?)=(\w+))(?:,|$)`)
+
+// typesFlag takes COLUMN=TYPE, alone or in a list with commas. A column's name may hold commas and equals signs.
+func typesFlag(flags *pflag.FlagSet) map[string]string {
+	types := map[string]string{}
+	flags.Func("type", "read a CSV column as text, number, boolean or json: `COLUMN=TYPE` (repeatable)", func(text string) error {
+		for more := true; more; more = text != "" {
+			setting := typeSetting.FindStringSubmatch(text)
+			if setting == nil {
+				return errors.New("it must be COLUMN=TYPE")
+			}
+			types[setting[1]+setting[3]], text = setting[2]+setting[4], text[len(setting[0]):]
+		}
+		return nil
+	})
+	return types
+}
+
+// open opens a file, or standard input for "-".
+func (a *app) open(name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(a.stdin), nil
+	}
+	return os.Open(name)
+}
+
+type importReport struct {
+	// Written counts, in a dry run, the rows that would be sent.
+	Written   int           `json:"written"`
+	Unchanged int           `json:"unchanged"`
+	Failed    int           `json:"failed"`
+	Failures  []lineFailure `json:"failures"`
+}
+
+type lineFailure struct {
+	Line  int             `json:"line"`
+	Key   string          `json:"key,omitzero"`
+	Error *recantpb.Error `json:"error"`
+}
+
+// importRun tells how an import is going.
+type importRun struct {
+	*app
+	input         io.Reader
+	overwrite     bool
+	size          int64 // zero if unknown
+	read          atomic.Int64
+	began, logged time.Time
+	report        importReport
+	lastLine      int
+
+	// The file is read on another goroutine, so its notes wait here to be printed.
+	mu    sync.Mutex
+	notes []string
+}
+
+func (r *importRun) Read(p []byte) (int, error) {
+	n, err := r.input.Read(p)
+	r.read.Add(int64(n))
+	return n, err
+}
+
+func (r *importRun) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+func (r *importRun) printNotes() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, note := range r.notes {
+		r.notef("%s", note)
+	}
+	r.notes = nil
+}
+
+func (r *importRun) count(rows []importer.Outcome) {
+	r.printNotes()
+	for _, row := range rows {
+		switch r.lastLine = row.Line; {
+		case row.Unchanged:
+			r.report.Unchanged++
+		case row.Err == nil:
+			r.report.Written++
+		default:
+			failure := r.explain(row)
+			r.notef("line %d: %s", row.Line, failure.Error())
+			if r.report.Failed++; r.report.Failed <= maxReportedLines {
+				r.report.Failures = append(r.report.Failures, lineFailure{row.Line, row.Write.Key, failure})
+			}
+		}
+	}
+	done := r.report.Written + r.report.Unchanged + r.report.Failed
+	progress := fmt.Sprintf("%d rows, %d failed, %.0f a second", done, r.report.Failed, float64(done)/time.Since(r.began).Seconds())
+	if r.size > 0 {
+		progress += fmt.Sprintf(", %d%% of the file read", 100*r.read.Load()/r.size)
+	}
+	if r.progressf("%s", progress); !r.stderrTerminal && time.Since(r.logged) > loggedProgressEvery {
+		r.notef("%s", progress)
+		r.logged = time.Now()
+	}
+}
+
+// explain returns a row's failure in the terms of an import.
+func (r *importRun) explain(row importer.Outcome) *recantpb.Error {
+	failure, key := recantpb.AsError(row.Err, client.CodeInvalid), row.Write.Key
+	switch {
+	case failure.Code == client.CodeExists && r.overwrite:
+		return recantpb.Errorf(failure.Code, "%.100q exists with another value, and the row has no version of it; export it again", key)
+	case failure.Code == client.CodeExists:
+		return recantpb.Errorf(failure.Code, "%.100q exists with another value; to replace it, use --overwrite", key)
+	case failure.Code == client.CodeVersionMismatch && row.Source != 0:
+		return recantpb.Errorf(failure.Code, "%.100q has changed since the row was exported, at version %s; "+
+			"export it again, or add --ignore-versions to discard the later changes", key, row.Source)
+	}
+	return failure
+}
+
+func (r *importRun) finish(how importer.Options, err error) error {
+	r.printNotes()
+	tally := fmt.Sprintf("%s written, %d unchanged, %d failed", counted(r.report.Written, "row"), r.report.Unchanged, r.report.Failed)
+	if how.DryRun {
+		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(r.report.Written, "row"), r.report.Failed)
+	}
+	if err != nil {
+		if r.lastLine > 0 {
+			r.notef("Up to line %d: %s.", r.lastLine, tally)
+		}
+		if !how.Replay && !how.DryRun && (r.lastLine > 0 || client.CodeOf(err) != client.CodeInvalid) {
+			r.notef("The import is not complete. It is safe to run again: rows that are in place are left alone.")
+		}
+		return err
+	}
+	if err := r.result(r.report, func() { r.printf("%s\n", tally) }); err != nil || r.report.Failed == 0 {
+		return err
+	}
+	return exitStatus(exitFailure)
+}

@@ -1,0 +1,107 @@
+//go:build unix
+
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/internal/tools/local"
+)
+
+func (a *app) restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "restore PLACE", Short: "Build a new cluster, of any number of nodes, from a backup", Args: takes(1, 1),
+		Long: `Build a new cluster from a backup, with its history, rollbacks and conflicts. A rollback that was
+running carries on. The cluster has new keys, so old nodes cannot join it and old tokens do not work.
+
+With --groups it divides the backup's groups into more, unless they come of splits.
+
+With --prepare it only loads the history, while the old cluster goes on serving. The same command without
+--prepare then needs only what a later backup adds. A restore that was interrupted goes on in the same way.
+
+With --node it makes a folder to copy to each machine, as "recant init" does. With --local it starts
+the cluster on this machine, as "recant local up" does.`,
+		Example: `  recant restore /backups/harbor --dir /tmp/rehearsal --local 3
+  recant restore /backups/harbor --dir harbor2 --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
+  recant restore /backups/harbor --dir /tmp/wider --local 3 --groups 48`,
+	}
+	p, flags := pickFlags(cmd), cmd.Flags()
+	var o node.InitOptions
+	var here local.Options
+	flags.StringVar(&o.Dir, "dir", "", "the `folder` to create it in")
+	memberFlag(flags, &o.Nodes)
+	countFlag(flags, &o.Replicas, "replicas", "the `number` of copies of each shard (default 3)")
+	countFlag(flags, &o.Groups, "groups", "the `number` of replicated logs: a multiple of the backup's, or one for each shard (default: the backup's)")
+	prepare := flags.Bool("prepare", false, "load the history so far, and leave the rest to a later restore into the same folder")
+	countFlag(flags, &here.Nodes, "local", "start it on this machine, with this `number` of nodes")
+	flags.IntVar(&here.BasePort, "base-port", defaultPort, "with --local, the first `port`; 0 picks free ones")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.MarkFlagsOneRequired("node", "local")
+	cmd.MarkFlagsMutuallyExclusive("node", "local")
+	cmd.MarkFlagsMutuallyExclusive("node", "base-port")
+	cmd.MarkFlagsMutuallyExclusive("prepare", "local")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		b, err := p.pick(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if *prepare {
+			return a.prepareRestore(ctx, b, o)
+		}
+		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
+			_, err = a.counting("Restored", func(progress *backup.Progress) error {
+				layout, token, err = b.Restore(ctx, o, progress)
+				return err
+			})
+			return layout, token, err
+		}
+		if here.Nodes == 0 {
+			err = a.initCluster(restore, o)
+		} else {
+			here.Dir, here.Replicas, here.Groups, here.Init = o.Dir, o.Replicas, o.Groups, restore
+			err = a.restoreHere(ctx, here)
+		}
+		if err == nil {
+			a.notef("Restored backup %s. Check the running cluster with: %s",
+				formOfBackup(b), commandLine("verify", []string{filepath.Join(o.Dir, backup.CheckpointFile)}, "--signed-by", b.Key()))
+		}
+		return err
+	}
+	return cmd
+}
+
+func (a *app) prepareRestore(ctx context.Context, b *backup.Backup, o node.InitOptions) error {
+	loaded, err := a.counting("Loaded", func(progress *backup.Progress) error { return b.Prepare(ctx, o, progress) })
+	if err != nil {
+		return err
+	}
+	form := struct {
+		Backup     backupForm `json:",embed"`
+		NewChanges uint64     `json:"new_changes"`
+		Dir        string     `json:"dir"`
+	}{formOfBackup(b), loaded.Changes.Load(), filepath.Join(o.Dir, backup.PreparedDir)}
+	return a.result(form, func() {
+		a.printf("Prepared backup %s. New: %s, in %s.\n", form.Backup, counted(form.NewChanges, "change"), form.Dir)
+		a.notef("To finish, stop the writes, take a last backup, and repeat this command without --prepare.")
+	})
+}
+
+func (a *app) restoreHere(ctx context.Context, o local.Options) error {
+	if _, err := local.Open(o.Dir); err == nil { // Up would start that one
+		return fmt.Errorf("%s already holds a cluster; a restored cluster needs a new folder", o.Dir)
+	}
+	c, err := local.Up(ctx, o)
+	if err != nil {
+		return err
+	}
+	return a.printLocal(c)
+}

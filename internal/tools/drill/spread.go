@@ -1,0 +1,145 @@
+package drill
+
+import (
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/tools/drill/check"
+)
+
+// What has become of the bad records by the time of the undo, as parts of their number.
+const (
+	jobsShare    = 0.20 // rewritten by other jobs
+	staffShare   = 0.02 // rewritten by staff
+	derivedShare = 0.10 // other records built on them, unless Options.Spread says otherwise
+)
+
+// damage is a number of records for each quota.
+type damage struct{ jobs, staff, derived float64 }
+
+func (o *Options) damage() damage {
+	bad := float64(o.BadChanges)
+	if o.onlyPeople() {
+		return damage{0, (jobsShare + staffShare) * bad, o.Spread * bad}
+	}
+	return damage{jobsShare * bad, staffShare * bad, o.Spread * bad}
+}
+
+// What the mix knows of a record.
+const (
+	markDoomed uint32 = 1 << iota // the bad job will rewrite it, or has
+	markBad
+	markRewritten
+	markDerived
+	markBadUnsaved     // the bad job's write is on its way
+	markChargedUnsaved // so is an edit that a quota was charged for
+
+	// mayBeTainted: without one of these, nothing bad can have reached the record.
+	mayBeTainted = markBad | markDerived
+)
+
+// spread holds the damage to Harbor's proportions.
+//
+// The drill's records are rewritten thousands of times as often as Harbor's, so left alone the mix
+// would make every record a conflict within seconds. So it chooses keys freely until a share is
+// used up, and then chooses again where a choice would add to that share. It does as many reads and
+// writes as before. A record is marked before the write that taints it is sent, so whoever has read
+// a tainted version sees the mark. Until that write is saved, a read may find either version, so
+// no quota is charged for it: on a slow cluster, most such charges would buy no damage.
+type spread struct {
+	full                 damage
+	marks                []atomic.Uint32
+	jobs, staff, derived quota
+	unsaved              atomic.Int64 // the records with markChargedUnsaved
+}
+
+type quota struct{ used, limit atomic.Int64 }
+
+// take may overshoot by the number of callers, which does no harm.
+func (q *quota) take() bool {
+	if q.spent() {
+		return false
+	}
+	q.used.Add(1)
+	return true
+}
+
+func (q *quota) spent() bool { return q.used.Load() >= q.limit.Load() }
+
+func newSpread(keys int, full damage) *spread {
+	s := &spread{full: full, marks: make([]atomic.Uint32, keys)}
+	s.allow(1)
+	return s
+}
+
+// allow sets each quota to scale times its share.
+func (s *spread) allow(scale float64) {
+	s.jobs.limit.Store(int64(scale * s.full.jobs))
+	s.staff.limit.Store(int64(scale * s.full.staff))
+	s.derived.limit.Store(int64(scale * s.full.derived))
+}
+
+// reached reports whether the quotas are used up, by edits that are saved.
+func (s *spread) reached() bool {
+	return s.jobs.spent() && s.staff.spent() && s.derived.spent() && s.unsaved.Load() == 0
+}
+
+// wantsDerived reports whether an edit of k, built on a tainted record, would bring the derived records
+// nearer to their share.
+func (s *spread) wantsDerived(k check.Key) bool {
+	return !s.derived.spent() && s.derived.used.Load() < int64(s.full.derived) && s.marks[k].Load() == 0
+}
+
+func (s *spread) mark(k check.Key, mark uint32) { s.marks[k].Or(mark) }
+
+// charge marks k for an edit that is yet to be saved, if q has room.
+func (s *spread) charge(k check.Key, mark uint32, q *quota) bool {
+	if !q.take() {
+		return false
+	}
+	if s.marks[k].Or(mark|markChargedUnsaved)&markChargedUnsaved == 0 {
+		s.unsaved.Add(1)
+	}
+	return true
+}
+
+// saved notes that an actor's edits of keys are saved.
+func (s *spread) saved(by check.Actor, keys ...check.Key) {
+	mark := markChargedUnsaved
+	if by == badJob {
+		mark = markBadUnsaved
+	}
+	for _, k := range keys {
+		if s.marks[k].And(^mark)&mark == markChargedUnsaved {
+			s.unsaved.Add(-1)
+		}
+	}
+}
+
+// mayWrite reports whether k may be edited, and charges q if that makes a new conflict.
+func (s *spread) mayWrite(k check.Key, q *quota) bool {
+	marks := s.marks[k].Load()
+	if marks&(markBad|markRewritten) != markBad {
+		return true
+	}
+	return marks&markBadUnsaved == 0 && s.charge(k, markRewritten, q)
+}
+
+// mayBuild reports whether an edit of k may be built on source, and charges for a new derived record.
+func (s *spread) mayBuild(k, source check.Key) bool {
+	marks, sourceMarks := s.marks[k].Load(), s.marks[source].Load()
+	if sourceMarks&mayBeTainted == 0 || marks&mayBeTainted != 0 {
+		return true
+	}
+	// The share is of other records than the bad ones.
+	return marks&markDoomed == 0 && sourceMarks&(markBadUnsaved|markChargedUnsaved) == 0 && s.charge(k, markDerived, &s.derived)
+}
+
+// derivedFrom returns the first derived record at or after k, going round, or k if there is none.
+func (s *spread) derivedFrom(k check.Key) check.Key {
+	for i := range s.marks {
+		if at := (int(k) + i) % len(s.marks); s.marks[at].Load() == markDerived {
+			return check.Key(at)
+		}
+	}
+	return k
+}

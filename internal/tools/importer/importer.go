@@ -1,0 +1,141 @@
+// Package importer writes a file's rows to a cluster so that running it again adds no versions.
+//
+// It keeps no record of its progress. A key's leader skips a row that would leave the key
+// as it is, so the cluster is the record, whenever and wherever the import is run again. That
+// needs each key to come only once, so a second row for a key is refused.
+package importer
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"iter"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// At most batchesInFlight+2 batches are in memory: about 100 MiB.
+const (
+	batchRows       = 2000
+	batchBytes      = 8 << 20
+	batchesInFlight = 8
+)
+
+// Options say how to treat the rows.
+type Options struct {
+	// Replay sends every row as it is, in order, even several for one key. It is not safe to repeat.
+	Replay bool
+	// DryRun checks the rows, and neither reads nor writes a record.
+	DryRun bool
+}
+
+// Outcome is what became of a row. If it has no Err and is not Unchanged, it was written.
+type Outcome struct {
+	intake.Row
+	Unchanged bool
+}
+
+// Run writes the rows, and reports their outcomes in the file's order, a batch at a time. It stops at
+// a failure that the rows to come would share. Rows after the last that it reported may have been written.
+func Run(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], o Options, report func([]Outcome)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	inFlight, apply := batchesInFlight, writeChanges
+	if o.DryRun {
+		apply = checkOnly
+	} else if o.Replay {
+		inFlight, apply = 1, writeAll
+	}
+	// The reader is not waited for, since nothing can interrupt a read from a pipe.
+	started, readErr := make(chan chan []Outcome, inFlight-1), error(nil)
+	go func() {
+		defer close(started)
+		readErr = inBatches(rows, !o.Replay, func(batch []Outcome) bool {
+			done := make(chan []Outcome, 1)
+			select {
+			case started <- done:
+				go func() {
+					apply(ctx, c, batch)
+					done <- batch
+				}()
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		})
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return errInterrupted
+		case done, more := <-started:
+			if !more && ctx.Err() != nil {
+				return errInterrupted
+			} else if !more {
+				return readErr
+			}
+			batch := <-done
+			if ctx.Err() != nil {
+				return errInterrupted
+			}
+			batch, err := untilStop(batch)
+			if report(batch); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+var errInterrupted = recantpb.Errorf(client.CodeOutcomeUnknown, "the import was interrupted")
+
+// stopsAll reports whether a failure is not the row's own.
+func stopsAll(err error) bool {
+	switch client.CodeOf(err) {
+	case client.CodeUnauthenticated, client.CodeActorSuspended, client.CodeOverloaded, client.CodeUnavailable, client.CodeOutcomeUnknown:
+		return true
+	}
+	return false
+}
+
+func untilStop(batch []Outcome) ([]Outcome, error) {
+	for i, row := range batch {
+		if stopsAll(row.Err) {
+			return batch[:i], fmt.Errorf("line %d: %w", row.Line, row.Err)
+		}
+	}
+	return batch, nil
+}
+
+// inBatches passes on batches that are not empty, until the rows end or send reports false.
+func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Outcome) bool) (err error) {
+	// Hashes take about 30 bytes a key. Should two collide, the row is refused, and a rerun has another seed.
+	seed, lines := maphash.MakeSeed(), map[uint64]int{}
+	batch, size := make([]Outcome, 0, batchRows), 0
+	var row intake.Row
+	for row, err = range rows {
+		if err != nil {
+			break
+		}
+		if keysOnce && row.Err == nil && row.Write.Key != "" {
+			hash := maphash.String(seed, row.Write.Key)
+			if first, repeated := lines[hash]; repeated {
+				row.Err = recantpb.Invalidf("%.100q is on line %d too; to apply several rows to a key, use --replay", row.Write.Key, first)
+			} else {
+				lines[hash] = row.Line
+			}
+		}
+		batch, size = append(batch, Outcome{Row: row}), size+len(row.Write.Key)+len(row.Write.Value)
+		if len(batch) == batchRows || size >= batchBytes {
+			if !send(batch) {
+				return nil
+			}
+			batch, size = make([]Outcome, 0, batchRows), 0
+		}
+	}
+	if len(batch) > 0 {
+		send(batch)
+	}
+	return err
+}

@@ -1,0 +1,181 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"iter"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/internal/readable"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const keyColumn = "key"
+
+// KeyOptions say how to read a list of keys.
+type KeyOptions struct {
+	// Template builds each key, as "policy/{id}" does, from a table's columns or an object's fields. In a
+	// plain list, each entry stands for its one field.
+	Template string
+	// Column names the one column to read. It stands for the template's one field.
+	Column string
+	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
+	Encoding string
+}
+
+func (o KeyOptions) template() (template, error) {
+	if o.Template == "" {
+		return fieldTemplate(cmp.Or(o.Column, keyColumn)), nil
+	}
+	key, err := parseTemplate(o.Template)
+	switch {
+	case err != nil:
+	case !strings.Contains(o.Template, "{"):
+		err = recantpb.Invalidf("the template %q is not like policy/{id}", o.Template)
+	case o.Column != "" && len(key.fields) > 1:
+		err = recantpb.Invalidf("the template %q names its own columns, so leave out --keys-column", o.Template)
+	case o.Column != "":
+		key.fields[0] = o.Column
+	}
+	return key, err
+}
+
+// Keys reads a list of keys: one a line, the columns of a table, or JSON. The list has no repeats, and
+// is never empty, since an empty filter would select everything.
+func Keys(r io.Reader, o KeyOptions) ([]string, error) {
+	key, err := o.template()
+	if err != nil {
+		return nil, err
+	}
+	t, err := openText(r, o.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	list, needsHeader := t.keysByLine(key), o.Column != "" || len(key.fields) > 1
+	switch h, found := t.findHeader(key.fields...); {
+	case t.isJSON():
+		list = t.keysInJSON(key)
+	// Far down a plain list, a line that says "key" is a key.
+	case found && (needsHeader || len(h.names) > 1 || h.column(strings.Trim(string(t.firstLine()), `" `)) == 0):
+		list = t.keysInTable(h, key, o.Template != "")
+	case needsHeader:
+		return nil, recantpb.Invalidf("no header has the column %q; the first line is %.100q", strings.Join(key.fields, " and "), t.firstLine())
+	}
+	var keys []string
+	seen := map[string]bool{}
+	for key, err := range list {
+		switch {
+		case err != nil:
+			return nil, err
+		case seen[key]:
+			continue
+		case len(keys) == recantpb.MaxBatchItems:
+			return nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "it lists over %d keys; split it, or select by prefix", len(keys))
+		}
+		keys, seen[key] = append(keys, key), true
+	}
+	if len(keys) == 0 {
+		return nil, recantpb.Invalidf("it lists no keys")
+	}
+	return keys, nil
+}
+
+// listed returns the key on a line, or why there is none.
+func listed(line int, key string, err error) (string, error) {
+	switch {
+	case err != nil:
+		return "", atLine(line, err)
+	case len(key) > recantpb.MaxKeyBytes:
+		return "", atLine(line, recantpb.Invalidf("a key has at most %d bytes, and this has %d", recantpb.MaxKeyBytes, len(key)))
+	}
+	return key, nil
+}
+
+func (t text) keysByLine(key template) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for line, err := range t.lines {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			entry := strings.TrimSpace(strings.TrimRight(string(line.text), separators+" "))
+			if entry == "" || entry == `""` {
+				continue
+			}
+			text, err := key.fill(func(int) (string, error) { return t.onlyCell(entry) })
+			if !yield(listed(line.line, text, err)) {
+				return
+			}
+		}
+	}
+}
+
+// onlyCell returns the text of a line that must be one cell.
+func (t text) onlyCell(line string) (string, error) {
+	inner, opened := strings.CutPrefix(line, `"`)
+	inner, closed := strings.CutSuffix(inner, `"`)
+	switch {
+	case !utf8.ValidString(line) || strings.Contains(line, "\x00"): // as UTF-16 has, without its mark
+		return "", t.badBytes
+	case opened && closed && !strings.Contains(strings.ReplaceAll(inner, `""`, ""), `"`):
+		line = strings.ReplaceAll(inner, `""`, `"`)
+	case opened || strings.ContainsAny(line, ",;\t") && !readable.IsRounded(line):
+		return "", recantpb.Invalidf("%.60q may be several cells; give one key a line, in quotes if it has a comma, or name a table's column with --keys-column", line)
+	}
+	return line, checkNotRounded(line)
+}
+
+// keysInTable reads a table. One whose keys are built is a report, and may have footers.
+func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, error] {
+	keys := h.keyReader(key)
+	return func(yield func(string, error) bool) {
+		footers, idsSoFar := footers{keyColumns: keys.columns}, true
+		for row, err := range t.rows(h) {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			text := ""
+			if err = cmp.Or(row.err, h.fits(row.cells)); err == nil {
+				text, err = keys.read(row)
+			}
+			if err == nil && built {
+				if label := footers.label(row); label != "" {
+					err = recantpb.Invalidf("the row %.40q looks like a total or a footer; remove it, or if it is an ID, give the list as JSON", label)
+				}
+				idsSoFar = idsSoFar && footers.hasID(row)
+				footers.ids = idsSoFar
+			}
+			if !yield(listed(row.line, text, err)) {
+				return
+			}
+		}
+	}
+}
+
+func (t text) keysInJSON(key template) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for doc, err := range t.documents() {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			var text string
+			switch {
+			case !utf8.Valid(doc.text):
+				err = t.badBytes
+			case len(key.fields) == 1 && !bytes.HasPrefix(doc.text, []byte("{")) && jsontext.Value(doc.text).IsValid():
+				text, err = key.fill(func(int) (string, error) { return idOf(doc.text) })
+			default:
+				text, err = key.fromObject(doc.text)
+			}
+			if !yield(listed(doc.line, text, err)) {
+				return
+			}
+		}
+	}
+}

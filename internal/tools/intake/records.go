@@ -1,0 +1,208 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A file is decoded a chunk at a time. A table's first chunk also settles its columns' types.
+const (
+	chunkRows  = 5000
+	chunkBytes = 8 << 20
+	decoders   = 4
+)
+
+// Options say how to read a file of records.
+type Options struct {
+	// Key builds each key from its row, as "policy/{id}" does, and makes the whole row the value.
+	// Without it, a row has a field called "key".
+	Key string
+	// Types gives a table's columns, by name, a type in place of the one that their cells suggest.
+	Types        map[string]string
+	DecimalComma bool
+	// AllRows takes a table's row for a record even if it looks like a total or a footer.
+	AllRows bool
+	// IgnoreVersions lets a row that a scan printed overwrite a record which has changed since.
+	IgnoreVersions bool
+	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
+	Encoding string
+	// Defaults gives each record its Overwrite, Run and Reason.
+	Defaults client.Write
+	// Note is told what was made of a table, before its first row is yielded.
+	Note func(format string, args ...any)
+}
+
+// Row is a write, or why the text at Line is not one.
+type Row struct {
+	Line  int
+	Write client.Write
+	Err   error
+	// Source is the version that a scan printed the row from, in this cluster or another, or zero.
+	Source client.Version
+}
+
+// copiedFrom takes the version that a scan printed beside the row's value. An overwrite replaces only that
+// version, and with an empty one, the row was added since and replaces nothing.
+func (r *Row) copiedFrom(version string, o Options) {
+	var err error
+	if version != "" {
+		r.Source, err = client.ParseVersion(version)
+	}
+	if !r.Write.Overwrite || o.IgnoreVersions {
+		return
+	}
+	if r.Write.Overwrite, r.Write.IfVersion = false, r.Source; err != nil {
+		r.Err = recantpb.Invalidf("the version %.40q is not 16 hexadecimal digits, so a spreadsheet may have taken it for a number; "+
+			"open that column as text, or add --ignore-versions to replace whatever is there", version)
+	}
+}
+
+// Records yields the rows of a JSON or CSV file. An error means that the rest cannot be read, and
+// is the last item.
+func Records(r io.Reader, o Options) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		rows, err := openRecords(r, o)
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		rows(yield)
+	}
+}
+
+func openRecords(r io.Reader, o Options) (iter.Seq2[Row, error], error) {
+	key, err := parseTemplate(cmp.Or(o.Key, keyColumn))
+	if err != nil {
+		return nil, err
+	}
+	o.Defaults.Op = client.OpPut
+	t, err := openText(r, o.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	switch h, found := t.findHeader(key.fields...); {
+	case len(t.head) < headBytes && len(t.firstLine()) == 0:
+		return nil, recantpb.Invalidf("the file is empty")
+	case found && !t.isJSON():
+		return t.tableRecords(h, key, o)
+	case !t.hasBracket() || !t.isJSON() && bytes.HasSuffix(bytes.TrimRight(t.firstLine(), separators), []byte("]")):
+		return nil, recantpb.Invalidf("it is not JSON, and no header has the columns %q; the first line is %.100q. "+
+			"Name a table's key with a flag such as --key 'policy/{id}'", key.fields, t.firstLine())
+	case len(o.Types) > 0 || o.DecimalComma:
+		return nil, recantpb.Invalidf("--type and --decimal-comma are for CSV, and this is JSON")
+	default:
+		return t.jsonRecords(key, o), nil
+	}
+}
+
+func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
+	decode := func(doc document) Row {
+		row := Row{Line: doc.line, Write: o.Defaults}
+		switch {
+		case !utf8.Valid(doc.text):
+			row.Err = t.badBytes
+		case o.Key == "":
+			var version *string
+			if row.Write, version, row.Err = decodeWrite(doc.text, o.Defaults); version != nil {
+				row.copiedFrom(*version, o)
+			}
+		default:
+			row.Write.Value = doc.text
+			row.Write.Key, row.Err = key.fromObject(doc.text)
+		}
+		return row
+	}
+	return func(yield func(Row, error) bool) {
+		var held []document
+		size := 0
+		for doc, err := range t.documents() {
+			if err != nil {
+				if yieldDecoded(held, decode, yield) {
+					yield(Row{}, err)
+				}
+				return
+			}
+			held, size = append(held, document{doc.line, bytes.Clone(doc.text)}), size+len(doc.text)
+			if len(held) == chunkRows || size > chunkBytes {
+				if !yieldDecoded(held, decode, yield) {
+					return
+				}
+				held, size = held[:0], 0
+			}
+		}
+		yieldDecoded(held, decode, yield)
+	}
+}
+
+// yieldDecoded decodes a chunk on several cores, since one cannot keep up with a cluster.
+func yieldDecoded[Raw any](chunk []Raw, decode func(Raw) Row, yield func(Row, error) bool) bool {
+	rows, share := make([]Row, len(chunk)), len(chunk)/decoders+1
+	var decoding sync.WaitGroup
+	for start := 0; start < len(chunk); start += share {
+		decoding.Go(func() {
+			for i := start; i < min(start+share, len(chunk)); i++ {
+				rows[i] = decode(chunk[i])
+			}
+		})
+	}
+	decoding.Wait()
+	return !slices.ContainsFunc(rows, func(row Row) bool { return !yield(row, nil) })
+}
+
+// decodeWrite reads a record, with its version if it has one, or an item of a batch.
+func decodeWrite(text []byte, defaults client.Write) (_ client.Write, version *string, _ error) {
+	var record struct {
+		Key     string         `json:"key"`
+		Value   jsontext.Value `json:"value"`
+		Version *string        `json:"version"`
+		// A scan or a get prints these. The import makes a change of its own, so they are dropped.
+		Time    string `json:"time"`
+		Actor   string `json:"actor"`
+		ReadSet string `json:"read_set"`
+	}
+	err := apijson.Decode(text, &record)
+	if err == nil {
+		defaults.Key, defaults.Value = record.Key, record.Value
+		return defaults, record.Version, nil
+	}
+	var kind struct{ Op, Value jsontext.Value }
+	switch {
+	case json.Unmarshal(text, &kind, json.MatchCaseInsensitiveNames(true)) != nil, kind.Op == nil && kind.Value != nil:
+		return client.Write{Key: record.Key}, nil, err
+	case kind.Op == nil:
+		return client.Write{Key: record.Key}, nil, recantpb.Invalidf(
+			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
+	}
+	item := apijson.DecodeItem(text)
+	if item.Err != nil {
+		return client.Write{Key: item.Key}, nil, item.Err
+	}
+	w := item.Write
+	write := client.Write{
+		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
+		Unconditional: w.Unconditional, IfChanged: w.IfChanged, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
+		Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
+	}
+	for _, read := range w.Reads {
+		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
+	}
+	for _, scan := range w.Scans {
+		write.Scans = append(write.Scans, client.ScanRange{Prefix: scan.Prefix, After: scan.After, Through: scan.Through, AsOf: client.Version(scan.AsOf)})
+	}
+	for _, set := range w.ReadSets {
+		write.ReadSets = append(write.ReadSets, client.ReadSet(set))
+	}
+	return write, nil, nil
+}

@@ -1,0 +1,142 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/readable"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	separators = ",;\t|"
+	// maxTitleLines is how far down a header is looked for.
+	maxTitleLines = 30
+)
+
+// header is the row that names a table's columns.
+type header struct {
+	line      int
+	separator byte
+	names     []string
+	// titles are the rows above it.
+	titles []tableRow
+}
+
+// column returns the place of a name, or -1. Failing the name itself, it takes any letter case and spacing.
+func (h header) column(name string) int {
+	if i := slices.Index(h.names, name); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(h.names, func(n string) bool { return strings.EqualFold(oneLine(n), oneLine(name)) })
+}
+
+func oneLine(name string) string { return strings.Join(strings.Fields(name), " ") }
+
+// findHeader returns the first row that has all the wanted columns. The separator is the one with
+// which it does, so that is never a guess.
+func (t text) findHeader(wanted ...string) (header, bool) {
+	titles := map[byte][]tableRow{}
+	for line, rest := 1, t.head; line <= maxTitleLines && len(rest) > 0; line++ {
+		for _, separator := range []byte(separators) {
+			row, err := newCSVReader(bytes.NewReader(rest), separator).read()
+			if err != nil || row.err != nil {
+				continue
+			}
+			h := header{line: line, separator: separator, titles: titles[separator]}
+			for _, c := range row.cells {
+				h.names = append(h.names, c.text)
+			}
+			if !slices.ContainsFunc(wanted, func(name string) bool { return h.column(name) < 0 }) {
+				return h, true
+			}
+			titles[separator] = append(h.titles, row)
+		}
+		length, _, _ := splitLine(rest, true)
+		rest = rest[length:]
+	}
+	return header{}, false
+}
+
+// rows yields the rows below a header, other than blank ones and the heading of each further page. It
+// ends at an error that hides where the next row begins.
+func (t text) rows(h header) iter.Seq2[tableRow, error] {
+	return func(yield func(tableRow, error) bool) {
+		reader := newCSVReader(t, h.separator)
+		for range h.line - 1 {
+			_, _ = reader.nextLine() // these lines are in head
+		}
+		for first := true; ; first = false {
+			row, err := reader.read()
+			switch {
+			case errors.Is(err, io.EOF):
+				return
+			case err != nil:
+				yield(row, atLine(row.line, err))
+				return
+			case first, row.blank(), h.repeatedBy(row):
+				continue
+			case !row.decoded():
+				row.err = t.badBytes
+			}
+			if !yield(row, nil) {
+				return
+			}
+		}
+	}
+}
+
+// repeatedBy reports whether a row is the header or a title again. With one column, it could be a key.
+func (h header) repeatedBy(row tableRow) bool {
+	// Files that were joined have a byte-order mark before each header, and so before its first quote.
+	isName := func(c cell, name string) bool {
+		if marked, ok := strings.CutPrefix(c.text, "\uFEFF"); ok {
+			c.text = strings.Trim(marked, `"`)
+		}
+		return strings.EqualFold(c.text, name)
+	}
+	isTitle := func(title tableRow) bool {
+		return title.cells[0].text == row.cells[0].text && tableRow{cells: row.cells[1:]}.blank() && tableRow{cells: title.cells[1:]}.blank()
+	}
+	return len(h.names) > 1 && (slices.EqualFunc(row.cells, h.names, isName) || slices.ContainsFunc(h.titles, isTitle))
+}
+
+// fits refuses a row whose cells may have slipped into the wrong columns.
+func (h header) fits(cells []cell) error {
+	for i := range max(len(cells), len(h.names)) {
+		named := i < len(h.names) && h.names[i] != ""
+		if i >= len(cells) && named {
+			return recantpb.Invalidf("the row ends before the column %.40q", h.names[i])
+		}
+		if i < len(cells) && !named && !cells[i].blank() {
+			return recantpb.Invalidf("%.40q is in column %d, which has no name; a cell that holds %q needs quotes", cells[i].text, i+1, h.separator)
+		}
+	}
+	return nil
+}
+
+// keyReader builds the key of each of a table's rows.
+type keyReader struct {
+	template
+	columns []int
+}
+
+func (h header) keyReader(key template) keyReader {
+	r := keyReader{template: key}
+	for _, field := range key.fields {
+		r.columns = append(r.columns, h.column(field))
+	}
+	return r
+}
+
+// read takes a row that fits its header.
+func (r keyReader) read(row tableRow) (string, error) {
+	return r.fill(func(i int) (string, error) {
+		text := row.cells[r.columns[i]].text
+		return readable.Text.FromCell(text), checkNotRounded(text)
+	})
+}

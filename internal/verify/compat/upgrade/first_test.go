@@ -1,0 +1,178 @@
+package upgrade_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/node"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+// files returns a digest of each file that a node has written, its mark included.
+func (s site) files(name string) map[string][sha256.Size]byte {
+	dir := filepath.Join(s.Dir, name)
+	layout := must(node.KnownLayout(dir))
+	paths := []string{fmt.Sprintf("/dev/shm/recant-%s-%d.mark", layout.ID, must(layout.Named(name)).ID)}
+	check(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && entry.Name() != "pid" && entry.Name() != "node.log" {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	digests := map[string][sha256.Size]byte{}
+	for _, path := range paths {
+		digests[path] = sha256.Sum256(must(os.ReadFile(path)))
+	}
+	return digests
+}
+
+func (s site) awaitReadiness(name, text string) {
+	s.t.Helper()
+	s.eventually(fmt.Sprintf("%s says %q", name, text), func() bool {
+		reply, err := http.Get(must(s.Node(name)).HTTP + "/readyz")
+		if err != nil {
+			return false
+		}
+		defer reply.Body.Close()
+		return strings.Contains(string(must(io.ReadAll(reply.Body))), text)
+	})
+}
+
+func TestFromTheFirstRelease(t *testing.T) {
+	this, first := compile(t, root), compileFirstRelease(t)
+	t.Run("one node alone harms nothing", func(t *testing.T) { oneNodeAlone(up(t, first), first, this) })
+	t.Run("all nodes", func(t *testing.T) { allNodes(up(t, first), first, this) })
+	t.Run("without a node", func(t *testing.T) { withoutANode(up(t, first), first, this) })
+}
+
+func oneNodeAlone(s site, first, this build) {
+	c := s.dial(s.Token)
+	stop := countUp(s.t, c)
+	check(s.Stop(s.t.Context(), "n2"))
+	before := s.files("n2")
+	check(s.restart("n2", this))
+	s.awaitReadiness("n2", "n1 still runs release 0.1.0; n3 still runs release 0.1.0")
+	s.run(first, "put", "meanwhile", "1")
+	check(s.Stop(s.t.Context(), "n2"))
+	if diff := cmp.Diff(before, s.files("n2")); diff != "" {
+		s.t.Errorf("the waiting node wrote:\n%s", diff)
+	}
+
+	check(s.restart("n2", first))
+	s.awaitReadiness("n2", `"ok"`)
+	check(s.Stop(s.t.Context(), "n1")) // so n2 must be taking part
+	s.run(first, "put", "afterwards", "1")
+	wantCounted(s.t, c, stop())
+}
+
+func withoutANode(s site, first, this build) {
+	s.run(first, "put", "old", "1")
+	check(s.Down(s.t.Context()))
+	check(s.restart("n1", this))
+	check(s.restart("n2", this))
+	s.awaitReadiness("n1", "n3 does not answer")
+
+	check(s.Stop(s.t.Context(), "n1"))
+	n1 := s.startWith(this, "n1", "--upgrade-without", "n3")
+	s.awaitReadiness("n2", `"ok"`)
+	s.run(this, "put", "new", "2")
+
+	// The absent node comes back on the old build, is left alone, and then follows.
+	check(s.restart("n3", first))
+	s.run(this, "put", "newer", "3")
+	check(s.restart("n3", this))
+	s.awaitWhole(s.dial(s.Token), 2)
+	n1()
+	for key, want := range map[string]string{"old": "1", "new": "2", "newer": "3"} {
+		if got := must(s.dial(s.Token).Get(s.t.Context(), key)).Value; string(got) != want {
+			s.t.Errorf("%s is %s", key, got)
+		}
+	}
+	if err := s.restart("n2", first); err == nil || !strings.Contains(err.Error(), "version 2") {
+		s.t.Errorf("the first release opened an upgraded folder: %v", err)
+	}
+}
+
+const targets = 30_000
+
+// spoil has a run damage records, someone edit every hundredth, and returns the plan of its rollback.
+func spoil(s site, c *client.Client, b build, run string) string {
+	write := func(step int, w client.Write) {
+		var writes []client.Write
+		for i := 0; i < targets; i += step {
+			w.Op, w.Key = client.OpPatch, fmt.Sprint(run, "/", i)
+			if w.Unconditional = w.Actor != "loader"; !w.Unconditional {
+				w.Op = client.OpPut
+			}
+			writes = append(writes, w)
+		}
+		for _, result := range c.Write(s.t.Context(), writes) {
+			check(result.Err)
+		}
+	}
+	write(1, client.Write{Actor: "loader", Value: []byte(`{"premium":100}`)})
+	write(1, client.Write{Actor: "job", Run: run, Value: []byte(`{"premium":1000}`)})
+	write(100, client.Write{Actor: "ann", Value: []byte(`{"phone":1}`)})
+	var plan struct {
+		ID string `json:"id"`
+	}
+	check(json.Unmarshal([]byte(s.run(b, "rollback", "plan", "--run", run, "--json")), &plan))
+	return plan.ID
+}
+
+func allNodes(s site, first, this build) {
+	t, ctx, c, kept := s.t, s.t.Context(), s.dial(s.Token), s.t.TempDir()
+	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
+	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
+	key := s.run(first, "checkpoint", "key")
+	checkpoint, export, backups := filepath.Join(kept, "checkpoint.json"), filepath.Join(kept, "export.jsonl"), filepath.Join(kept, "backups")
+	check(os.WriteFile(checkpoint, []byte(s.run(first, "checkpoint", "create")), 0o600))
+	s.run(first, "export", "create", export, "--actor", "ann")
+	s.run(first, "backup", "create", backups)
+
+	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_START))
+	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_PAUSE))
+	must(c.ControlRollback(ctx, plans["running"], pb.RollbackAction_ROLLBACK_ACTION_START))
+	s.killAll()
+	killed := client.VersionAt(time.Now())
+
+	s.run(this, "local", "up")
+	s.awaitWhole(c, 2)
+	if state := must(c.Rollback(ctx, plans["paused"])).State; state != pb.RollbackState_ROLLBACK_STATE_PAUSED {
+		t.Errorf("the paused rollback is %v", state)
+	}
+	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_RESUME))
+	for run, id := range plans {
+		counts := must(c.WaitRollback(ctx, id, nil)).Counts
+		reverts, after := map[string]int{}, 0
+		for change, err := range c.Audit(ctx, &pb.AuditRequest{Rollback: id}) {
+			if reverts[must(change, err).Key]++; client.Version(change.Version) > killed {
+				after++
+			}
+			if reverts[change.Key] > 1 || string(change.Value) != `{"premium":100}` {
+				t.Fatalf("%s: a wrong or second revert: %v", run, change)
+			}
+		}
+		if edited := targets / 100; len(reverts) != targets-edited || counts.Conflict != uint64(edited) || after == 0 {
+			t.Errorf("%s: %d reverts, %d of them after the upgrade, and the counts %v", run, len(reverts), after, counts)
+		}
+	}
+
+	must(s.dial(token).Get(ctx, "paused/1"))
+	s.run(this, "verify", checkpoint, "--signed-by", key)
+	s.run(this, "export", "check", export, "--signed-by", key)
+	s.run(this, "backup", "create", backups) // it builds on the old one
+	s.run(this, "restore", backups, "--signed-by", key, "--dir", filepath.Join(kept, "restored"), "--node", "n1=db1.example.com")
+}

@@ -1,0 +1,71 @@
+package upgrade_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
+	this := compile(t, root)
+	next := compile(t, root, "-ldflags=-X github.com/harbor-mutual/recant/internal/base/cluster.newestFormat=3")
+	s := up(t, this)
+	c := s.dial(s.Token)
+	stop := countUp(t, c)
+	roll := func(b build, names ...string) {
+		for _, name := range names {
+			check(s.restart(name, b))
+			s.awaitWhole(c, 2)
+		}
+	}
+
+	roll(next, "n1", "n2")
+	if _, err := s.try(next, "cluster", "finalize"); err == nil || !strings.Contains(err.Error(), "n3 runs") {
+		t.Errorf("a finalize among mixed builds gave %v", err)
+	}
+	// Mixed builds undo together.
+	good := must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte("100")}))
+	must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte("1000"), IfVersion: good, Run: "bad"}))
+	s.run(this, "rollback", "start", "--run", "bad")
+	if value := must(c.Get(t.Context(), "policy/1")).Value; string(value) != "100" {
+		t.Errorf("the policy is %s after the rollback", value)
+	}
+	roll(next, "n3")
+	if status := s.run(next, "cluster", "status"); !strings.Contains(status, "recant cluster finalize") {
+		t.Errorf("the status does not say to finalize:\n%s", status)
+	}
+	roll(this, "n3", "n2", "n1")
+	roll(next, "n1", "n2", "n3")
+
+	check(s.Stop(t.Context(), "n2"))
+	if _, err := s.try(next, "cluster", "finalize"); err == nil || !strings.Contains(err.Error(), "n2 is down") {
+		t.Errorf("a finalize with a node down gave %v", err)
+	}
+	roll(next, "n2")
+	s.run(next, "cluster", "finalize")
+	s.awaitWhole(c, 3)
+
+	// Now the earlier build is refused: by its own folder and, if that has forgotten, by the others.
+	if err := s.restart("n1", this); err == nil || !strings.Contains(err.Error(), "the cluster is in format 3") {
+		t.Errorf("the earlier build started on a finalized folder: %v", err)
+	}
+	check(os.RemoveAll(must(s.Node("n1")).Data))
+	check(os.Remove(filepath.Join(s.Dir, "n1", "layout")))
+	check(s.restart("n1", this))
+	s.eventually("n1 says why it is alone", func() bool {
+		return strings.Contains(string(must(os.ReadFile(s.LogPath("n1")))), "shares no format")
+	})
+	check(s.restart("n1", next))
+	s.awaitWhole(c, 3)
+
+	wantCounted(t, c, stop())
+	for _, n := range must(c.Service().Status(t.Context(), &pb.StatusRequest{})).Nodes {
+		if n.Release == "" || n.OldestFormat != 2 || n.NewestFormat != 3 {
+			t.Errorf("the status has %v", n)
+		}
+	}
+}

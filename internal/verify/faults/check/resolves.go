@@ -1,0 +1,245 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/verify/faults/history"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+const merge = pb.ResolveAction_RESOLVE_ACTION_MERGE
+
+// resolve is a resolve in the ledger, with what was asked of it.
+type resolve struct {
+	*entry
+	action pb.ResolveAction
+	// given is the value of a set.
+	given []byte
+	// mayReplace is the version that its request was conditional on.
+	mayReplace uint64
+	// begin and end bound when it took effect.
+	begin, end int64
+}
+
+// resolves returns the changes that the rollback's requests made.
+func (u *undo) resolves() (all []resolve) {
+	for _, r := range u.Resolves {
+		i := slices.IndexFunc(r.Attempts, history.Attempt.MayHaveApplied)
+		if i < 0 {
+			continue
+		}
+		end := int64(never)
+		if j := slices.IndexFunc(r.Attempts, func(a history.Attempt) bool { return a.Err == nil }); j >= 0 {
+			end = r.Attempts[j].End.Seq
+		}
+		for _, e := range u.byReason[r.Request.Reason] {
+			if e.Key == r.Request.Key {
+				all = append(all, resolve{e, r.Request.Action, r.Request.Value, r.Request.IfVersion, r.Attempts[i].Begin.Seq, end})
+			}
+		}
+	}
+	for _, job := range u.Resolutions {
+		if len(job.Statuses) == 0 || job.Request.DryRun {
+			continue
+		}
+		end := int64(never)
+		if job.Ended.Seq != 0 {
+			end = job.Ended.Seq
+		}
+		for _, e := range u.byRun[job.Statuses[0].Id] {
+			all = append(all, resolve{e, job.Request.Action, nil, u.record(e.Key, job.Statuses[0].AsOf).Version, job.Asked.Seq, end})
+		}
+	}
+	return all
+}
+
+// noDoubleResolve: whatever crashes, retries and rival jobs there are, a resolve lands only on a conflict
+// that is open, and only on the version that was looked at.
+func (c *checker) noDoubleResolve() {
+	for _, u := range c.undos {
+		for _, r := range u.resolves() {
+			if open := u.standing(c.find(r.Key, r.Prev)).mayBeOpen; !c.holds(open && r.Prev == r.mayReplace) {
+				c.failf("%s resolved %s at %v on top of %v (open: %t), having looked at %v",
+					r.Reason, r.Key, version(r.Version), version(r.Prev), open, version(r.mayReplace))
+			}
+		}
+	}
+}
+
+// faithfulResolves: each resolve in the ledger was asked for and has the value that its action calls for.
+// Each that was acknowledged is in the ledger, and each refusal had its cause.
+func (c *checker) faithfulResolves() {
+	asked := map[*entry]bool{}
+	for _, u := range c.undos {
+		for _, r := range u.resolves() {
+			asked[r.entry] = true
+			if !c.holds(u.isOwnResolve(r.entry) && r.Actor == u.startedBy && u.hasRightValue(r)) {
+				c.failf("%v of rollback %s, on top of %.200q, made {%v}", r.action, u.id, c.value(r.Key, r.Prev), r.Change)
+			}
+		}
+		for _, r := range u.Resolves {
+			c.checkReplies(u, r)
+		}
+	}
+	for _, e := range c.entries {
+		if e.Op == pb.Op_OP_RESOLVE && !c.holds(asked[e]) {
+			c.failf("nobody asked for the resolve {%v}, or it was refused", e.Change)
+		}
+	}
+}
+
+func (u *undo) hasRightValue(r resolve) bool {
+	head := u.find(r.Key, r.Prev)
+	switch r.action {
+	case pb.ResolveAction_RESOLVE_ACTION_KEEP:
+		return bytes.Equal(r.Value, u.value(r.Key, r.Prev))
+	case pb.ResolveAction_RESOLVE_ACTION_RESTORE:
+		s := u.standing(head)
+		if s.onset == nil { // the manual names no value
+			return s.mayBeOpen
+		}
+		return bytes.Equal(r.Value, u.value(r.Key, s.onset.Prev))
+	case merge:
+		merged := u.merged(head)
+		return merged != nil && maps.Equal(fieldsOf(r.Value), merged)
+	default:
+		return bytes.Equal(r.Value, r.given)
+	}
+}
+
+// fieldsOf returns nil for an absent record. The workload's values are flat objects of strings.
+func fieldsOf(value []byte) (fields map[string]string) {
+	if json.Unmarshal(value, &fields) != nil {
+		return nil
+	}
+	return fields
+}
+
+// merged returns the fields that a merge on top of head gives, or nil if none is offered.
+func (u *undo) merged(head *entry) map[string]string {
+	line := u.line(head)
+	slices.Reverse(line)
+	oldest := slices.IndexFunc(line, func(e *entry) bool { return u.isTarget[e] })
+	if oldest < 0 || !u.edited[head.Key] || slices.ContainsFunc(line, u.isOwnResolve) {
+		return nil
+	}
+	base := fieldsOf(u.value(head.Key, line[oldest].Prev))
+	current, alteredByTarget := base, map[string]bool{}
+	for _, e := range line[oldest:] {
+		next := fieldsOf(e.Value)
+		if current == nil || next == nil {
+			return nil
+		}
+		for _, name := range slices.Concat(slices.Collect(maps.Keys(current)), slices.Collect(maps.Keys(next))) {
+			before, had := current[name]
+			if after, has := next[name]; before == after && had == has {
+				continue
+			}
+			if byTarget, altered := alteredByTarget[name]; altered && byTarget != u.isTarget[e] {
+				return nil
+			}
+			alteredByTarget[name] = u.isTarget[e]
+		}
+		current = next
+	}
+	for name, byTarget := range alteredByTarget {
+		if value, had := base[name]; byTarget && had {
+			current[name] = value
+		} else if byTarget {
+			delete(current, name)
+		}
+	}
+	return current
+}
+
+func (c *checker) checkReplies(u *undo, r *history.Resolve) {
+	req, head := r.Request, c.find(r.Request.Key, r.Request.IfVersion)
+	s, acked := u.standing(head), false
+	for _, a := range r.Attempts {
+		var right bool
+		switch a.Err.GetCode() {
+		case pb.Code_CODE_VERSION_MISMATCH:
+			// The request's own change is no cause: a repeat must get the first result.
+			later := above(c.byKey[req.Key], req.IfVersion)
+			right = !acked && len(later) > 0 && later[0].Reason != req.Reason
+		case pb.Code_CODE_NOT_FOUND:
+			right = !acked && s.kind == 0
+		case pb.Code_CODE_INVALID:
+			right = !acked && (!s.mustBeOpen || req.Action == merge && u.merged(head) == nil)
+		default:
+			e := c.find(req.Key, a.Version)
+			right, acked = a.Err != nil || e != nil && e.Reason == req.Reason, acked || a.Err == nil
+		}
+		if !c.holds(right) {
+			c.failf("the resolve {%v} (%v) got %v, %v; the conflict was %v, open: %t", req, a.Call, version(a.Version), a.Err, s.kind, s.mayBeOpen)
+		}
+	}
+}
+
+// resolutionFates: one request makes one job, which ends. Each conflict that was open at its as_of and
+// passes its filter is then resolved or rightly skipped, no other key is either, and the counts agree.
+func (c *checker) resolutionFates() {
+	for _, u := range c.undos {
+		for _, job := range u.Resolutions {
+			if len(job.Statuses) == 0 {
+				continue
+			}
+			first, last := job.Statuses[0], job.Statuses[len(job.Statuses)-1]
+			steady := !slices.ContainsFunc(job.Statuses, func(s *pb.Resolution) bool {
+				return s.Id != first.Id || s.AsOf != first.AsOf || s.State != last.State && slices.Contains([]pb.RollbackState{planned, complete, cancelled}, s.State)
+			})
+			ended := job.Skipped != nil && (last.State != cancelled || job.Cancelled)
+			if c.holds(steady && ended && (job.Request.AsOf == 0 || job.Request.AsOf == first.AsOf)) {
+				c.checkFates(u, job, last)
+			} else {
+				c.failf("the request {%v} led to %v", job.Request, job.Statuses)
+			}
+		}
+	}
+}
+
+func (c *checker) checkFates(u *undo, job *history.Resolution, last *pb.Resolution) {
+	req, resolved, keys := job.Request, map[string]bool{}, map[string]bool{}
+	for _, e := range c.byRun[last.Id] {
+		resolved[e.Key], keys[e.Key] = true, true
+	}
+	conflicts := u.conflictsAt(last.AsOf)
+	for _, key := range slices.Concat(slices.Collect(maps.Keys(conflicts)), slices.Collect(maps.Keys(job.Skipped))) {
+		keys[key] = true
+	}
+	var least, most uint64
+	tally := map[pb.SkipReason]uint64{}
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		s, skip := conflicts[key], job.Skipped[key]
+		passes := req.Filter.GetKind() == 0 || req.Filter.GetKind() == s.kind
+		if tally[skip]++; passes && s.mayBeOpen {
+			if most++; s.mustBeOpen {
+				least++
+			}
+		}
+		right := passes && s.mayBeOpen
+		switch {
+		case skip == pb.SkipReason_SKIP_REASON_CHANGED:
+			right = right && !resolved[key] && len(above(c.byKey[key], last.AsOf)) > 0
+		case skip == pb.SkipReason_SKIP_REASON_NOT_MERGEABLE:
+			right = right && !resolved[key] && req.Action == merge && u.merged(c.at(key, last.AsOf)) == nil
+		case !resolved[key]:
+			right = !passes || !s.mustBeOpen || last.State != complete
+		}
+		if !c.holds(right) {
+			c.failf("the resolution {%v} left %s resolved: %t, skipped: %v; the conflict was %v, open: %t", last, key, resolved[key], skip, s.kind, s.mayBeOpen)
+		}
+	}
+	n := last.GetCounts()
+	got := [...]uint64{n.GetChanged(), n.GetNotMergeable(), n.GetSkipped(), n.GetMatched()}
+	want := [...]uint64{
+		tally[pb.SkipReason_SKIP_REASON_CHANGED], tally[pb.SkipReason_SKIP_REASON_NOT_MERGEABLE], uint64(len(job.Skipped)), n.GetResolved() + n.GetSkipped(),
+	}
+	covered := n.GetMatched() <= most && (n.GetMatched() >= least || last.State == cancelled)
+	if !c.holds(got == want && covered && (req.DryRun || n.GetResolved() == uint64(len(resolved)))) {
+		c.failf("the resolution {%v} made %d resolves and lists the skips %v, for %d to %d conflicts", last, len(resolved), tally, least, most)
+	}
+}

@@ -1,0 +1,169 @@
+package simdisk
+
+import (
+	"errors"
+	"os"
+	"path"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Op is an operation that changes the disk.
+type Op struct {
+	Kind Kind
+	Path string
+}
+
+// Kind is a kind of Op.
+type Kind string
+
+// The kinds.
+const (
+	Write Kind = "write"
+	Sync  Kind = "sync"
+	// Name creates, links, renames or removes a name.
+	Name Kind = "name"
+)
+
+// OnLog reports whether the operation is on a file of the node's write-ahead log.
+func (op Op) OnLog() bool { return path.Base(path.Dir(op.Path)) == "log" }
+
+var errKilled = errors.New("the process was killed")
+
+// mount is one process's view of some files. Pebble's errorfs would do, but it can hold no lock
+// through an operation, and does not see writes to a reused file.
+type mount struct {
+	vfs.FS
+	disk     *Disk
+	killed   chan struct{}
+	volatile bool
+}
+
+func (m *mount) do(op Op, run func() error) error {
+	d := m.disk
+	d.mu.Lock()
+	trap, pause := d.trap, time.Duration(0)
+	if m.volatile || m.killed != d.killed {
+		trap = nil
+	}
+	if op.Kind == Sync && op.OnLog() {
+		pause = d.syncTime/2 + time.Duration(d.rng.Int64N(int64(d.syncTime/2)+1))
+	}
+	d.mu.Unlock()
+
+	if pause > 0 {
+		select {
+		case <-time.After(pause):
+		case <-m.killed:
+			return errKilled
+		}
+	}
+	if trap != nil {
+		if err := trap(op); err != nil {
+			return &os.PathError{Op: string(op.Kind), Path: op.Path, Err: err}
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return run()
+}
+
+func (m *mount) wrap(name string, f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: f, mount: m, name: name}, nil
+}
+
+func (m *mount) create(name string, open func() (vfs.File, error)) (f vfs.File, err error) {
+	err = m.do(Op{Name, name}, func() error { f, err = open(); return err })
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.create(name, func() (vfs.File, error) { return m.FS.Create(name, c) })
+}
+
+func (m *mount) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return m.create(name, func() (vfs.File, error) { return m.FS.OpenReadWrite(name, c, opts...) })
+}
+
+func (m *mount) ReuseForWrite(from, to string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.create(to, func() (vfs.File, error) { return m.FS.ReuseForWrite(from, to, c) })
+}
+
+func (m *mount) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := m.FS.Open(name, opts...)
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) OpenDir(name string) (vfs.File, error) {
+	f, err := m.FS.OpenDir(name)
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) Link(from, to string) error {
+	return m.do(Op{Name, to}, func() error { return m.FS.Link(from, to) })
+}
+
+func (m *mount) Rename(from, to string) error {
+	return m.do(Op{Name, to}, func() error { return m.FS.Rename(from, to) })
+}
+
+func (m *mount) Remove(name string) error {
+	return m.do(Op{Name, name}, func() error { return m.FS.Remove(name) })
+}
+
+func (m *mount) RemoveAll(name string) error {
+	return m.do(Op{Name, name}, func() error { return m.FS.RemoveAll(name) })
+}
+
+func (m *mount) MkdirAll(name string, perm os.FileMode) error {
+	return m.do(Op{Name, name}, func() error { return m.FS.MkdirAll(name, perm) })
+}
+
+func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	return vfs.DiskUsage{AvailBytes: m.disk.free, TotalBytes: Capacity, UsedBytes: Capacity - m.disk.free}, nil
+}
+
+type file struct {
+	vfs.File
+	mount *mount
+	name  string
+	// unsynced is the last WriteAt since a sync.
+	unsynced span
+}
+
+func (f *file) Write(p []byte) (n int, err error) {
+	err = f.mount.do(Op{Write, f.name}, func() error { n, err = f.File.Write(p); return err })
+	return n, err
+}
+
+func (f *file) WriteAt(p []byte, at int64) (n int, err error) {
+	err = f.mount.do(Op{Write, f.name}, func() error {
+		if dropped := f.mount.disk.dropped; dropped[f.name].at == at {
+			delete(dropped, f.name)
+		}
+		f.unsynced = span{at, int64(len(p))}
+		n, err = f.File.WriteAt(p, at)
+		return err
+	})
+	return n, err
+}
+
+func (f *file) Sync() error {
+	err := f.mount.do(Op{Sync, f.name}, f.File.Sync)
+	d := f.mount.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil && !errors.Is(err, errKilled) && f.unsynced.size > 0 {
+		d.dropped[f.name] = f.unsynced
+	}
+	f.unsynced = span{}
+	return err
+}
+
+func (f *file) SyncData() error { return f.Sync() }

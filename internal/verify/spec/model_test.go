@@ -1,0 +1,219 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// This file is the meaning of a rollback, written to be read rather than to be fast.
+
+// history holds each key's changes, oldest first.
+type history map[string][]change
+
+func (h history) keys() []string { return slices.Sorted(maps.Keys(h)) }
+
+// all returns every change in history's one order.
+func (h history) all() []change {
+	changes := slices.Concat(slices.Collect(maps.Values(h))...)
+	slices.SortFunc(changes, func(a, b change) int { return strings.Compare(a.Version+a.Key, b.Version+b.Key) })
+	return changes
+}
+
+func (h history) find(r ref) (change, bool) {
+	i, found := slices.BinarySearchFunc(h[r.Key], r.Version, func(c change, v string) int { return strings.Compare(c.Version, v) })
+	if !found {
+		return change{}, false
+	}
+	return h[r.Key][i], true
+}
+
+// newest returns the zero change for a key that never existed.
+func (h history) newest(key string) change {
+	if len(h[key]) == 0 {
+		return change{}
+	}
+	return h[key][len(h[key])-1]
+}
+
+// readBy returns a change's reads and, for each key in each of its scans, the version that was current then.
+func (h history) readBy(c change) []ref {
+	reads := slices.Clone(c.Reads)
+	for _, scan := range c.Scans {
+		for key, changes := range h {
+			then := slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return c.Version > scan.AsOf })
+			if strings.HasPrefix(key, scan.Prefix) && key > scan.After && (scan.Through == "" || key <= scan.Through) && len(then) > 0 {
+				reads = append(reads, then[len(then)-1].ref())
+			}
+		}
+	}
+	return reads
+}
+
+// matches holds for audits and selectors alike. From and To must be versions.
+func (f filter) matches(c change) bool {
+	return (f.Actor == nil || slices.Contains(f.Actor, c.Actor)) &&
+		(f.Keys == nil || slices.Contains(f.Keys, c.Key)) &&
+		(f.Via == "" || f.Via == c.Via) &&
+		(f.Run == "" || f.Run == c.Run) &&
+		(f.Rollback == "" || f.Rollback == c.Rollback) &&
+		strings.HasPrefix(c.Key, f.Prefix) &&
+		c.Version >= f.From && (f.To == "" || c.Version < f.To)
+}
+
+func (f filter) selects(c change) bool {
+	switch {
+	case f.Changes != nil:
+		return slices.Contains(f.Changes, c.ref())
+	case f.Rollback != "":
+		return c.Op == "revert" && c.Rollback == f.Rollback
+	}
+	return c.Op != "revert" && f.matches(c)
+}
+
+// A model is one rollback over a history that may go on growing.
+type model struct {
+	history  history
+	id, cut  string
+	selector filter
+	outcomes map[string]string // by key, as they were decided
+	onlyLost map[string]bool   // conflicts that had no target on their line
+	taint    map[ref]bool      // a cache
+}
+
+func newModel(h history, s status, selector filter) *model {
+	return &model{h, s.ID, s.Cut, selector, map[string]string{}, map[string]bool{}, map[ref]bool{}}
+}
+
+func (m *model) isTarget(c change) bool { return c.Version <= m.cut && m.selector.selects(c) }
+
+func (m *model) targets(changes []change) []change {
+	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return !m.isTarget(c) })
+}
+
+// line returns the line that ends at a version, oldest first.
+func (m *model) line(key, version string) (line []change) {
+	for version != "" {
+		c, _ := m.history.find(ref{key, version})
+		if c.Op == "revert" && !m.isTarget(c) {
+			version = c.Restores
+			continue
+		}
+		line, version = append(line, c), c.Prev
+	}
+	slices.Reverse(line)
+	return line
+}
+
+type verdict struct {
+	outcome  string
+	restores string // with "reverted"; empty if the key did not exist
+	lost     bool   // the conflict is that a later rollback went further back than a targeted revert
+}
+
+// judge decides a targeted key at the moment when newest is its newest version.
+func (m *model) judge(key, newest string) verdict {
+	line := m.line(key, newest)
+	if oldest := slices.IndexFunc(line, m.isTarget); oldest >= 0 {
+		if len(m.targets(line)) == len(line)-oldest {
+			return verdict{outcome: "reverted", restores: line[oldest].Prev}
+		}
+		return verdict{outcome: "conflict"}
+	}
+	for _, target := range m.targets(m.history[key]) {
+		if target.Op != "revert" {
+			continue
+		}
+		for _, undone := range m.line(key, target.Prev) {
+			if !slices.ContainsFunc(line, func(c change) bool { return c.Version == undone.Version }) {
+				return verdict{outcome: "conflict", lost: true}
+			}
+		}
+	}
+	return verdict{outcome: "already_undone"}
+}
+
+func (m *model) decide(key string, v verdict) { m.outcomes[key], m.onlyLost[key] = v.outcome, v.lost }
+
+func (m *model) resolves(c change) bool { return c.Op == "resolve" && c.Rollback == m.id }
+
+func (m *model) tainted(r ref) bool {
+	if known, ok := m.taint[r]; ok {
+		return known
+	}
+	c, exists := m.history.find(r)
+	switch {
+	case !exists:
+		return false
+	case m.isTarget(c):
+		m.taint[r] = true
+	case c.Op == "revert":
+		m.taint[r] = m.tainted(ref{c.Key, c.Restores})
+	default:
+		m.taint[r] = !m.resolves(c) && slices.ContainsFunc(m.history.readBy(c), m.tainted)
+	}
+	return m.taint[r]
+}
+
+// A finding is an entry of the conflict list, with its detail.
+type finding struct {
+	kind, state string
+	flagged     []change
+	first       change // the line's first target or flagged change since the last resolve, if any
+}
+
+// finding returns false for a key that is not on the conflict list.
+func (m *model) finding(key string) (finding, bool) {
+	f := finding{kind: "derived", state: "resolved"}
+	line := m.line(key, m.history.newest(key).Version)
+	var oldestTarget string
+	if m.outcomes[key] == "conflict" {
+		f.kind = "edited"
+		oldestTarget = append(m.targets(line), m.targets(m.history[key])...)[0].Version
+	}
+	everResolved := false
+	for _, c := range line {
+		if m.resolves(c) {
+			everResolved, f.first = true, change{}
+			continue
+		}
+		afterTarget := f.kind == "edited" && c.Version > oldestTarget && !everResolved
+		flagged := !m.isTarget(c) && (m.tainted(c.ref()) || afterTarget)
+		if flagged {
+			f.flagged = append(f.flagged, c)
+		}
+		if (flagged || m.isTarget(c)) && f.first.Version == "" {
+			f.first = c
+		}
+	}
+	if f.first.Version != "" || m.onlyLost[key] && !everResolved {
+		f.state = "open"
+	}
+	return f, f.kind == "edited" || len(f.flagged) > 0
+}
+
+func (m *model) counts() map[string]int {
+	counts := map[string]int{
+		"targets": 0, "after_cut": 0, "keys": len(m.outcomes), "reverted": 0, "conflict": 0, "already_undone": 0,
+		"derived": 0, "open": 0, "resolved": 0,
+	}
+	for _, outcome := range m.outcomes {
+		counts[outcome]++
+	}
+	for key, changes := range m.history {
+		for _, c := range changes {
+			if m.isTarget(c) {
+				counts["targets"]++
+			} else if m.selector.selects(c) {
+				counts["after_cut"]++
+			}
+		}
+		if f, listed := m.finding(key); listed {
+			counts[f.state]++
+			if f.kind == "derived" {
+				counts["derived"]++
+			}
+		}
+	}
+	return counts
+}

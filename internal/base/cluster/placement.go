@@ -27,7 +27,7 @@ const (
 	MaxNodes = 1 << 14
 
 	maxLabelBytes = 255
-	// From largeCluster nodes on, the control group has five seats.
+	// From largeCluster nodes on, the control group has five seats, if they can be spread as well as three.
 	largeCluster = 7
 	// timePeers is how many clocks a node compares its own with, if its groups give it too few.
 	timePeers = 4
@@ -76,23 +76,41 @@ func NewLayout(nodes []Node, shards, replicas, groups int) (*Layout, error) {
 
 // ControlSeats returns how many replicas the control group should have.
 func (l *Layout) ControlSeats() int {
-	active, usable := 0, 0
-	for _, n := range l.Nodes {
-		if n.State == Active {
-			active++
-		}
-		if n.Usable() {
-			usable++
-		}
-	}
+	active := slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return n.State != Active })
+	usable := slices.DeleteFunc(slices.Clone(active), func(n Node) bool { return !n.Usable() })
 	switch {
 	// A seat that no node can take over would keep its dead holder from ever being removed.
-	case active >= largeCluster && usable >= 5 || l.Replicas() == 5:
+	case len(active) >= largeCluster && len(usable) >= 5 && l.suitsFiveSeats(active) && l.suitsFiveSeats(usable) || l.Replicas() == 5:
 		return 5
-	case usable >= 3 || l.Replicas() > 1: // never fewer than a shard has, however many nodes are on their way out
+	case len(usable) >= 3 || l.Replicas() > 1: // never fewer than a shard has, however many nodes are on their way out
 		return 3
 	}
 	return 1
+}
+
+// suitsFiveSeats is false if most of five would be in one zone or on one machine, where three need not be.
+func (l *Layout) suitsFiveSeats(nodes []Node) bool {
+	return !l.MoreFragile(l.copyset(nodes, 0, 1, 5), l.copyset(nodes, 0, 1, 3))
+}
+
+// MoreFragile reports whether some replicas would lose their majority with one zone, or with one machine, and others would not.
+func (l *Layout) MoreFragile(replicas, than []NodeID) bool {
+	for _, place := range []func(Node) string{func(n Node) string { return n.Zone }, func(n Node) string { return n.Machine }} {
+		if l.hangOnOne(replicas, place) && !l.hangOnOne(than, place) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Layout) hangOnOne(replicas []NodeID, place func(Node) string) bool {
+	held := map[string]int{}
+	for _, id := range replicas {
+		if held[place(l.Node(id))]++; 2*held[place(l.Node(id))] >= len(replicas) {
+			return true
+		}
+	}
+	return false
 }
 
 // Add gives a draft a new, active node. By default a node is a zone of its own, and its machine is the host in its address.

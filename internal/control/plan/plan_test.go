@@ -124,7 +124,10 @@ func (w *world) checkGroup(g cluster.GroupID, before *cluster.Layout, arrived bo
 		w.t.Fatalf("group %d is on %v", g, holders)
 	case len(cluster.Without(kept, holders...)) > 0:
 		w.t.Fatalf("group %d went from %v to %v before its move had arrived", g, kept, holders)
-	case len(joined) > 1, len(joined) == 1 && (w.down[joined[0]] || !w.Node(joined[0]).Usable()):
+	case len(w.Wanted(g))%2 == 0:
+		w.t.Fatalf("group %d has an even number of seats: %v", g, w.Wanted(g))
+	case len(joined) > max(1, len(w.Wanted(g))-len(before.Wanted(g))),
+		slices.ContainsFunc(joined, func(id cluster.NodeID) bool { return w.down[id] || !w.Node(id).Usable() }):
 		w.t.Fatalf("group %d is sent to %v", g, joined)
 	case slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return w.Node(id).State == cluster.Removed }):
 		w.t.Fatalf("group %d is on a removed node: %v", g, holders)
@@ -264,6 +267,39 @@ func TestTheControlGroupGrowsAndShrinksWithTheCluster(t *testing.T) {
 	if w.settle(); !slices.Equal(w.Control, []cluster.NodeID{7}) || len(w.Members()) != 1 {
 		t.Errorf("it is on %v, and the members are %v", w.Control, w.Members())
 	}
+}
+
+func TestTheControlGroupNeverHangsOnOneOfThreeZones(t *testing.T) {
+	w := newWorld(t, 3, 3, 3, 6)
+	settle := func(seats int) {
+		t.Helper()
+		for changed := true; changed; {
+			changed = w.step(func() bool { return true })
+			held := map[string]int{}
+			for _, id := range w.Control {
+				if held[w.Node(id).Zone]++; 2*held[w.Node(id).Zone] >= len(w.Control) {
+					t.Fatalf("with %d nodes it is on %v, and hangs on zone %s", len(w.Nodes), w.Control, w.Node(id).Zone)
+				}
+			}
+		}
+		if len(w.Control) != seats {
+			t.Fatalf("with %d nodes it is on %v", len(w.Nodes), w.Control)
+		}
+	}
+	for range 4 {
+		w.add(0, len(w.Nodes))
+		settle(3)
+	}
+	w.add(1, len(w.Nodes))
+	settle(5)
+	w.kill(8)
+	settle(3)
+	w.add(2, len(w.Nodes))
+	settle(5)
+	for _, id := range []cluster.NodeID{4, 5, 3} {
+		w.set(id, cluster.Draining)
+	}
+	settle(3)
 }
 
 func TestTheControlGroupIsNeverSmallerThanAShard(t *testing.T) {

@@ -27,26 +27,53 @@ func (p *planner) repair() {
 	}
 }
 
-// fitControl gives the control group as many seats as the cluster's size calls for, one at a time.
+// fitControl gives the control group as many seats as the cluster's size calls for. It does so in one
+// move, since four seats in three zones would not outlast the zone that has two.
 func (p *planner) fitControl() {
 	const g = cluster.ControlGroup
-	joining := p.Moves[g].Joining
-	lost := slices.IndexFunc(joining, func(id cluster.NodeID) bool { return !p.Node(id).Usable() })
 	switch seats := p.ControlSeats(); {
-	case len(p.Control) > seats && lost >= 0: // there may be no node to take over its move
-		p.place(g, cluster.Without(p.Control, joining[lost]))
-	case !p.canRepair(g):
-	case len(p.Control) < seats:
-		if id, _ := p.target(p.Control, repairCopies); id != 0 {
-			p.place(g, append(slices.Clone(p.Control), id))
+	// There may be no node to take over a lost joiner's move.
+	case len(p.Control) > seats && (p.canRepair(g) || slices.ContainsFunc(p.Moves[g].Joining, p.lostJoiner)):
+		p.place(g, p.fewerSeats(seats))
+	case len(p.Control) < seats && p.canRepair(g):
+		wanted := slices.Clone(p.Control)
+		for len(wanted) < seats {
+			id, _ := p.target(wanted, repairCopies)
+			if id == 0 {
+				return
+			}
+			wanted = append(wanted, id)
 		}
-	case len(p.Control) > seats:
-		i := slices.IndexFunc(p.Control, func(id cluster.NodeID) bool { return !p.Node(id).Usable() || !p.up(id) })
-		if i < 0 {
-			i = len(p.Control) - 1
+		if !p.MoreFragile(wanted, p.Control) {
+			p.place(g, wanted)
 		}
-		p.place(g, cluster.Without(p.Control, p.Control[i]))
 	}
+}
+
+func (p *planner) lostJoiner(id cluster.NodeID) bool {
+	return !p.Node(id).Usable() && slices.Contains(p.Moves[cluster.ControlGroup].Joining, id)
+}
+
+// fewerSeats lets go of the nodes that cannot vote, and then of the most crowded. A draining node that is
+// alone in its zone stays, until a later move gives its seat to another.
+func (p *planner) fewerSeats(seats int) []cluster.NodeID {
+	wanted := p.Control
+	spareness := func(id cluster.NodeID) []int {
+		n := p.Node(id)
+		joins := slices.Contains(p.Moves[cluster.ControlGroup].Joining, id)
+		return []int{rank(p.lostJoiner(id)), rank(joins), rank(!p.up(id)), int(p.CrowdingWith(cluster.Without(wanted, id), id)), rank(!n.Usable()), slices.Index(wanted, id)}
+	}
+	for len(wanted) > seats {
+		wanted = cluster.Without(wanted, slices.MaxFunc(wanted, func(a, b cluster.NodeID) int { return slices.Compare(spareness(a), spareness(b)) }))
+	}
+	return wanted
+}
+
+func rank(first bool) int {
+	if first {
+		return 1
+	}
+	return 0
 }
 
 // spread moves a replica wherever that leaves its group less crowded.

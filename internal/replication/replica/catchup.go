@@ -122,7 +122,7 @@ func (r *Replica) applyToStore(e *raftpb.Entry) error {
 	if !changesMembers(e) {
 		return r.applyFragments(e)
 	}
-	_, m, err := decodeChange(e)
+	m, err := decodeChange(e)
 	if err != nil {
 		return err
 	}

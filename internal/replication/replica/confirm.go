@@ -97,24 +97,23 @@ func (l *leadership) await(ctx context.Context, s *signal, done func() bool) boo
 
 // roster is the voters of one membership, and the last probe in which each confirmed the leader's term.
 type roster struct {
+	members  members
 	voters   []cluster.NodeID
 	answered []atomic.Uint64
 }
 
 func newRoster(m members) *roster {
-	return &roster{m.voters(), make([]atomic.Uint64, len(m.GetVoters()))}
+	voters := m.voters()
+	return &roster{m, voters, make([]atomic.Uint64, len(voters))}
 }
 
 // confirms counts by the applied membership. The first leader of any later term was elected by
 // that one or one next to it, and majorities of neighbouring memberships overlap.
 func (l *leadership) confirms(probe uint64) bool {
-	roster, count := l.roster.Load(), 0
-	for i, id := range roster.voters {
-		if id == l.replica.host.Self || roster.answered[i].Load() >= probe {
-			count++
-		}
-	}
-	return count > len(roster.voters)/2
+	roster := l.roster.Load()
+	return roster.members.hasQuorum(func(id cluster.NodeID) bool {
+		return id == l.replica.host.Self || roster.answered[slices.Index(roster.voters, id)].Load() >= probe
+	})
 }
 
 func (h *Host) sendProbes() {

@@ -112,15 +112,9 @@ func (r *Replica) restartPoll() {
 	if r.voter.known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		d.tally.require(r.host.Layout().Wanted(r.id))
 	}
-	d.tally.require(r.voter.known.voters())
-	d.require(r.pendingMembers())
+	d.tally.requireOf(r.voter.known.Membership)
+	d.tally.requireOf(r.pendingMembers()...)
 	r.settleDoubt()
-}
-
-func (d *doubt) require(pending []*wire.Membership) {
-	for _, m := range pending {
-		d.tally.require(members{m}.voters())
-	}
 }
 
 func (r *Replica) waitingFor() []cluster.NodeID {
@@ -286,7 +280,7 @@ func (h *Host) takePollAnswer(from cluster.NodeID, answer *wire.Poll) {
 			continue
 		}
 		d.tally.answers[from] = a.Doubtful
-		d.require(a.Pending)
+		d.tally.requireOf(a.Pending...)
 		d.term, d.end = max(d.term, a.Term), laterOf(d.end, entryID{a.EndTerm, a.EndIndex})
 		if m := a.Matched; m != nil && a.Term == d.term && (m.Index == 0 || r.log.holds(entryID{m.Term, m.Index})) {
 			d.leader, d.leaderTerm = from, a.Term

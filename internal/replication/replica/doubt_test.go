@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -129,4 +130,29 @@ func TestAllButTheLastLoggedChangeAreCommitted(t *testing.T) {
 	if commit := r.knownCommit(); commit != 2 {
 		t.Errorf("once the last is overwritten, it takes %d to be committed", commit)
 	}
+}
+
+func TestAPollNeedsBothHalvesOfAJointMembership(t *testing.T) {
+	r := rebooted(t)
+	joint := membership(2, 1, 4, 5)
+	joint.Outgoing = []uint32{1, 2, 3}
+	for _, from := range []cluster.NodeID{2, 4, 5} { // a majority of the five, but only one of the old three
+		r.answer(from, &wire.Standing{Known: joint, Term: 2, EndTerm: 2, EndIndex: 20})
+	}
+	requireWaiting(t, r, 3)
+}
+
+func TestAPollIgnoresAChangeThatCanNeverCommit(t *testing.T) {
+	r := rebooted(t)
+	later := membership(4, 1, 2, 4)
+	for r.log.end().index < later.Index {
+		r.log.append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.log.end().index + 1)}})
+	}
+	change, err := proto.Marshal(&raftpb.ConfChange{Context: members{membership(2, 1, 2, 3)}.encode()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.log.append([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: new(uint64(1)), Index: new(later.Index + 1), Data: change}})
+	r.answer(3, &wire.Standing{Known: later, Dropped: true})
+	requireWaiting(t, r, 2, 4)
 }

@@ -98,11 +98,13 @@ func (r *Replica) campaignIfAhead(asked *raftpb.Message) {
 
 // noteCutOff publishes whether this replica leads with most voters silent. Raft takes a second or more to step down.
 func (r *Replica) noteCutOff() {
-	cutOff := r.Leader() == r.host.Self && len(r.liveVoters()) < r.members().quorum()
+	cutOff := r.Leader() == r.host.Self && !r.members().hasQuorum(r.host.hears)
 	if r.cutOff.Swap(cutOff) != cutOff {
 		r.host.epoch.Add(1)
 	}
 }
+
+func (h *Host) hears(id cluster.NodeID) bool { return !h.Peers.Silent(id) }
 
 // Leaderless reports whether the replica knows of no leader that can commit.
 func (r *Replica) Leaderless() bool { return !r.Following() || r.cutOff.Load() }
@@ -155,7 +157,7 @@ func (r *Replica) yieldIfDeaf(term uint64) {
 	}
 	m := r.members()
 	silent := slices.DeleteFunc(m.voters(), func(id cluster.NodeID) bool { return !h.Peers.LongSilent(id) })
-	if len(m.Voters)-len(silent) < m.quorum() {
+	if !m.hasQuorum(func(id cluster.NodeID) bool { return !slices.Contains(silent, id) }) {
 		successor := silent[h.ticks/heartbeatTicks%len(silent)]
 		r.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(successor)), Term: &term}, r.voter.incarnations, true)
 	}
@@ -172,26 +174,33 @@ func (r *Replica) campaignInTurn() {
 	}
 }
 
-// keepsUp reports whether a follower or learner has all that was committed a tick ago.
-func (r *Replica) keepsUp(node cluster.NodeID) (ok bool) {
+// keepsUp reports whether a follower or learner follows, and has room to go on.
+func (r *Replica) keepsUp(node cluster.NodeID) bool {
+	return r.follows(node) && !r.host.probes.diskFull(node)
+}
+
+// follows reports whether a follower or learner has all that was committed a tick ago.
+func (r *Replica) follows(node cluster.NodeID) (ok bool) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == uint64(node) {
 			ok = p.State == tracker.StateReplicate && p.Match >= r.election.lastCommit
 		}
 	})
-	return ok && !r.host.Peers.Silent(node) && !r.host.probes.diskFull(node)
+	return ok && !r.host.Peers.Silent(node)
 }
 
 // fitToLead reports whether a peer has said that it is whole, and is staying.
 func (r *Replica) fitToLead(id cluster.NodeID) bool { return r.wordOf(id) == saysWhole }
 
 // bestSuccessor is for a leader that must go, and so takes one that is healing if there is no other.
-func (r *Replica) bestSuccessor() cluster.NodeID {
+func (r *Replica) bestSuccessor() cluster.NodeID { return r.bestSuccessorAmong(r.members().isVoter) }
+
+func (r *Replica) bestSuccessorAmong(suits func(cluster.NodeID) bool) cluster.NodeID {
 	refusedBy := r.lead.Load().refusedBy
-	if id := r.successorAmong(r.fitToLead); id != 0 {
+	if id := r.successorAmong(func(id cluster.NodeID) bool { return suits(id) && r.fitToLead(id) }); id != 0 {
 		return id
 	}
-	return r.successorAmong(func(id cluster.NodeID) bool { return id != refusedBy })
+	return r.successorAmong(func(id cluster.NodeID) bool { return suits(id) && id != refusedBy })
 }
 
 func (r *Replica) successorAmong(suits func(cluster.NodeID) bool) cluster.NodeID {

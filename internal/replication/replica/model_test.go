@@ -37,7 +37,7 @@ func TestTheModelKeepsEveryCommittedEntry(t *testing.T) {
 			}
 		}
 		t.Logf("%d replicas: seeds with each event: %v", size, seen)
-		for _, event := range []string{"commit", "change of voters", "superseded", "vouch", "old ack voided", "left doubt", "kept the term"} {
+		for _, event := range []string{"commit", "change of voters", "joint change", "superseded", "vouch", "old ack voided", "left doubt", "kept the term"} {
 			if seen[event] == 0 {
 				t.Errorf("with %d replicas no seed had the event %q", size, event)
 			}
@@ -73,8 +73,17 @@ type modelMembers struct {
 	version int
 	at      entryID
 	voters  []cluster.NodeID
-	learner cluster.NodeID
-	ticket  uint64
+	// In a joint membership, voters has both of these.
+	staying, outgoing []cluster.NodeID
+	learner           cluster.NodeID
+	ticket            uint64
+}
+
+func (of *modelMembers) sets() [][]cluster.NodeID {
+	if of.outgoing != nil {
+		return [][]cluster.NodeID{of.staying, of.outgoing}
+	}
+	return [][]cluster.NodeID{of.voters}
 }
 
 type modelEntry struct {
@@ -388,7 +397,14 @@ func (m *model) propose() {
 		switch {
 		case !m.mayChange(n) || m.IntN(2) == 0:
 			next = nil
-		case now.learner != 0 && n.match[now.learner] > 0 && len(now.voters) == len(m.first.voters):
+		case now.outgoing != nil && slices.Contains(now.staying, n.id):
+			next.voters = now.staying
+		case now.outgoing != nil: // another leader must end it
+			next = nil
+		case now.learner != 0 && n.match[now.learner] > 0 && len(now.voters) == len(m.first.voters) && m.IntN(4) > 0:
+			next.voters, next.outgoing = append(slices.Clone(now.voters), now.learner), now.voters
+			next.staying = cluster.Without(next.voters, now.voters[m.IntN(len(now.voters))])
+		case now.learner != 0 && n.match[now.learner] > 0 && len(now.voters) == len(m.first.voters): // as in a log of format 1
 			next.voters = append(slices.Clone(now.voters), now.learner)
 		case len(now.voters) > len(m.first.voters):
 			others := cluster.Without(now.voters, n.id)
@@ -430,6 +446,9 @@ func (m *model) commitUpTo(n *modelNode, index int) {
 		if !cluster.SameNodes(e.members.voters, m.first.voters) {
 			m.seen["change of voters"] = true
 		}
+		if n.applied.outgoing != nil {
+			m.seen["joint change"] = true
+		}
 		if n.applied = e.members; e.members.version > n.known.version {
 			n.known = e.members
 		}
@@ -449,14 +468,15 @@ func (m *model) restartPoll(n *modelNode) {
 	if n.known.version == 0 {
 		n.tally.require(m.first.voters)
 	}
-	n.tally.require(n.known.voters)
-	m.require(n, n.pending())
+	m.require(n, append(n.pending(), n.known))
 	m.settle(n)
 }
 
 func (m *model) require(n *modelNode, pending []*modelMembers) {
 	for _, p := range pending {
-		n.tally.require(p.voters)
+		for _, voters := range p.sets() {
+			n.tally.require(voters)
+		}
 	}
 }
 
@@ -538,7 +558,7 @@ func (m *model) deliverPoll(n *modelNode, message modelMessage, current bool) {
 	from, doubtful := message.from, message.doubtful && !m.off.countDoubtful
 	switch {
 	case message.kind == "poll":
-		if current && m.mayChange(n) && n.applied.learner == 0 && !slices.Contains(n.applied.voters, from) {
+		if current && m.mayChange(n) && n.applied.learner == 0 && n.applied.outgoing == nil && !slices.Contains(n.applied.voters, from) {
 			m.append(n, &modelMembers{voters: n.applied.voters, learner: from, ticket: message.nonce})
 			delete(n.progress, from)
 		}
@@ -573,7 +593,7 @@ func (m *model) deliverRaft(n *modelNode, message modelMessage) {
 		n.vote = from
 		m.send(n, "vote", from, 0, 0)
 	case message.kind == "vote" && n.votes != nil:
-		if n.votes[from] = true; isMajority(n.applied, maps.Keys(n.votes)) {
+		if n.votes[from] = true; n.applied.hasQuorum(maps.Keys(n.votes)) {
 			m.lead(n)
 		}
 	case message.kind == "heartbeat" && message.known.version < n.known.version: // a link keeps it ahead of a new seat
@@ -605,15 +625,17 @@ func (m *model) deliverRaft(n *modelNode, message modelMessage) {
 		n.progress[from] = max(n.progress[from], message.matched)
 		holders := maps.Clone(n.match)
 		maps.DeleteFunc(holders, func(_ cluster.NodeID, matched int) bool { return matched < message.matched })
-		if isMajority(n.applied, maps.Keys(holders)) {
+		if n.applied.hasQuorum(maps.Keys(holders)) {
 			m.note("commit", n.id, message.matched)
 			m.commitUpTo(n, message.matched)
 		}
 	}
 }
 
-func isMajority(of *modelMembers, nodes func(func(cluster.NodeID) bool)) bool {
-	return len(cluster.Without(of.voters, slices.Collect(nodes)...)) < (len(of.voters)+1)/2
+func (of *modelMembers) hasQuorum(nodes func(func(cluster.NodeID) bool)) bool {
+	return !slices.ContainsFunc(of.sets(), func(voters []cluster.NodeID) bool {
+		return len(cluster.Without(voters, slices.Collect(nodes)...)) >= (len(voters)+1)/2
+	})
 }
 
 func (m *model) lead(n *modelNode) {

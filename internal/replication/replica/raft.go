@@ -66,7 +66,7 @@ func (r *Replica) start() {
 		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
 		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, AsyncStorageWrites: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMsgs, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxApplyBytes,
+		MaxCommittedSizePerReady: maxApplyBytes, DisableConfChangeValidation: true, // see proposeChange
 	})
 	if err != nil {
 		r.host.fail(r, err)

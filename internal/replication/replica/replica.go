@@ -115,10 +115,8 @@ func (r *Replica) Status(ctx context.Context) (*recantpb.ReplicaStatus, error) {
 		if !r.store.Whole() && (status.Leads || status.State == "follower") {
 			status.State = "healing"
 		}
-		for _, id := range r.waitingFor() {
-			if status.State == "doubtful" {
-				status.WaitingFor = append(status.WaitingFor, h.Layout().Node(id).Name)
-			}
+		if status.State == "doubtful" {
+			status.WaitingFor = h.names(r.waitingFor())
 		}
 	})
 	if err != nil {

@@ -63,13 +63,7 @@ func (r *Replica) checkSpace() error {
 	if h.disk.full() {
 		return h.errDiskFull()
 	}
-	m, roomy := r.members(), 0
-	for _, id := range m.GetVoters() {
-		if !h.probes.diskFull(cluster.NodeID(id)) {
-			roomy++
-		}
-	}
-	if roomy < m.quorum() {
+	if !r.members().hasQuorum(func(id cluster.NodeID) bool { return !h.probes.diskFull(id) }) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
 	}
 	return nil

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -48,8 +46,10 @@ func (r *Replica) seal(l *leadership, layout *cluster.Layout) {
 	l.mu.Lock()
 	queued := l.sent < len(l.proposals)
 	l.mu.Unlock()
-	if !queued && r.raft.BasicStatus().Applied >= r.members().Index { // Raft would put an empty entry in a change's place
-		r.proposeChange(l, layout, raftpb.ConfChangeUpdateNode, r.host.Self)
+	if !queued {
+		last := r.members().successor()
+		last.Seal = &wire.Seal{Group: uint32(r.id), Incarnations: []byte(r.voter.incarnations)}
+		r.proposeChange(l, layout, last)
 		r.touch()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
 // tally decides when a doubtful replica has heard enough. For each membership that may be in force, it
@@ -27,6 +28,15 @@ func newTally(self cluster.NodeID) tally {
 func (t *tally) require(voters []cluster.NodeID) {
 	if !slices.ContainsFunc(t.memberships, func(m []cluster.NodeID) bool { return cluster.SameNodes(m, voters) }) {
 		t.memberships = append(t.memberships, voters)
+	}
+}
+
+// requireOf takes the two sets of voters in a joint membership as two memberships.
+func (t *tally) requireOf(memberships ...*wire.Membership) {
+	for _, m := range memberships {
+		for _, voters := range (members{m}).voterSets() {
+			t.require(voters)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func (r *Replica) blocked() bool {
 		return false
 	}
 	silent, known := r.host.Peers.Silent, r.voter.known
-	return len(slices.DeleteFunc(known.voters(), silent)) >= known.quorum() && len(slices.DeleteFunc(r.waitingFor(), silent)) == 0
+	return known.hasQuorum(r.host.hears) && len(slices.DeleteFunc(r.waitingFor(), silent)) == 0
 }
 
 // awaitsAnswers reports whether the replica is a doubtful voter that knows of some log to go on from.

@@ -46,7 +46,12 @@ func (r *Replica) AskWitnesses(given Testimony) (Confirmation, Witnesses, error)
 		return Confirmation{}, Witnesses{}, ErrNotLeader
 	}
 	c := Confirmation{leadership: l, commit: r.commit.Load()}
-	voters, known := l.roster.Load().voters, r.incarnations()
+	roster := l.roster.Load()
+	if roster.members.joint() { // a count cannot stand for two majorities
+		probed, err := r.AskToConfirm()
+		return probed, Witnesses{}, err
+	}
+	voters, known := roster.voters, r.incarnations()
 	w := Witnesses{Needed: len(voters)/2 + 1}
 	for _, id := range voters {
 		if t := r.testimonyOf(id, l.term, known); id == r.host.Self || t == given {

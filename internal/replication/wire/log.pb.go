@@ -161,7 +161,7 @@ type LogEntry struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Data  []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// The data is a Raft ConfChange, whose context is the new Membership.
+	// The data is a Raft ConfChange, whose context is the new Membership. Only the context counts.
 	ChangesMembers bool `protobuf:"varint,4,opt,name=changes_members,json=changesMembers,proto3" json:"changes_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -371,6 +371,8 @@ type Membership struct {
 	Plan     uint64     `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	Voters   []uint32   `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []*Learner `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
+	// Set in a joint membership, which needs a majority of these as well: the voters of the one before.
+	Outgoing []uint32 `protobuf:"varint,12,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// The log entry that made the change. They are filled in when it is applied.
 	Term  uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
@@ -436,6 +438,13 @@ func (x *Membership) GetVoters() []uint32 {
 func (x *Membership) GetLearners() []*Learner {
 	if x != nil {
 		return x.Learners
+	}
+	return nil
+}
+
+func (x *Membership) GetOutgoing() []uint32 {
+	if x != nil {
+		return x.Outgoing
 	}
 	return nil
 }
@@ -611,13 +620,14 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x0ecommitted_term\x18\n" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\"\n" +
-	"\fcontradicted\x18\f \x01(\bR\fcontradicted\"\xfe\x01\n" +
+	"\fcontradicted\x18\f \x01(\bR\fcontradicted\"\x9a\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x120\n" +
-	"\blearners\x18\x04 \x03(\v2\x14.recant.wire.LearnerR\blearners\x12\x12\n" +
+	"\blearners\x18\x04 \x03(\v2\x14.recant.wire.LearnerR\blearners\x12\x1a\n" +
+	"\boutgoing\x18\f \x03(\rR\boutgoing\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12%\n" +
 	"\x04seal\x18\n" +

@@ -1,9 +1,10 @@
 package node
 
 import (
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,7 +15,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
-	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -36,6 +36,8 @@ const (
 	divergedDir = dataDir + "/diverged"
 	// authorityFile, beside the nodes' folders, is what clients trust.
 	authorityFile = "ca.pem"
+	// AdminTokenFile, beside it, is where the command line keeps the token that Init returns.
+	AdminTokenFile = "admin.token"
 
 	adminTokenLife = 365 * 24 * time.Hour
 )
@@ -68,9 +70,13 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if err != nil {
 		return nil, "", err
 	}
+	var names []string
 	for _, n := range layout.Nodes {
-		if _, err := fs.Stat(fs.PathJoin(o.Dir, n.Name)); !errors.Is(err, os.ErrNotExist) {
-			return nil, "", fmt.Errorf("%s is in the way; a new cluster needs a new folder", fs.PathJoin(o.Dir, n.Name))
+		names = append(names, n.Name)
+	}
+	for _, name := range append(names, authorityFile, AdminTokenFile) {
+		if _, err := fs.Stat(fs.PathJoin(o.Dir, name)); !errors.Is(err, os.ErrNotExist) {
+			return nil, "", fmt.Errorf("%s is in the way; a new cluster needs a new folder", fs.PathJoin(o.Dir, name))
 		}
 	}
 	for _, id := range identities {
@@ -90,19 +96,15 @@ func createFolder(fs vfs.FS, dir string, id *cluster.Identity) error {
 	if err := durable.MakeDir(fs, dir); err != nil { // its mode keeps the keys private
 		return err
 	}
+	// The store is labelled at its first start, as a restore puts another in its place.
+	if err := labelOf(id).write(Options{FS: fs, Dir: dir}, dataDir); err != nil {
+		return err
+	}
 	members := func(g cluster.GroupID) []byte { return replica.FirstMembers(id.Layout, g) }
 	if err := store.Seed(fs, fs.PathJoin(dir, storeDir), id.Layout.GroupsOn(id.Self), members); err != nil {
 		return err
 	}
 	return writeIdentity(fs, dir, id)
-}
-
-func writeIdentity(fs vfs.FS, dir string, id *cluster.Identity) error {
-	text, err := json.MarshalIndent(id, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.Replace(fs, fs.PathJoin(dir, identityFile), text)
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {
@@ -114,21 +116,18 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(f)
 }
 
-// ReadIdentity reads the identity in a node's folder.
-func ReadIdentity(fs vfs.FS, dir string) (*cluster.Identity, error) {
-	path := fs.PathJoin(dir, identityFile)
-	text, err := readFile(fs, path)
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a node's folder, as `recant init` and `recant node --join` make them: %w", dir, err)
+// A small file that steers a node is a checksum and then its content.
+const checksumBytes = 4
+
+func withChecksum(content []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(content)), content...)
+}
+
+func cutChecksum(data []byte) (content []byte, sound bool) {
+	if len(data) <= checksumBytes {
+		return nil, false
 	}
-	id := &cluster.Identity{}
-	if err := strict.JSON(text, id); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if id.Layout == nil || !id.Layout.Has(id.Self) {
-		return nil, fmt.Errorf("%s names no node of its cluster", path)
-	}
-	return id, nil
+	return data[checksumBytes:], binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[checksumBytes:])
 }
 
 // setAsideStore makes room for a store rebuilt from the other replicas. It deletes nothing that was

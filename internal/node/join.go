@@ -71,5 +71,5 @@ func joinKey(o Options) (crypto.Signer, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return key, text, durable.Replace(o.FS, o.FS.PathJoin(o.Dir, joinKeyFile), []byte(text))
+	return key, text, durable.ReplaceSecret(o.FS, o.FS.PathJoin(o.Dir, joinKeyFile), []byte(text))
 }

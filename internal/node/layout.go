@@ -2,11 +2,9 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"os"
 	"time"
@@ -16,21 +14,17 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/strict"
 )
 
-const (
-	// The layout's file is a checksum and then JSON.
-	layoutSumBytes = 4
-	saveLayoutGap  = 500 * time.Millisecond
-)
+const saveLayoutGap = 500 * time.Millisecond
 
 // loadLayout returns the saved layout or, failing that, the identity's. An old one does no harm: a
 // replica is never dropped on the word of a layout that is older than what the replica knows.
 func loadLayout(o Options, identity *cluster.Identity) *cluster.Layout {
 	data, err := readFile(o.FS, o.FS.PathJoin(o.Dir, layoutFile))
 	saved := &cluster.Layout{}
+	text, sound := cutChecksum(data)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-	case err != nil || len(data) < layoutSumBytes || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[layoutSumBytes:]) ||
-		strict.JSON(data[layoutSumBytes:], saved) != nil:
+	case err != nil || !sound || strict.JSON(text, saved) != nil:
 		o.Log.Warn("the saved layout is unreadable, and will be learned again from the other nodes", "error", err)
 	case saved.ID == identity.Layout.ID && saved.Version > identity.Layout.Version:
 		return saved
@@ -53,7 +47,7 @@ func saveLayout(o Options, layout *cluster.Layout) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, layoutFile), append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)), text...))
+	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, layoutFile), withChecksum(text))
 }
 
 // keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has no place for this node or its build.

@@ -70,7 +70,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := checkMember(view.Layout(), identity.Self); err != nil {
 		return err
 	}
-	if err := leaveFormat1(ctx, o, identity, view.Layout()); errors.Is(err, errStopped) {
+	if err := openFolder(ctx, o, identity, view.Layout()); errors.Is(err, errStopped) {
 		return nil
 	} else if err != nil {
 		return err
@@ -182,6 +182,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { n.archiver.Run(inner); return nil })
 	tasks.Go(func() error { return n.tend(inner) })
+	tasks.Go(func() error { return n.adoptData(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error {

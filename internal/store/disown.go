@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,16 @@ func (g *Group) Disowned() error {
 		return errDisowned
 	}
 	return nil
+}
+
+// Ancestry returns the last entry, and the hash chain that any copy must have there. A disowned history has none.
+func (g *Group) Ancestry() (Position, []byte) {
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	if g.disowned.Load() {
+		return g.applied, nil
+	}
+	return g.applied, bytes.Clone(g.chain.sum[:])
 }
 
 // Disown declares that the history is not the group's, although its checksums hold. The group

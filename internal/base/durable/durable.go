@@ -58,11 +58,16 @@ const DraftPrefix = ".partial-"
 // ReplacePrivate is Replace for a file that only its owner may read, and calls may overlap. It works
 // on the real disk, as a vfs.FS cannot set a file's mode.
 func ReplacePrivate(path string, data []byte) error {
+	return replacePrivate(path, data, func(*os.File) {})
+}
+
+func replacePrivate(path string, data []byte, prepare func(draft *os.File)) error {
 	dir := filepath.Dir(path)
 	draft, err := os.CreateTemp(dir, DraftPrefix)
 	if err != nil {
 		return err
 	}
+	prepare(draft)
 	_, err = draft.Write(data)
 	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
@@ -71,6 +76,14 @@ func ReplacePrivate(path string, data []byte) error {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
 	return SyncDir(vfs.Default, dir)
+}
+
+// ReplaceSecret is ReplacePrivate on the real disk, where the file keeps its owner, and Replace on any other.
+func ReplaceSecret(fs vfs.FS, path string, data []byte) error {
+	if fs == vfs.Default {
+		return replacePrivate(path, data, func(draft *os.File) { keepOwner(draft, path) })
+	}
+	return Replace(fs, path, data)
 }
 
 func fill(fs vfs.FS, path string, data []byte) error {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -136,17 +134,14 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	if onlyMoving(r.host.Layout(), r.id, r.host.Self, r.host.Peers.Silent) {
 		call = r.host.Peers.CallGently
 	}
-	applied := r.store.Applied()
-	req := &wire.FetchRequest{Group: uint32(r.id), Index: applied.Index, Stamp: uint64(applied.Stamp), Id: rand.Uint64()}
-	if chain, err := r.store.Chain(applied.Stamp); err == nil && !r.store.Damaged() {
-		req.Chain = chain[:]
-	}
+	req := r.describeHistory()
+	req.Id = rand.Uint64()
 	if r.id == cluster.ControlGroup { // it is small
 		req.Manifest = r.store.Manifest()
 	} else {
 		req.Manifest = r.store.ShortManifest()
 	}
-	if applied.Index == 0 {
+	if req.Index == 0 {
 		r.host.firstCopies.Add(1)
 		defer r.host.firstCopies.Add(-1)
 	}
@@ -155,7 +150,7 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	downloading, stop := context.WithCancel(ctx)
 	var done sync.WaitGroup
 	done.Go(func() { out.CloseWithError(d.writeTo(downloading, out)) })
-	err := r.store.Import(in, applied.Index)
+	err := r.store.Import(in, req.Index)
 	stop()
 	in.CloseWithError(nil)
 	done.Wait()
@@ -201,21 +196,11 @@ type copyServer struct {
 
 // Fetch implements wire.CopiesServer.
 func (s copyServer) Fetch(req *wire.FetchRequest, stream grpc.ServerStreamingServer[wire.Chunk]) error {
-	r := s.host.Replica(cluster.GroupID(req.Group))
-	if r == nil {
-		return recantpb.Invalidf("group %d is not on this node", req.Group)
-	}
-	if r.store.Applied().Index < req.Index {
-		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this replica of %s is behind the caller's", r)
-	}
-	if len(req.Chain) > 0 && r.store.Disowned() == nil {
-		chain, err := r.store.Chain(hlc.Timestamp(req.Stamp))
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(chain[:], req.Chain) {
-			return stream.Send(&wire.Chunk{Contradicts: true})
-		}
+	r, err := s.host.covering(req)
+	if errors.Is(err, errContradicted) {
+		return stream.Send(&wire.Chunk{Contradicts: true})
+	} else if err != nil {
+		return err
 	}
 	s.host.exports.begin(req.Id, func(ctx context.Context, emit func([]byte) error) error {
 		r.copying.Add(1)

@@ -79,9 +79,9 @@ func (h *Host) addReplica(id cluster.GroupID, logged *wal.Group) *Replica {
 
 // followLayout adds and drops replicas. It is a task of its own, as both wait for the disk.
 func (h *Host) followLayout(ctx context.Context) error {
-	for {
+	for leaving := (departures{}); ; {
 		layout, newer := h.View.Watch()
-		if err := h.matchLayout(ctx, layout); err != nil && ctx.Err() == nil {
+		if err := h.matchLayout(ctx, layout, leaving); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("adding or dropping a replica: %w", err)
 		}
 		select {
@@ -93,7 +93,7 @@ func (h *Host) followLayout(ctx context.Context) error {
 	}
 }
 
-func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout) error {
+func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving departures) error {
 	h.stopPreparing(layout)
 	for _, id := range layout.SeatsOn(h.Self) {
 		if h.Replica(id) != nil {
@@ -118,9 +118,14 @@ func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout) error {
 	}
 	listed := layout.GroupsOn(h.Self)
 	for _, r := range h.Replicas() {
-		if !slices.Contains(listed, r.id) {
+		if slices.Contains(listed, r.id) {
+			leaving.end(r)
+		} else if leaving.redundant(ctx, r, layout) {
 			if err := h.drop(ctx, r, layout); err != nil {
 				return err
+			}
+			if r.Dropped() {
+				leaving.end(r)
 			}
 		}
 	}

@@ -1,9 +1,6 @@
 package route_test
 
 import (
-	"encoding/json"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,19 +21,14 @@ func TestAFanOutFailsIfAGroupHoldsOtherShardsThanExpected(t *testing.T) {
 	const last = 4
 	nodes := nodetest.Start(t, last+1)
 	nodes.Stop(last)
-	id, err := node.ReadIdentity(vfs.Default, nodes.NodeDir(last))
-	if err != nil {
-		t.Fatal(err)
-	}
-	g := cluster.GroupID(0)
-	for len(cluster.Without(id.Layout.Holders(g), id.Self)) < id.Layout.Replicas() {
-		g++
-	}
-	id.Layout.Ranges[g].Epoch++
-	text, err := json.Marshal(id)
-	if err == nil {
-		err = os.WriteFile(filepath.Join(nodes.NodeDir(last), "node.json"), text, 0o600)
-	}
+	err := node.EditIdentity(vfs.Default, nodes.NodeDir(last), func(id *cluster.Identity) error {
+		g := cluster.GroupID(0)
+		for len(cluster.Without(id.Layout.Holders(g), id.Self)) < id.Layout.Replicas() {
+			g++
+		}
+		id.Layout.Ranges[g].Epoch++
+		return nil
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

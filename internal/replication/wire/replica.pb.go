@@ -615,7 +615,7 @@ type FetchRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Manifest []byte                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// What the caller has applied, and the hash chain of its history up to there. The chain is empty if that history is damaged.
+	// What the caller has applied, and the hash chain of its history up to there. The chain is empty if that history is disowned.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Chain []byte `protobuf:"bytes,5,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -818,11 +818,12 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\vcontradicts\x18\x02 \x01(\bR\vcontradicts\x12\x12\n" +
 	"\x04gone\x18\x03 \x01(\bR\x04gone2D\n" +
 	"\x04Logs\x12<\n" +
-	"\x06Follow\x12\x1a.recant.wire.FollowRequest\x1a\x14.recant.wire.Entries0\x012\xba\x01\n" +
+	"\x06Follow\x12\x1a.recant.wire.FollowRequest\x1a\x14.recant.wire.Entries0\x012\xf3\x01\n" +
 	"\x06Copies\x128\n" +
 	"\x05Fetch\x12\x19.recant.wire.FetchRequest\x1a\x12.recant.wire.Chunk0\x01\x12:\n" +
 	"\x06Resume\x12\x1a.recant.wire.ResumeRequest\x1a\x12.recant.wire.Chunk0\x01\x12:\n" +
-	"\x06Supply\x12\x1a.recant.wire.SupplyRequest\x1a\x12.recant.wire.Chunk0\x01B;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\x06Supply\x12\x1a.recant.wire.SupplyRequest\x1a\x12.recant.wire.Chunk0\x01\x127\n" +
+	"\x06Covers\x12\x19.recant.wire.FetchRequest\x1a\x12.recant.wire.ChunkB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_replica_proto_rawDescOnce sync.Once
@@ -864,12 +865,14 @@ var file_internal_replication_wire_replica_proto_depIdxs = []int32{
 	9,  // 8: recant.wire.Copies.Fetch:input_type -> recant.wire.FetchRequest
 	7,  // 9: recant.wire.Copies.Resume:input_type -> recant.wire.ResumeRequest
 	8,  // 10: recant.wire.Copies.Supply:input_type -> recant.wire.SupplyRequest
-	6,  // 11: recant.wire.Logs.Follow:output_type -> recant.wire.Entries
-	10, // 12: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
-	10, // 13: recant.wire.Copies.Resume:output_type -> recant.wire.Chunk
-	10, // 14: recant.wire.Copies.Supply:output_type -> recant.wire.Chunk
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
+	9,  // 11: recant.wire.Copies.Covers:input_type -> recant.wire.FetchRequest
+	6,  // 12: recant.wire.Logs.Follow:output_type -> recant.wire.Entries
+	10, // 13: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
+	10, // 14: recant.wire.Copies.Resume:output_type -> recant.wire.Chunk
+	10, // 15: recant.wire.Copies.Supply:output_type -> recant.wire.Chunk
+	10, // 16: recant.wire.Copies.Covers:output_type -> recant.wire.Chunk
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

@@ -129,6 +129,7 @@ const (
 	Copies_Fetch_FullMethodName  = "/recant.wire.Copies/Fetch"
 	Copies_Resume_FullMethodName = "/recant.wire.Copies/Resume"
 	Copies_Supply_FullMethodName = "/recant.wire.Copies/Supply"
+	Copies_Covers_FullMethodName = "/recant.wire.Copies/Covers"
 )
 
 // CopiesClient is the client API for Copies service.
@@ -141,6 +142,8 @@ type CopiesClient interface {
 	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// Supply sends a part of what a short copy left out.
 	Supply(ctx context.Context, in *SupplyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// Covers fails unless the callee's history begins with the caller's. Its answer is empty.
+	Covers(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (*Chunk, error)
 }
 
 type copiesClient struct {
@@ -208,6 +211,16 @@ func (c *copiesClient) Supply(ctx context.Context, in *SupplyRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Copies_SupplyClient = grpc.ServerStreamingClient[Chunk]
 
+func (c *copiesClient) Covers(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (*Chunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Chunk)
+	err := c.cc.Invoke(ctx, Copies_Covers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CopiesServer is the server API for Copies service.
 // All implementations must embed UnimplementedCopiesServer
 // for forward compatibility.
@@ -218,6 +231,8 @@ type CopiesServer interface {
 	Resume(*ResumeRequest, grpc.ServerStreamingServer[Chunk]) error
 	// Supply sends a part of what a short copy left out.
 	Supply(*SupplyRequest, grpc.ServerStreamingServer[Chunk]) error
+	// Covers fails unless the callee's history begins with the caller's. Its answer is empty.
+	Covers(context.Context, *FetchRequest) (*Chunk, error)
 	mustEmbedUnimplementedCopiesServer()
 }
 
@@ -236,6 +251,9 @@ func (UnimplementedCopiesServer) Resume(*ResumeRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedCopiesServer) Supply(*SupplyRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Supply not implemented")
+}
+func (UnimplementedCopiesServer) Covers(context.Context, *FetchRequest) (*Chunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method Covers not implemented")
 }
 func (UnimplementedCopiesServer) mustEmbedUnimplementedCopiesServer() {}
 func (UnimplementedCopiesServer) testEmbeddedByValue()                {}
@@ -291,13 +309,36 @@ func _Copies_Supply_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Copies_SupplyServer = grpc.ServerStreamingServer[Chunk]
 
+func _Copies_Covers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CopiesServer).Covers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Copies_Covers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CopiesServer).Covers(ctx, req.(*FetchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Copies_ServiceDesc is the grpc.ServiceDesc for Copies service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Copies_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "recant.wire.Copies",
 	HandlerType: (*CopiesServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Covers",
+			Handler:    _Copies_Covers_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Fetch",

@@ -3,19 +3,25 @@ package column
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/bits"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // Open returns the column as it was at state. Missing, short or bad files do not fail it: they show
-// in Damaged. It deletes any later files, unless that is left to Tidy.
+// in Damaged. A later format does. It deletes any later files, unless that is left to Tidy.
 func Open(opts Options, state State) (*Column, error) {
 	opts.RecentSegments = cmp.Or(opts.RecentSegments, defaultRecentSegments)
 	c := &Column{opts: opts, fs: opts.Files.fs, output: output{held: make(chan struct{}, 1)}}
-	err := c.adopt(state)
+	err := c.checkFormat(state)
+	if err == nil {
+		err = c.adopt(state)
+	}
 	if err == nil && !opts.TidyLater {
 		err = c.RemoveStrays()
 	}
@@ -23,6 +29,28 @@ func Open(opts Options, state State) (*Column, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+// checkFormat refuses a column whose newest segment is in a later format, which a repair would delete.
+// A version that one flipped bit explains, as the file's checksum then shows, is damage like any other.
+func (c *Column) checkFormat(state State) error {
+	if len(state.Segments) == 0 {
+		return nil
+	}
+	last, versionAt := len(state.Segments)-1, len(fileHeader)-1
+	seg := c.newSegment(state.Listed+last, state.Segments[last])
+	defer seg.retire()
+	header := make([]byte, len(fileHeader))
+	if seg.readAt(header, 0) != nil || string(header[:versionAt]) != fileHeader[:versionAt] || header[versionAt] <= fileHeader[versionAt] {
+		return nil
+	}
+	if bits.OnesCount8(header[versionAt]^fileHeader[versionAt]) == 1 {
+		data := make([]byte, seg.Size)
+		if seg.readAt(data, 0) != nil || crc32.ChecksumIEEE(data) != seg.Sum {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has format version %d, and this build reads only version %d; run the release that wrote it", seg.path, header[versionAt], fileHeader[versionAt])
 }
 
 // Install switches the column to a state whose files are in place, and deletes all its other files.

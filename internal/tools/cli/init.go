@@ -21,7 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 )
 
-const adminTokenFile = "admin.token"
+const adminTokenFile = node.AdminTokenFile
 
 func (a *app) initCommand() *cobra.Command {
 	var o node.InitOptions

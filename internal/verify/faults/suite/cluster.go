@@ -2,7 +2,6 @@ package suite
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -85,27 +85,17 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 
 // routeThroughProxies changes a node's own view of its peers' addresses.
 func (r *rig) routeThroughProxies(name string) error {
-	path := r.path(name, "node.json")
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var identity cluster.Identity
-	if err := json.Unmarshal(text, &identity); err != nil {
-		return err
-	}
-	r.layout = identity.Layout
-	for i, peer := range identity.Layout.Nodes {
-		if peer.Name != name {
-			if identity.Layout.Nodes[i].Peer, err = r.net.proxy(direction{name, peer.Name}, peer.Peer); err != nil {
-				return err
+	return node.EditIdentity(vfs.Default, r.path(name), func(identity *cluster.Identity) (err error) {
+		r.layout = identity.Layout
+		for i, peer := range identity.Layout.Nodes {
+			if peer.Name != name {
+				if identity.Layout.Nodes[i].Peer, err = r.net.proxy(direction{name, peer.Name}, peer.Peer); err != nil {
+					return err
+				}
 			}
 		}
-	}
-	if text, err = json.Marshal(identity); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o600)
+		return nil
+	})
 }
 
 // close kills the nodes, and leaves their folders.

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+)
+
+// storedIdentity is what identityFile holds.
+type storedIdentity struct {
+	*cluster.Identity
+	// Checksum covers the other members. Format 1 had none, and its folders get one when their data is labelled.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+// sumOf returns the checksum of a JSON object's members, but for the checksum itself. White space does not count.
+func sumOf(object []byte) (string, error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(object, &members); err != nil {
+		return "", err
+	}
+	delete(members, "checksum")
+	compact, err := json.Marshal(members)
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(compact)), err
+}
+
+// ReadIdentity reads the identity in a node's folder.
+func ReadIdentity(fs vfs.FS, dir string) (*cluster.Identity, error) {
+	stored, err := readStoredIdentity(fs, dir)
+	return stored.Identity, err
+}
+
+func readStoredIdentity(fs vfs.FS, dir string) (storedIdentity, error) {
+	path := fs.PathJoin(dir, identityFile)
+	text, err := readFile(fs, path)
+	if err != nil {
+		return storedIdentity{}, fmt.Errorf("%s is not a node's folder, as `recant init` and `recant node --join` make them: %w", dir, err)
+	}
+	stored := storedIdentity{Identity: &cluster.Identity{}}
+	if err := strict.JSON(text, &stored); err != nil {
+		return storedIdentity{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if stored.Checksum != "" || stored.Format >= cluster.FirstRolling {
+		if sum, err := sumOf(text); err != nil || sum != stored.Checksum {
+			return storedIdentity{}, fmt.Errorf("%s does not match its checksum, so it is damaged or was edited; put back a copy of this node's own", path)
+		}
+	}
+	if stored.Layout == nil || !stored.Layout.Has(stored.Self) {
+		return storedIdentity{}, fmt.Errorf("%s names no node of its cluster", path)
+	}
+	return stored, nil
+}
+
+// writeIdentity gives the file a checksum, unless it replaces one of format 1 that has none yet.
+func writeIdentity(fs vfs.FS, dir string, id *cluster.Identity) error {
+	if old, err := readStoredIdentity(fs, dir); err == nil && old.Checksum == "" {
+		return storedIdentity{Identity: id}.write(fs, dir)
+	}
+	return writeSummedIdentity(fs, dir, id)
+}
+
+func writeSummedIdentity(fs vfs.FS, dir string, id *cluster.Identity) error {
+	text, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	sum, err := sumOf(text)
+	if err != nil {
+		return err
+	}
+	return storedIdentity{id, sum}.write(fs, dir)
+}
+
+func (s storedIdentity) write(fs vfs.FS, dir string) error {
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceSecret(fs, fs.PathJoin(dir, identityFile), text)
+}
+
+// hideIdentity takes the keys from other users' sight, where a copy or release 0.1.0 has left them.
+func hideIdentity(o Options) {
+	path := o.FS.PathJoin(o.Dir, identityFile)
+	if info, err := o.FS.Stat(path); o.FS == vfs.Default && err == nil && info.Mode()&0o007 != 0 {
+		if err := os.Chmod(path, 0o600); err != nil {
+			o.Log.Warn("every user may read the cluster's keys", "error", err)
+		}
+	}
+}

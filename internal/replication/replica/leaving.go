@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A layout says where a group should be, not that it is there. The layout or the disk may be the wrong one, and
+// then a replica that is not listed is all that is left. So it is deleted only once a listed replica has said that its own
+// history begins with this one's. For a group that has been split, a replica of each heir must.
+// A node that an operator has removed can ask nobody, and goes on the operator's word.
+
+const (
+	// The holders are asked again after a pause that doubles between these bounds.
+	shortestAskPause, longestAskPause = 100 * time.Millisecond, 5 * time.Second
+	askTimeout                        = 5 * time.Second
+)
+
+// departure is the search for the replicas that make one redundant.
+type departure struct {
+	cancel    context.CancelFunc
+	redundant atomic.Bool
+}
+
+// departures belong to followLayout.
+type departures map[*Replica]*departure
+
+// redundant reports whether a replica that is not listed may be deleted. If that is not known yet, it nudges the host once it is.
+func (ds departures) redundant(ctx context.Context, r *Replica, layout *cluster.Layout) bool {
+	if r.store.Applied().Index == 0 || layout.Node(r.host.Self).State == cluster.Removed {
+		return true
+	}
+	if ds[r] == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		d := &departure{cancel: cancel}
+		ds[r] = d
+		r.host.tasks.Go(func() error {
+			if r.awaitRedundancy(ctx) {
+				d.redundant.Store(true)
+				wait.Nudge(r.host.mayDivide)
+			}
+			return nil
+		})
+	}
+	return ds[r].redundant.Load()
+}
+
+func (ds departures) end(r *Replica) {
+	if d := ds[r]; d != nil {
+		d.cancel()
+		delete(ds, r)
+	}
+}
+
+func (r *Replica) awaitRedundancy(ctx context.Context) bool {
+	for pause := shortestAskPause; ; pause = min(2*pause, longestAskPause) {
+		err := r.findSuccessors(ctx)
+		if err == nil {
+			return true
+		}
+		if pause < longestAskPause && 2*pause >= longestAskPause {
+			r.host.Log.Warn("this node keeps a replica that its layout does not list, until another node shows that it has that history", "shards", r, "error", err)
+		}
+		if !wait.Sleep(ctx, pause) {
+			return false
+		}
+	}
+}
+
+func (r *Replica) findSuccessors(ctx context.Context) error {
+	layout, held := r.host.Layout(), r.describeHistory()
+	groups := []cluster.GroupID{r.id}
+	if layout.Ended(r.id) {
+		groups, held.Index = layout.HeirsOf(r.id).Groups(), 1 // their logs go on from the seal, which need not be its last entry
+	}
+	for _, g := range groups {
+		held.Group = uint32(g)
+		err := errors.New("no node is listed for it")
+		if !slices.ContainsFunc(layout.Holders(g), func(node cluster.NodeID) bool {
+			err = r.host.askCovers(ctx, node, held)
+			return err == nil
+		}) {
+			return err
+		}
+	}
+	return nil
+}
+
+// describeHistory gives the chain as it was when the changes were applied, which damage since then has not altered.
+func (r *Replica) describeHistory() *wire.FetchRequest {
+	applied, chain := r.store.Ancestry()
+	return &wire.FetchRequest{Group: uint32(r.id), Index: applied.Index, Stamp: uint64(applied.Stamp), Chain: chain}
+}
+
+func (h *Host) askCovers(ctx context.Context, node cluster.NodeID, req *wire.FetchRequest) error {
+	if node == h.Self {
+		_, err := h.covering(req)
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return h.Peers.Call(ctx, node, func(ctx context.Context, conn *grpc.ClientConn) error {
+		_, err := wire.NewCopiesClient(conn).Covers(ctx, req)
+		return err
+	})
+}
+
+// Covers implements wire.CopiesServer.
+func (s copyServer) Covers(_ context.Context, req *wire.FetchRequest) (*wire.Chunk, error) {
+	_, err := s.host.covering(req)
+	return &wire.Chunk{}, err
+}
+
+// covering returns this node's replica of a group, if its history begins with the one that is described.
+func (h *Host) covering(req *wire.FetchRequest) (*Replica, error) {
+	r := h.Replica(cluster.GroupID(req.Group))
+	if r == nil {
+		return nil, recantpb.Invalidf("group %d is not on this node", req.Group)
+	}
+	if r.store.Applied().Index < req.Index {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this replica of %s is behind the caller's", r)
+	}
+	if err := r.store.Disowned(); err != nil || len(req.Chain) == 0 {
+		return r, err
+	}
+	chain, err := r.store.Chain(hlc.Timestamp(req.Stamp))
+	if err == nil && !bytes.Equal(chain[:], req.Chain) {
+		err = errContradicted
+	}
+	return r, err
+}

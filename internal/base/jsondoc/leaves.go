@@ -6,39 +6,81 @@ import "iter"
 // leaves. Arrays and empty objects are leaves.
 func EachLeaf(before, after []byte) iter.Seq[FieldChange] {
 	return func(yield func(FieldChange) bool) {
-		var split func(FieldChange) bool
-		split = func(c FieldChange) bool {
-			const empty = "{}"
-			switch {
-			case c.Before == nil && isObject(c.After) && string(c.After) != empty:
-				return walkFields(c.Path, []byte(empty), c.After, split)
-			case c.After == nil && isObject(c.Before) && string(c.Before) != empty:
-				return walkFields(c.Path, c.Before, []byte(empty), split)
-			}
-			return yield(c)
-		}
-		walkFields(nil, nilIfEmpty(before), nilIfEmpty(after), split)
+		walkFields(nil, nilIfEmpty(before), nilIfEmpty(after), func(c FieldChange) bool { return c.split(yield) })
 	}
+}
+
+// Leaves yields what EachLeaf makes of one of EachField's differences.
+func (c FieldChange) Leaves() iter.Seq[FieldChange] {
+	return func(yield func(FieldChange) bool) { c.split(yield) }
+}
+
+func (c FieldChange) split(yield func(FieldChange) bool) bool {
+	const empty = "{}"
+	before, after := c.Before, c.After
+	switch {
+	case before == nil && isObject(after) && string(after) != empty:
+		before = []byte(empty)
+	case after == nil && isObject(before) && string(before) != empty:
+		after = []byte(empty)
+	default:
+		return yield(c)
+	}
+	return walkFields(c.Path, before, after, func(inner FieldChange) bool { return inner.split(yield) })
 }
 
 // Paths is a set of places in a value. The zero Paths is empty.
 type Paths struct {
 	whole   bool
 	members map[string]*Paths
+	// last is the member that was looked up last. Thousands of leaves may lie under one very long name, which
+	// would take far longer to hash for each of them than their value takes to read.
+	last     *Paths
+	lastName string
 }
 
-// Add puts a path in the set.
-func (p *Paths) Add(path []string) {
+// bytesPerPlace is about what a place in a set takes, beyond its name.
+const bytesPerPlace = 128
+
+func (p *Paths) member(name string) *Paths {
+	if p.last == nil || p.lastName != name {
+		p.last = p.members[name]
+	}
+	p.lastName = name // comparing a string with itself is free
+	return p.last
+}
+
+// Add puts a path in the set. It returns the part of the set from that path on, which is the same each
+// time, and about how many bytes the set has grown by.
+func (p *Paths) Add(path []string) (at *Paths, grown int) {
 	for _, name := range path {
-		if p.members == nil {
-			p.members = map[string]*Paths{}
+		if p.member(name) == nil {
+			if p.members == nil {
+				p.members = map[string]*Paths{}
+			}
+			p.last, grown = &Paths{}, grown+bytesPerPlace+len(name)
+			p.members[name] = p.last
 		}
-		if p.members[name] == nil {
-			p.members[name] = &Paths{}
-		}
-		p = p.members[name]
+		p = p.last
 	}
 	p.whole = true
+	return p, grown
+}
+
+// At returns the part of the set from a path on, or nil if it has nothing there.
+func (p *Paths) At(path []string) *Paths {
+	for i := 0; i < len(path) && p != nil; i++ {
+		p = p.member(path[i])
+	}
+	return p
+}
+
+// Touches reports whether a path is, or lies inside or around, one in the set.
+func (p *Paths) Touches(path []string) bool {
+	for i := 0; i < len(path) && p != nil && !p.whole; i++ {
+		p = p.member(path[i])
+	}
+	return !p.empty()
 }
 
 func (p *Paths) empty() bool { return p == nil || !p.whole && len(p.members) == 0 }

@@ -67,7 +67,7 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 		if err != nil {
 			return nil, err
 		}
-		if listing && len(resp.Conflicts) == int(req.GetLimit()) || looked && time.Since(began) > fanout.CallWork {
+		if listing && len(resp.Conflicts) == int(req.GetLimit()) || counter.Full() || looked && time.Since(began) > fanout.CallWork {
 			resp.Next = h.Key
 			break
 		}

@@ -20,6 +20,7 @@ import (
 // Trace is all that listing and resolving conflicts ask of the trace. Package tracer documents the methods.
 type Trace interface {
 	Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error
+	Now(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
 	AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
 	Entry(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, key string) (*pb.ConflictResponse, error)
 	TaintedSince(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []*recantpb.Ref) ([]uint64, error)

@@ -78,6 +78,9 @@ func (s *Lists) stepBack(ctx context.Context, l *Position, causes []*recantpb.Re
 	return s.stepBack(ctx, l, causes, nil, caller)
 }
 
+// draws reports whether a change is a resolve that read older versions of its key.
+func draws(c *change.Change) bool { return c.Op == change.Resolve && len(c.Reads) > 0 }
+
 func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.RetraceRequest) (*pb.RetraceResponse, error) {
 	version := hlc.Timestamp(req.GetRef().GetVersion())
 	if err := s.rt.Reach(ctx, r, version); err != nil {
@@ -96,7 +99,7 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 		Key: c.Key, Version: uint64(c.Version), Actor: c.Actor, Op: recantpb.Op(c.Op), Run: c.Run, Target: e.Targets.Contains(c),
 	}}
 	inherits := func(c *change.Change) bool {
-		return !e.Targets.Contains(c) && c.Op != change.Revert && c.ReadPrev() && c.Prev >= hlc.Timestamp(req.GetTaintedSince())
+		return !e.Targets.Contains(c) && c.Op != change.Revert && !draws(c) && c.ReadPrev() && c.Prev >= hlc.Timestamp(req.GetTaintedSince())
 	}
 	switch {
 	case resp.GetStep().GetTarget():
@@ -116,6 +119,9 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 	default:
 		shown := c.Proto(nil)
 		resp.Causes, resp.Scans = shown.GetReads(), shown.GetScans()
+		if draws(c) { // what it replaced is first among its reads, and counts last
+			resp.Causes = append(resp.Causes[1:], resp.Causes[0])
+		}
 	}
 	return resp, nil
 }

@@ -1,7 +1,6 @@
 package list
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -49,24 +48,41 @@ func (s *Lists) Open(ctx context.Context, id string, filter []byte, text string)
 }
 
 // OpenTraced is Open for a list that is read from the trace. The first page fixes its moment,
-// which is asOf or, given zero, the present.
+// which is asOf or, given zero, the present. Its pass is the rollback's at that moment, so a plan's list never changes.
 func (s *Lists) OpenTraced(ctx context.Context, after hlc.Timestamp, id string, filter []byte, text string, asOf hlc.Timestamp) (*Position, error) {
 	l, err := s.Open(ctx, id, filter, text)
-	if err == nil && l.At.AsOf == 0 && asOf != 0 {
-		l.At.AsOf, err = asOf, s.rt.Clock().Admit(ctx, asOf)
+	if err == nil && l.At.AsOf == 0 {
+		err = s.fixMoment(ctx, l, after, asOf)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if l.IsEmpty() {
-		l.At.AsOf = cmp.Or(l.At.AsOf, l.Record.Version)
 		return l, nil
 	}
-	if l.At.AsOf != 0 {
-		return l, s.trace.Await(ctx, l.Pass, l.At.AsOf)
+	return l, s.trace.Await(ctx, l.Pass, l.At.AsOf)
+}
+
+func (s *Lists) fixMoment(ctx context.Context, l *Position, after, asOf hlc.Timestamp) (err error) {
+	switch {
+	case asOf != 0:
+		l.At.AsOf, err = asOf, s.rt.Clock().Admit(ctx, asOf)
+	case l.IsEmpty():
+		l.At.AsOf = l.Record.Version
+	default:
+		l.At.AsOf, err = s.trace.Now(ctx, l.Record, after)
 	}
-	l.At.AsOf, err = s.trace.AwaitNow(ctx, l.Record, after)
-	return l, err
+	if err != nil || asOf == 0 && !l.Pass.GetDry() {
+		return err
+	}
+	then, err := s.rollbacks.StateAt(ctx, l.Record, l.At.AsOf)
+	if then != 0 {
+		l.Pass.Dry = then == record.Planning || then == record.Planned
+	}
+	if err == nil && !l.Pass.GetDry() && l.Record.Pass().GetDry() { // the plan has been started or cancelled since it was loaded
+		l.Record, err = s.rollbacks.Load(ctx, l.Record.ID)
+	}
+	return err
 }
 
 // IsEmpty reports whether the list is an abandoned plan's, whose trace must not be begun.

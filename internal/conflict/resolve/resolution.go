@@ -145,7 +145,7 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 }
 
 func (s *Resolver) newResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (j resolution, err error) {
-	rec, err := s.rollbacks.LoadStarted(ctx, req.GetId())
+	rec, err := s.rollbacks.LoadEnded(ctx, req.GetId(), hlc.Timestamp(req.GetAsOf()))
 	if err != nil {
 		return j, err
 	}

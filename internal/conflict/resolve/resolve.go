@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -56,7 +57,7 @@ func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb
 
 // lookUp returns the key's entry in the conflict list as of now.
 func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*pb.DetailRequest, error) {
-	rec, err := s.rollbacks.LoadStarted(ctx, req.GetId())
+	rec, err := s.rollbacks.LoadEnded(ctx, req.GetId(), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -169,8 +170,8 @@ func (s *Resolver) planResolve(ctx context.Context, g *store.Group, req *pb.Reso
 type resolve struct {
 	key      string
 	replaces hlc.Timestamp
-	// source is the older version that the value was taken from in whole or in part, if any.
-	source  hlc.Timestamp
+	// reads are older versions of the key: where the value was taken from, and what undone resolves had replaced.
+	reads   []hlc.Timestamp
 	content store.Content
 	// bytes is the size of the old value and the new, which the time to write it follows.
 	bytes int
@@ -189,32 +190,47 @@ func prepare(e review.Reader, c review.Case, action recantpb.ResolveAction, valu
 		if err != nil {
 			return nil, "", err
 		}
-		current, value, r.source, noMerge = found.Current, bytes.Clone(found.Merged()), found.Base, found.NoMerge
-	} else if current, err = e.Value(c.Head); err != nil {
-		return nil, "", err
+		if found.NoMerge != "" {
+			return r, found.NoMerge, nil
+		}
+		current, value = found.Current, bytes.Clone(found.Merged())
+		r.reads, err = found.MergeReads(c, value)
+		if err != nil {
+			return nil, "", err
+		}
+	} else {
+		var readsErr error
+		r.reads, readsErr = e.Withdrawn(c)
+		if current, err = e.Value(c.Head); cmp.Or(readsErr, err) != nil {
+			return nil, "", cmp.Or(readsErr, err)
+		}
 	}
 	switch action {
 	case keep:
 		value = current
 	case restore:
-		if r.source, err = e.Group.VersionAt(r.key, c.Onset-1); err == nil {
-			value, err = e.Value(r.source)
+		var source hlc.Timestamp
+		if source, err = e.Group.VersionAt(r.key, c.Onset-1); err == nil {
+			value, err = e.Value(source)
 		}
+		r.reads = append(r.reads, source)
 	default:
 	}
 	r.bytes, r.deletes = len(current)+len(value), current != nil && value == nil
 	if r.content.Value = value; current != nil && value != nil {
 		r.content.Delta = jsondoc.Diff(delta.Delta{}, current, value)
 	}
-	return r, noMerge, err
+	return r, "", err
 }
 
-// write appends the resolve with the labels of c. It declares its source as read, so that a later
-// rollback of that version finds it.
+// write appends the resolve with the labels of c. It declares its reads, so that a rollback of those
+// versions finds it. The oldest comes first, since a trail goes on at the first that is tainted.
 func (r *resolve) write(w *store.Writer, c change.Change) (hlc.Timestamp, error) {
 	c.Key, c.Op = r.key, change.Resolve
-	if r.source != 0 {
-		c.Reads = []change.Ref{{Key: r.key, Version: r.source}}
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(r.reads))) {
+		if version != 0 && len(c.Reads) < recantpb.MaxReads {
+			c.Reads = append(c.Reads, change.Ref{Key: r.key, Version: version})
+		}
 	}
 	err := w.Append(&c, r.content)
 	return c.Version, err

@@ -93,6 +93,10 @@ func (w *settler) gather(h *trace.History) error {
 		w.resolves = append(w.resolves, &resolve{key: h.Key}) // it replaces no version, and so will be skipped
 		return err
 	}
+	if w.req.GetAction() == restore && h.Adrift(w.AsOf) {
+		w.resolves, w.unmergeable[h.Key] = append(w.resolves, &resolve{key: h.Key, replaces: head}), true
+		return nil
+	}
 	c := w.CaseAt(h, conflict, head)
 	planned, noMerge, err := prepare(w.Reader, c, w.req.GetAction(), nil)
 	if err == nil && w.req.GetAction() == restore {
@@ -108,10 +112,8 @@ func (w *settler) gather(h *trace.History) error {
 	return nil
 }
 
-// erasedBy describes the changes that a restore would erase: all since the onset but the targets,
-// whether or not they are flagged.
+// erasedBy describes the changes that a restore would erase.
 func (w *settler) erasedBy(c review.Case) (review.Profile, error) {
-	c.Flagged = []store.Range{{After: c.Onset - 1, UpTo: c.Head}}
 	found, err := w.Analyze(c)
 	if err != nil {
 		return review.Profile{}, err

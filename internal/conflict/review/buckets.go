@@ -23,6 +23,7 @@ type Counter struct {
 	prefix string
 	// cells are finer than buckets, and much quicker to find.
 	cells map[cell]*recantpb.ConflictGroup
+	bytes int
 }
 
 type cell struct {
@@ -34,7 +35,7 @@ type cell struct {
 
 // NewCounter returns a counter of conflicts whose keys all have a prefix.
 func NewCounter(by Facets, prefix string) *Counter {
-	return &Counter{by, prefix, map[cell]*recantpb.ConflictGroup{}}
+	return &Counter{by: by, prefix: prefix, cells: map[cell]*recantpb.ConflictGroup{}}
 }
 
 // Add counts a conflict. They come in key order, and p may be nil unless the facets need it.
@@ -47,9 +48,13 @@ func (n *Counter) Add(c *recantpb.Conflict, p *Profile) {
 	if b == nil {
 		b = n.by.bucket(at)
 		b.Example, n.cells[at] = c.GetKey(), b
+		n.bytes += b.SizeVT()
 	}
 	b.Count++
 }
+
+// Full reports whether the buckets make as large a reply as there should be.
+func (n *Counter) Full() bool { return n.bytes > recantpb.MaxPageBytes }
 
 // Buckets returns parts of buckets, for a Sum.
 func (n *Counter) Buckets() []*recantpb.ConflictGroup { return slices.Collect(maps.Values(n.cells)) }

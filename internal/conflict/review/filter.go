@@ -51,7 +51,7 @@ func (f Filter) matches(wanted, names []string) bool {
 	}
 	switch f.GetMatch() {
 	case recantpb.Match_MATCH_ONLY:
-		return shared == len(names)
+		return shared == len(names) && shared > 0
 	case recantpb.Match_MATCH_EXACT:
 		return shared == len(names) && shared == len(wanted)
 	default:

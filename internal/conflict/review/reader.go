@@ -68,6 +68,11 @@ func (e Reader) Analyze(c Case) (*Findings, error) {
 	return Analyze(e, e.Targets.Contains, c, e.buffers)
 }
 
+// Withdrawn is the function of that name.
+func (e Reader) Withdrawn(c Case) ([]hlc.Timestamp, error) {
+	return Withdrawn(e, e.Targets.Contains, c)
+}
+
 // CaseOf returns the case of an entry in the list, given its key's version.
 func CaseOf(entry *pb.ConflictResponse, head hlc.Timestamp) Case {
 	c := Case{Conflict: entry.GetConflict(), Head: head, Onset: hlc.Timestamp(entry.GetOnset())}

@@ -1,14 +1,17 @@
 package plan
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
@@ -18,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -32,6 +36,10 @@ const (
 	sampleDifferences = 20
 	sampleBytes       = 32 << 10
 	previewNames      = 100
+	// talliedBytes of names are counted apart, in a group's reply and in all of them together.
+	talliedBytes = 2 << 20
+	// nearChanges is how far back from the cut a key's newest target is sought. Failing that, its first will do.
+	nearChanges = 1000
 )
 
 // Preview fills in the samples and counts of p, which has its status, as of a position's moment.
@@ -39,26 +47,45 @@ func (s *Planner) Preview(ctx context.Context, by records.Author, l *list.Positi
 	if err := s.sampleTargets(ctx, l, by.Subject, p); err != nil {
 		return err
 	}
-	actors, fields := map[string]uint64{}, map[string]uint64{}
+	var actors, fields tally
 	facets := review.Facets{recantpb.Facet_FACET_ACTORS, recantpb.Facet_FACET_FIELDS, recantpb.Facet_FACET_MERGEABLE}
 	err := s.lists.Count(ctx, l.Scope(nil, by), facets, func(bucket *recantpb.ConflictGroup) error {
 		for _, actor := range bucket.GetActors() {
-			actors[actor] += bucket.GetCount()
+			actors.add(actor, bucket.GetCount())
 		}
 		for _, field := range bucket.GetFields() {
-			fields[field] += bucket.GetCount()
+			fields.add(field, bucket.GetCount())
 		}
 		if bucket.GetMergeable() {
 			p.Mergeable += bucket.GetCount()
 		}
 		return nil
 	})
-	p.LaterActors, p.LaterFields = commonest(actors), commonest(fields)
+	p.LaterActors, p.LaterFields = actors.commonest(), fields.commonest()
 	return err
 }
 
-func commonest(counts map[string]uint64) (names []*recantpb.NameCount) {
-	for name, count := range counts {
+// tally counts names in bounded space. The zero tally is empty.
+type tally struct {
+	counts map[string]uint64
+	bytes  int
+}
+
+func (t *tally) add(name string, n uint64) {
+	const bytesPerName = 32
+	if t.counts == nil {
+		t.counts = map[string]uint64{}
+	}
+	if _, known := t.counts[name]; !known {
+		if t.bytes += bytesPerName + len(name); t.bytes > talliedBytes {
+			name = review.Unread
+		}
+	}
+	t.counts[name] += n
+}
+
+func (t *tally) commonest() (names []*recantpb.NameCount) {
+	for name, count := range t.counts {
 		names = append(names, &recantpb.NameCount{Name: name, Count: count})
 	}
 	slices.SortFunc(names, func(a, b *recantpb.NameCount) int {
@@ -68,7 +95,7 @@ func commonest(counts map[string]uint64) (names []*recantpb.NameCount) {
 }
 
 func (s *Planner) sampleTargets(ctx context.Context, l *list.Position, caller string, p *recantpb.Preview) error {
-	stride, fields := max(1, p.GetRollback().GetCounts().GetKeys()/sampledKeys), map[string]uint64{}
+	stride, fields := max(1, p.GetRollback().GetCounts().GetKeys()/sampledKeys), tally{}
 	var samples []*recantpb.Sample
 	err := fanout.ReadThrough(ctx, s.rollbacks.TargetGroups(l.Record.Targets()),
 		func(ctx context.Context, g cluster.GroupID, from string) (*pb.SampleResponse, error) {
@@ -77,7 +104,7 @@ func (s *Planner) sampleTargets(ctx context.Context, l *list.Position, caller st
 		func(resp *pb.SampleResponse) error {
 			samples, p.Sampled = append(samples, resp.GetSamples()...), p.Sampled+resp.GetSampled()
 			for field, count := range resp.GetFields() {
-				fields[field] += count
+				fields.add(field, count)
 			}
 			return nil
 		})
@@ -90,7 +117,7 @@ func (s *Planner) sampleTargets(ctx context.Context, l *list.Position, caller st
 			p.Samples = append(p.Samples, sample)
 		}
 	}
-	p.TargetFields = commonest(fields)
+	p.TargetFields = fields.commonest()
 	return err
 }
 
@@ -115,7 +142,8 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 			return nil, err
 		}
 	}
-	resp, began, cut := &pb.SampleResponse{Fields: map[string]uint64{}}, time.Now(), hlc.Timestamp(req.GetTargets().GetCut())
+	resp, began, fields := &pb.SampleResponse{}, time.Now(), tally{}
+	targets := sampler{e, table.SpaceOf(r, table.IndexRows(req.GetPass())), hlc.Timestamp(req.GetTargets().GetCut())}
 	firstKeys := map[recantpb.Outcome][]string{}
 	for d, err := range decide.DecisionsAfter(r.Store(), req.GetPass(), after) {
 		if err := cmp.Or(err, e.Job.Step(ctx)); err != nil {
@@ -128,9 +156,10 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 			}
 			// The prefix keeps this hash apart from the one that chose the key's group.
 			if xxhash.Sum64String("#"+key)%req.GetStride() == 0 {
-				if err := countFields(e, resp, key, cut); err != nil {
+				if err := targets.countFields(key, &fields); err != nil {
 					return nil, err
 				}
+				resp.Sampled++
 			}
 		}
 		if time.Since(began) > fanout.CallWork {
@@ -140,54 +169,80 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 	}
 	for outcome, keys := range firstKeys {
 		for _, key := range keys {
-			sample, err := newestTarget(e, key, cut)
+			sample, err := targets.sample(key)
 			if err != nil {
 				return nil, err
 			}
-			sample.Outcome, sample.Differences = outcome, abridge(sample.GetDifferences())
+			sample.Outcome = outcome
 			resp.Samples = append(resp.Samples, sample)
 		}
 	}
+	resp.Fields = fields.counts
 	return resp, nil
 }
 
-func countFields(e review.Reader, resp *pb.SampleResponse, key string, cut hlc.Timestamp) error {
-	sample, err := newestTarget(e, key, cut)
-	resp.Sampled++
-	for _, d := range sample.GetDifferences() {
-		resp.Fields[d.GetField()]++
-	}
-	return err
+// sampler reads what one target of a key changed. The key must have one, and the trace be saved through the cut.
+type sampler struct {
+	review.Reader
+	traced trace.Rows
+	cut    hlc.Timestamp
 }
 
-// newestTarget is for a key that has one.
-func newestTarget(e review.Reader, key string, cut hlc.Timestamp) (*recantpb.Sample, error) {
-	version, err := e.Group.VersionAt(key, cut)
+func (s sampler) target(key string) (*change.Change, error) {
+	version, err := s.Group.VersionAt(key, s.cut)
 	if err != nil {
 		return nil, err
 	}
-	c, err := e.Change(version)
-	for err == nil && !e.Targets.Contains(c) {
-		c, err = e.Change(c.Prev)
+	for range nearChanges {
+		c, err := s.Change(version)
+		if err != nil || s.Targets.Contains(c) {
+			return c, err
+		}
+		version = c.Prev
 	}
+	h, err := trace.HistoryOf(s.traced, key, s.cut)
 	if err != nil {
 		return nil, err
 	}
-	before, beforeErr := e.Value(c.Prev)
-	after, afterErr := e.Value(c.Version)
-	sample := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}
-	for leaf := range jsondoc.EachLeaf(before, after) {
-		sample.Differences = append(sample.Differences, &recantpb.Difference{Field: leaf.Name(), Before: leaf.Before, After: leaf.After})
-	}
-	return sample, cmp.Or(beforeErr, afterErr)
+	return s.Change(h.FirstTarget())
 }
 
-func abridge(all []*recantpb.Difference) (kept []*recantpb.Difference) {
-	room := sampleBytes
-	for _, d := range all {
-		if size := d.SizeVT(); size <= room && len(kept) < sampleDifferences {
-			kept, room = append(kept, d), room-size
+func (s sampler) leaves(key string) (*change.Change, iter.Seq[jsondoc.FieldChange], error) {
+	c, err := s.target(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	before, beforeErr := s.Value(c.Prev)
+	after, afterErr := s.Value(c.Version)
+	return c, jsondoc.EachLeaf(before, after), cmp.Or(beforeErr, afterErr)
+}
+
+func (s sampler) countFields(key string, fields *tally) error {
+	_, leaves, err := s.leaves(key)
+	if err != nil {
+		return err
+	}
+	for _, name := range review.FieldNames(leaves) {
+		fields.add(name, 1)
+	}
+	return nil
+}
+
+func (s sampler) sample(key string) (*recantpb.Sample, error) {
+	c, leaves, err := s.leaves(key)
+	if err != nil {
+		return nil, err
+	}
+	sample, room := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}, sampleBytes
+	for leaf := range leaves {
+		d := &recantpb.Difference{Field: review.FieldName(leaf), Before: leaf.Before, After: leaf.After}
+		if size := d.SizeVT(); size <= room {
+			d.Before, d.After = bytes.Clone(d.Before), bytes.Clone(d.After) // so as not to hold the whole values
+			sample.Differences, room = append(sample.Differences, d), room-size
+		}
+		if len(sample.Differences) == sampleDifferences {
+			break
 		}
 	}
-	return kept
+	return sample, nil
 }

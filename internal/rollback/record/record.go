@@ -107,6 +107,9 @@ func (r *Record) Pass() *pb.Pass {
 // Started reports whether the rollback is more than a plan.
 func (r *Record) Started() bool { return !r.Pass().GetDry() && !r.Abandoned }
 
+// Ended reports whether the rollback is in a state that it will never leave.
+func (r *Record) Ended() bool { return r.State == Complete || r.State == Cancelled }
+
 // Targets returns what the rollback is aimed at.
 func (r *Record) Targets() *pb.Targets { return &pb.Targets{Select: r.Selector, Cut: uint64(r.Cut)} }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
@@ -36,8 +37,25 @@ func (s *Store) Load(ctx context.Context, id string) (*Record, error) {
 	return Of(id, stored)
 }
 
-// LoadStarted is Load for those who would resolve the rollback's conflicts.
-func (s *Store) LoadStarted(ctx context.Context, id string) (*Record, error) {
+// StateAt returns the state that a rollback had at a moment that is not in the future, or zero if it did not exist.
+func (s *Store) StateAt(ctx context.Context, newest *Record, asOf hlc.Timestamp) (recantpb.RollbackState, error) {
+	if newest.Version <= asOf && newest.Ended() {
+		return newest.State, nil
+	}
+	stored, err := s.system.Read(ctx, newest.Key(), asOf)
+	if err != nil || len(stored.GetValue()) == 0 {
+		return 0, err
+	}
+	then, err := Of(newest.ID, stored)
+	if err != nil {
+		return 0, err
+	}
+	return then.State, nil
+}
+
+// LoadEnded is Load for those who would resolve the rollback's conflicts, as they were at a moment or, given zero, as
+// they are. Until a rollback has ended, a key that it has yet to decide shows neither its target nor its merge.
+func (s *Store) LoadEnded(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, error) {
 	rec, err := s.Load(ctx, id)
 	switch {
 	case err != nil:
@@ -45,6 +63,13 @@ func (s *Store) LoadStarted(ctx context.Context, id string) (*Record, error) {
 		err = recantpb.Invalidf("rollback %s is a plan that was cancelled before it started, and has no conflicts", id)
 	case !rec.Started():
 		err = recantpb.Invalidf("rollback %s is only a plan; start it before resolving its conflicts", id)
+	case !rec.Ended():
+		err = recantpb.Invalidf("rollback %s is %s; resolve its conflicts once it is complete or cancelled", id, rec.StateName)
+	case asOf != 0 && asOf < rec.Version:
+		var then recantpb.RollbackState
+		if then, err = s.StateAt(ctx, rec, asOf); err == nil && then != rec.State {
+			err = recantpb.Invalidf("rollback %s was not yet %s at %s; review its conflicts again, and give that list's as_of", id, rec.StateName, asOf)
+		}
 	}
 	return rec, err
 }

@@ -21,10 +21,10 @@ const pageBytes = 256 << 10
 // unsaved is a span in the backlog, or on its way to a row.
 type unsaved struct {
 	from         hlc.Timestamp
-	other        hlc.Timestamp // the version restored, or the cause's
+	other        hlc.Timestamp // the span's source, or the cause's version
 	older        uint32        // the number of a span of the key before this one, or zero
 	state        state
-	jumps        bool
+	shape        shape
 	key, because []byte
 }
 
@@ -49,12 +49,8 @@ func (b *backlog) add(u *unsaved) uint32 {
 		b.pages = append(b.pages, make([]byte, 0, pageBytes))
 	}
 	number, le := uint32(b.bytes()+1), binary.LittleEndian
-	var jumps byte
-	if u.jumps {
-		jumps = 1
-	}
 	page := le.AppendUint32(le.AppendUint64(le.AppendUint64(b.pages[len(b.pages)-1], uint64(u.from)), uint64(u.other)), u.older)
-	page = append(le.AppendUint16(page, uint16(u.state)), jumps)
+	page = append(le.AppendUint16(page, uint16(u.state)), byte(u.shape))
 	page = le.AppendUint16(le.AppendUint16(page, uint16(len(u.key))), uint16(len(u.because)))
 	b.pages[len(b.pages)-1] = append(append(page, u.key...), u.because...)
 	b.spans++
@@ -71,7 +67,7 @@ func (b *backlog) key(offset uint32) []byte {
 func (b *backlog) read(u *unsaved, offset uint32) {
 	record, le := b.record(offset), binary.LittleEndian
 	u.from, u.other, u.older = hlc.Timestamp(le.Uint64(record)), hlc.Timestamp(le.Uint64(record[8:])), le.Uint32(record[16:])
-	u.state, u.jumps, u.key = state(le.Uint16(record[20:])), record[22] != 0, b.key(offset)
+	u.state, u.shape, u.key = state(le.Uint16(record[20:])), shape(record[22]), b.key(offset)
 	u.because = record[unsavedBytes+len(u.key):][:le.Uint16(record[keyLenAt+2:])]
 }
 

@@ -34,9 +34,11 @@ const (
 	AfterCut Kind = 1 << 7
 	// Unconditional is added to an Edit or an Overwrite that had no condition.
 	Unconditional Kind = 1 << 6
+	// Drawing is added to an Edit that is another rollback's resolve. Its reads are older versions of its own key.
+	Drawing Kind = 1 << 5
 )
 
-func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional) }
+func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional | Drawing) }
 
 // reads reports whether declared reads and scans can taint the event.
 func (k Kind) reads() bool { return k.plain() <= Overwrite }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -61,6 +62,13 @@ func newScanningModel(seed uint64, events, scanning int) *model {
 			e.kind, e.Restores = Revert, someVersion(key)
 		case roll < 7 && !beforeCut:
 			e.kind = Resolve
+		case roll == 7 && e.Prev != 0:
+			e.kind = Edit | Drawing
+			for _, version := range slices.Sorted(slices.Values([]hlc.Timestamp{someVersion(key), someVersion(key)})) {
+				if version != 0 && version != e.Prev {
+					e.Reads = append(e.Reads, change.Ref{Key: key, Version: version})
+				}
+			}
 		default:
 			if roll < 11 || e.Prev == 0 {
 				e.kind = Overwrite
@@ -95,8 +103,19 @@ func (e *entry) isDecision() bool { return e.kind.plain() >= Conflict }
 
 func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Version} }
 
+// source returns the tainted version that another rollback's resolve drew on, or nil.
+func (m *model) source(e *entry) *change.Ref {
+	if i := slices.IndexFunc(e.Reads, m.tainted); i >= 0 && e.kind&Drawing != 0 {
+		return &e.Reads[i]
+	}
+	return nil
+}
+
 // cause returns the first tainted version that e read, or nil.
 func (m *model) cause(e *entry) *change.Ref {
+	if source := m.source(e); source != nil {
+		return source
+	}
 	reads := e.Reads
 	if e.is(Edit) {
 		reads = append([]change.Ref{{Key: e.Key, Version: e.Prev}}, reads...)
@@ -137,8 +156,8 @@ func (m *model) past(key string, asOf hlc.Timestamp) []*entry {
 	return slices.DeleteFunc(slices.Clone(m.byKey[key]), func(e *entry) bool { return e.Version > asOf })
 }
 
-// line returns the line of a key with that past, oldest first.
-func (m *model) line(past []*entry) (line []*entry) {
+// walk returns the line or the trail of a key with that past, oldest first, and the reverts that it skips.
+func (m *model) walk(past []*entry, trail bool) (line, skipped []*entry) {
 	var at *entry
 	for _, e := range past {
 		if !e.isDecision() {
@@ -147,13 +166,26 @@ func (m *model) line(past []*entry) (line []*entry) {
 	}
 	for at != nil {
 		next := at.Restores
-		if !at.is(Revert, Undo) {
+		if at.is(Revert, Undo) {
+			skipped = append(skipped, at)
+		} else {
 			line, next = append(line, at), at.Prev
+		}
+		if source := m.source(at); trail && source != nil {
+			next = source.Version
 		}
 		at = m.byRef[change.Ref{Key: at.Key, Version: next}]
 	}
 	slices.Reverse(line)
-	return line
+	return line, skipped
+}
+
+// hasReturned reports whether a target that the rollback found undone is on the trail again.
+func (m *model) hasReturned(past, trail, skipped []*entry) bool {
+	target, undo := first(trail, Target), first(past, Undo)
+	return target != nil && (first(past, AlreadyUndone) != nil || undo != nil && slices.ContainsFunc(skipped, func(e *entry) bool {
+		return e.Version > undo.Version && e.Restores < undo.Restores && e.Restores >= target.Version
+	}))
 }
 
 func first(entries []*entry, kinds ...Kind) *entry {
@@ -165,11 +197,12 @@ func first(entries []*entry, kinds ...Kind) *entry {
 
 func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
 	past := m.past(key, asOf)
-	line, decision := m.line(past), first(past, Conflict, Overtaken)
-	oldest, resolve := first(slices.Concat(line, past), Target), first(line, Resolve)
+	line, _ := m.walk(past, false)
+	trail, skipped := m.walk(past, true)
+	decision, oldest, resolve := first(past, Conflict, Overtaken), first(trail, Target), first(trail, Resolve)
 	c := &recantpb.Conflict{Key: key, Kind: recantpb.ConflictKind_CONFLICT_KIND_DERIVED, State: recantpb.ConflictState_CONFLICT_STATE_RESOLVED}
-	for _, e := range line {
-		byPlace := decision != nil && e.Version > oldest.Version && (resolve == nil || e.Version < resolve.Version)
+	for _, e := range trail {
+		byPlace := decision != nil && oldest != nil && e.Version > oldest.Version && (resolve == nil || e.Version < resolve.Version)
 		isFlagged := !e.is(Target) && (byPlace || m.tainted(e.ref()))
 		if isFlagged {
 			f.flagged = append(f.flagged, e.Version)
@@ -179,17 +212,27 @@ func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
 		}
 		if e.is(Resolve) {
 			f.onset = 0
-		} else if f.onset == 0 && (isFlagged || e.is(Target)) {
+		} else if f.onset == 0 && m.tainted(e.ref()) {
 			f.onset = e.Version
 		}
 	}
-	if f.onset != 0 || decision != nil && decision.is(Overtaken) && resolve == nil {
+	listed := decision != nil || len(f.flagged) > 0 || m.hasReturned(past, trail, skipped)
+	if first(past, Overtaken) != nil && resolve == nil && oldest == nil {
+		f.onset = min(cmp.Or(f.onset, hlc.Max), first(past, Target).Version)
+	}
+	if f.onset != 0 {
 		c.State = recantpb.ConflictState_CONFLICT_STATE_OPEN
+		for _, e := range line {
+			if e.Version >= f.onset && !e.is(Target) {
+				f.flagged = append(f.flagged, e.Version)
+			}
+		}
+		f.flagged = slices.Compact(slices.Sorted(slices.Values(f.flagged)))
 	}
 	if decision != nil {
 		c.Kind = recantpb.ConflictKind_CONFLICT_KIND_EDITED
 	}
-	if decision != nil || len(f.flagged) > 0 {
+	if listed {
 		f.conflict = c
 	}
 	return f

@@ -36,13 +36,6 @@ const (
 	runSuffixLen  = 1 + 8 + 1
 )
 
-// The shapes of a stored span.
-const (
-	plainSpan byte = iota
-	jumpSpan
-	becauseSpan
-)
-
 // appendRowKey adds one to each byte of key. UTF-8 has no 0xff, so that frees zero to end the key,
 // and rows sort as their keys do.
 func appendRowKey[T string | []byte](buf []byte, key T) []byte {
@@ -70,16 +63,16 @@ func appendRun(name, value []byte, run []unsaved) (_, _ []byte) {
 		s := &run[i]
 		value = binary.AppendUvarint(binary.AppendUvarint(value, uint64(s.from-last)), uint64(s.state))
 		switch {
-		case s.jumps:
-			value = binary.AppendUvarint(append(value, jumpSpan), uint64(s.from-s.other))
+		case s.shape != plainSpan:
+			value = binary.AppendUvarint(append(value, byte(s.shape)), uint64(s.from-s.other))
 		case s.other != 0:
 			because := s.because
 			if bytes.Equal(because, s.key) {
 				because = nil
 			}
-			value = codec.AppendBytes(binary.AppendUvarint(append(value, becauseSpan), uint64(s.from-s.other)), because)
+			value = codec.AppendBytes(binary.AppendUvarint(append(value, byte(becauseSpan)), uint64(s.from-s.other)), because)
 		default:
-			value = append(value, plainSpan)
+			value = append(value, byte(plainSpan))
 		}
 		last = s.from
 	}
@@ -100,7 +93,7 @@ func (e *runEncoder) each(h *History, yield func(name, value []byte) bool) bool 
 			at := len(e.text)
 			e.text = append(e.text, s.because.Key...)
 			e.run = append(e.run, unsaved{
-				from: s.from, other: max(s.restores, s.because.Version), state: s.state, jumps: s.jumps, key: e.text[:len(h.Key)], because: e.text[at:],
+				from: s.from, other: max(s.source, s.because.Version), state: s.state, shape: s.shape, key: e.text[:len(h.Key)], because: e.text[at:],
 			})
 		}
 		if e.name, e.value = appendRun(e.name[:0], e.value[:0], e.run); !yield(e.name, e.value) {
@@ -121,17 +114,17 @@ func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) 
 	for from := first; r.More(); {
 		from += hlc.Timestamp(r.Uvarint())
 		s := span{from: from, state: state(r.Uvarint())}
-		switch r.Byte() {
+		switch stored := shape(r.Byte()); stored {
 		case plainSpan:
-		case jumpSpan:
-			s.jumps, s.restores = true, from-hlc.Timestamp(r.Uvarint())
+		case jumpSpan, drawSpan:
+			s.shape, s.source = stored, from-hlc.Timestamp(r.Uvarint())
 		case becauseSpan:
 			s.because.Version = from - hlc.Timestamp(r.Uvarint())
 			s.because.Key = string(r.Bytes())
 		default:
 			r.Fail()
 		}
-		if s.restores >= from {
+		if s.source >= from {
 			r.Fail()
 		}
 		if !r.Failed() && from <= asOf && (len(h.spans) == 0 || from > h.spans[len(h.spans)-1].from) {

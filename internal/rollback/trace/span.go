@@ -12,35 +12,45 @@ import (
 )
 
 // state sums up a key at one version. It follows from the state at the version's prev and at its
-// reads or, for a revert that is not a target, at the version it restores. The bits are stored.
+// reads or, where the trail leaps, at the version that it leaps to. The bits are stored.
+//
+// A key's trail is its line, except at another rollback's resolve that read a tainted version of the key. There it
+// goes on at that version, so that a conflict is judged by where its values came from.
+//
+// Invariant: listed and open never change their answer for a stored state, since the stored counts rest on them.
+// A new rule takes a new bit.
 type state uint16
 
 const (
 	tainted   state = 1 << iota // the version itself is tainted
-	flagged                     // the line has a tainted change that is not a target
-	targeted                    // the line has a target
-	unsettled                   // the line has one of those two with no resolve after it
+	flagged                     // the trail has a tainted change that is not a target
+	targeted                    // the trail has a target
+	unsettled                   // the trail has one of those two with no resolve after it
 	aimed                       // the key has had a target, and this rollback has not reverted it
 	edited                      // the key's outcome is conflict
 	overtaken                   // ... because a later rollback went further back than a targeted revert
-	resolved                    // the line has a resolve of this rollback
-	trailing                    // the line has no resolve, and a change made after a target that is off it
+	resolved                    // the trail has a resolve of this rollback
+	trailing                    // set only by release 0.1.0: there is no resolve, and a change made after a target that is off the line
 	reverted                    // the key's outcome is reverted
 	undone                      // the key's outcome is already_undone
+	returned                    // a target that this rollback found undone, and so left alone, is on the trail again
 
-	// ofKey are the bits that belong to the key and not to its line, so no revert brings old ones back.
+	// ofKey are the bits that belong to the key and not to its trail, so no revert brings old ones back.
 	ofKey = aimed | edited | overtaken | reverted | undone
 )
 
 func (s state) has(bits state) bool { return s&bits != 0 }
 
-func (s state) listed() bool { return s.has(edited | flagged) }
+func (s state) listed() bool { return s.has(edited | flagged | returned) }
 
 func (s state) open() bool {
 	return s.has(unsettled) || s.has(edited) && s.has(trailing) || s.has(overtaken) && !s.has(resolved)
 }
 
-// marker returns the bit that shows, on the line of a key that is now in state s, that a version
+// adrift reports whether the key is overtaken, and has had neither its target back nor a resolve.
+func (s state) adrift() bool { return s.has(overtaken) && !s.has(targeted|resolved) }
+
+// marker returns the bit that shows, on the trail of a key that is now in state s, that a version
 // is flagged for coming after the oldest target, unless it also comes after a resolve.
 func (s state) marker() state {
 	switch {
@@ -53,14 +63,23 @@ func (s state) marker() state {
 	}
 }
 
+// shape says how a span begins. The numbers are stored.
+type shape byte
+
+const (
+	plainSpan   shape = iota
+	jumpSpan          // with a revert that is not a target: the line and the trail go on at source
+	becauseSpan       // only in a row: a plain span with a cause
+	drawSpan          // with another rollback's resolve that read the tainted source: the trail goes on there
+)
+
 // span says that a key has one state from a version until its next span.
 type span struct {
-	from  hlc.Timestamp
-	state state
-	// jumps marks a revert that is not a target: the line goes on at restores.
-	jumps    bool
-	restores hlc.Timestamp
-	// because is set on the span that puts the first flagged change on the line.
+	from   hlc.Timestamp
+	state  state
+	shape  shape
+	source hlc.Timestamp
+	// because is set on the plain span that puts the first flagged change on the trail.
 	because change.Ref
 }
 
@@ -87,20 +106,42 @@ func (h *History) at(t hlc.Timestamp) state {
 }
 
 // line yields the spans on the key's line, newest first, each with the versions of it that are on the line.
-func (h *History) line(asOf hlc.Timestamp) iter.Seq2[span, store.Range] {
+func (h *History) line(asOf hlc.Timestamp) iter.Seq2[span, store.Range] { return h.walk(asOf, false) }
+
+// trail is line for the key's trail.
+func (h *History) trail(asOf hlc.Timestamp) iter.Seq2[span, store.Range] { return h.walk(asOf, true) }
+
+func (h *History) walk(asOf hlc.Timestamp, draws bool) iter.Seq2[span, store.Range] {
 	return func(yield func(span, store.Range) bool) {
 		for n := h.upTo(asOf); n > 0; n = h.upTo(asOf) {
 			s := h.spans[n-1]
 			versions := store.Range{After: s.from - 1, UpTo: asOf}
-			asOf = s.from - 1
-			if s.jumps {
-				versions.After, asOf = s.from, s.restores
+			switch {
+			case s.shape == jumpSpan:
+				versions.After, asOf = s.from, s.source
+			case s.shape == drawSpan && draws:
+				asOf = s.source
+			default:
+				asOf = s.from - 1
 			}
 			if !yield(s, versions) {
 				return
 			}
 		}
 	}
+}
+
+// firstTainted returns the first flagged change on the trail that is tainted and the version that it is blamed on, or zeros.
+func (h *History) firstTainted(asOf hlc.Timestamp) (hlc.Timestamp, change.Ref) {
+	for s := range h.trail(asOf) {
+		switch {
+		case s.because.Version != 0:
+			return s.from, s.because
+		case s.shape == drawSpan && !h.at(s.source).has(flagged):
+			return s.from, change.Ref{Key: h.Key, Version: s.source}
+		}
+	}
+	return 0, change.Ref{}
 }
 
 // Outcome returns what had been decided for the key at a moment, which is zero if nothing had.
@@ -134,11 +175,8 @@ func (h *History) Conflict(asOf hlc.Timestamp) *recantpb.Conflict {
 	if now.open() {
 		c.State = recantpb.ConflictState_CONFLICT_STATE_OPEN
 	}
-	for s := range h.line(asOf) {
-		if s.because.Version != 0 {
-			c.Because = s.because.Proto()
-			break
-		}
+	if version, because := h.firstTainted(asOf); version != 0 {
+		c.Because = because.Proto()
 	}
 	return c
 }
@@ -146,33 +184,71 @@ func (h *History) Conflict(asOf hlc.Timestamp) *recantpb.Conflict {
 // Flagged returns ascending ranges of the key's versions. Those in them that are not targets are
 // exactly its flagged changes.
 func (h *History) Flagged(asOf hlc.Timestamp) []store.Range {
-	marker := h.at(asOf).marker()
+	now := h.at(asOf)
 	var ranges []store.Range
-	for s, versions := range h.line(asOf) {
-		if s.state.has(tainted) || s.state.has(marker) && !s.state.has(resolved) {
+	for s, versions := range h.trail(asOf) {
+		if s.state.has(tainted) || s.state.has(now.marker()) && !s.state.has(resolved) {
 			ranges = append(ranges, versions)
 		}
 	}
-	slices.Reverse(ranges)
-	return ranges
+	if now.open() {
+		// A restore would discard all of these, whatever they read.
+		onset := h.Onset(asOf)
+		for _, versions := range h.line(asOf) {
+			if versions.UpTo < onset {
+				break
+			}
+			ranges = append(ranges, store.Range{After: max(versions.After, onset-1), UpTo: versions.UpTo})
+		}
+	}
+	return union(ranges)
 }
 
-// Onset returns the first target or flagged change on the line since the last resolve. For a
-// settled key it returns the one that was settled last, and failing that the key's first target.
+// union sorts ranges, and joins those that meet.
+func union(ranges []store.Range) []store.Range {
+	slices.SortFunc(ranges, func(a, b store.Range) int { return cmp.Compare(a.After, b.After) })
+	joined := ranges[:0]
+	for _, r := range ranges {
+		if last := len(joined) - 1; last >= 0 && r.After <= joined[last].UpTo {
+			joined[last].UpTo = max(joined[last].UpTo, r.UpTo)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// Onset returns the first target or tainted change on the trail since the last resolve, or for a settled key the
+// one that was settled last. For a key that has none, or is adrift, it is no later than the key's first target.
 func (h *History) Onset(asOf hlc.Timestamp) hlc.Timestamp {
 	var onset hlc.Timestamp
-	marker := h.at(asOf).marker() & trailing
-	for s := range h.line(asOf) {
-		if s.state.has(unsettled | marker) {
+	now := h.at(asOf)
+	for s := range h.trail(asOf) {
+		if s.state.has(unsettled | now.marker()&trailing) {
 			onset = s.from
 		} else if onset != 0 {
 			break
 		}
 	}
-	if first := slices.IndexFunc(h.spans, func(s span) bool { return s.state.has(targeted) }); onset == 0 && first >= 0 {
-		return h.spans[first].from
+	if first := h.FirstTarget(); first != 0 && (onset == 0 || now.adrift() && first < onset) {
+		return first
 	}
 	return onset
+}
+
+// FirstTarget returns the key's first target, or zero.
+func (h *History) FirstTarget() hlc.Timestamp {
+	if i := slices.IndexFunc(h.spans, func(s span) bool { return s.state.has(targeted) }); i >= 0 {
+		return h.spans[i].from
+	}
+	return 0
+}
+
+// Adrift reports whether the key's open conflict is not about anything that is on its trail. A restore
+// would then bring back what another rollback undid, or discard edits that were built on nothing bad.
+func (h *History) Adrift(asOf hlc.Timestamp) bool {
+	now := h.at(asOf)
+	return now.adrift() || !now.has(unsettled)
 }
 
 // Counts are what a trace has met so far.
@@ -224,14 +300,10 @@ func (h *History) Open(asOf hlc.Timestamp) bool {
 	return now.listed() && now.open()
 }
 
-// FirstTainted returns the first flagged change on the line that is tainted, or zero.
+// FirstTainted returns the first flagged change on the trail that is tainted, or zero.
 func (h *History) FirstTainted(asOf hlc.Timestamp) hlc.Timestamp {
-	for s := range h.line(asOf) {
-		if s.because.Version != 0 {
-			return s.from
-		}
-	}
-	return 0
+	version, _ := h.firstTainted(asOf)
+	return version
 }
 
 // TaintedSince returns the start of the unbroken run of tainted versions that a version is in, or

@@ -126,7 +126,7 @@ func (s *step) ordered(after hlc.Timestamp, pace func()) (order []radix.Item) {
 		}
 		e := &s.list[number]
 		if e.text != 0 && e.version > after && e.version <= s.UpTo &&
-			(s.reached == nil || e.kind&^Unconditional > Undo || s.reached.MayHave(e.hash) || known.MayHave(e.hash)) {
+			(s.reached == nil || e.kind&^(Unconditional|Drawing) > Undo || s.reached.MayHave(e.hash) || known.MayHave(e.hash)) {
 			order = append(order, radix.Item{Digits: uint64(e.version), Place: uint32(number)})
 		}
 	}

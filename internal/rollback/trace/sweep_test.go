@@ -47,6 +47,7 @@ func sweep(t *testing.T, w *world, upTo hlc.Timestamp) {
 				p.step.causes[1] = cause{key: []byte(read.Key), version: read.Version}
 			}
 		}
+		p.Source = w.groupOf(e.Key)
 		must(p.take(1, hashedKey(e.Key)))
 	}
 	p.progress.Through = upTo

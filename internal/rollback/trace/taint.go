@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -47,35 +48,21 @@ func (p *Part) take(number uint32, k hashed) error {
 		if s == nil || s.first == 0 {
 			return nil
 		}
-		restored, err := p.stateAt(s, k.key, e.follows)
-		if err != nil {
+		if err := p.takeRevert(s, e, &next); err != nil {
 			return err
 		}
-		next.state, next.jumps, next.other = restored&^ofKey|was&ofKey, true, e.follows
-		if kind == Undo {
-			next.state = next.state&^aimed | reverted // without aimed, the edits that follow need no span
-		}
 	case Edit, Overwrite:
-		c := cause{key: k.key, version: e.follows}
-		if kind == Overwrite || !was.has(tainted) {
-			c = p.step.causes[number]
-		}
-		next.state &^= tainted
-		if was.has(aimed) && !was.has(targeted|resolved) {
-			next.state |= trailing
-		}
-		if c.version != 0 {
-			next.state |= tainted | flagged | unsettled
-			p.progress.LastFlag = e.version
-			if !was.has(flagged) {
-				next.because, next.other = c.key, c.version
-			}
+		if err := p.takeEdit(s, number, &next); err != nil {
+			return err
 		}
 	default:
 		return errMalformed
 	}
+	if next.state.has(undone) && next.state.has(targeted) {
+		next.state |= returned
+	}
 
-	if next.state != was || next.jumps {
+	if next.state != was || next.shape != plainSpan {
 		if s == nil {
 			s = p.table.add(k, nil)
 		}
@@ -83,6 +70,68 @@ func (p *Part) take(number uint32, k hashed) error {
 	}
 	if s != nil && kind < Conflict {
 		s.head = e.version
+	}
+	return nil
+}
+
+// leap has the next span go on from an older version of its key.
+func (p *Part) leap(s *slot, next *unsaved, how shape, source hlc.Timestamp) error {
+	then, err := p.stateAt(s, next.key, source)
+	next.state, next.shape, next.other = then&^ofKey|next.state&ofKey, how, source
+	return err
+}
+
+func (p *Part) takeRevert(s *slot, e *event, next *unsaved) error {
+	if err := p.leap(s, next, jumpSpan, e.follows); err != nil {
+		return err
+	}
+	if e.kind.plain() == Undo {
+		next.state = next.state&^aimed | reverted
+		return nil
+	}
+	if !next.state.has(reverted) || !next.state.has(targeted) {
+		return nil
+	}
+	past, err := p.goesPastUndo(e)
+	if past {
+		next.state |= returned
+	}
+	return err
+}
+
+// goesPastUndo reports whether a revert restores an older version than this rollback's own revert of the key did.
+// Then it does not undo this rollback, but an earlier one.
+func (p *Part) goesPastUndo(revert *event) (bool, error) {
+	for version := revert.version; version > revert.follows; {
+		c, err := p.Source.Change(version)
+		if err != nil {
+			return false, err
+		}
+		if p.Source.KindOf(c) == Undo {
+			return revert.follows < c.Restores, nil
+		}
+		version = c.Prev
+	}
+	return false, nil
+}
+
+func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
+	e, c, was := &p.step.list[number], p.step.causes[number], next.state
+	switch {
+	case e.kind&Drawing != 0 && s != nil && c.version != 0 && bytes.Equal(c.key, next.key):
+		if err := p.leap(s, next, drawSpan, c.version); err != nil {
+			return err
+		}
+	case e.kind.plain() == Edit && was.has(tainted):
+		c = cause{key: next.key, version: e.follows}
+	case c.version == 0:
+		next.state &^= tainted
+		return nil
+	}
+	next.state |= tainted | flagged | unsettled
+	p.progress.LastFlag = e.version
+	if next.shape == plainSpan && !was.has(flagged) {
+		next.because, next.other = c.key, c.version
 	}
 	return nil
 }

@@ -163,7 +163,7 @@ func TestHotKeyIsTwoSpans(t *testing.T) {
 		w.add(&entry{Change: change.Change{Key: "hot", Version: v, Prev: v - 1}})
 	}
 	w.saveThrough(t, end)
-	if h := w.historyOf(t, "hot", end); len(h.spans) != 2 || h.Flagged(end)[1] != (store.Range{After: 2, UpTo: end}) {
+	if h := w.historyOf(t, "hot", end); len(h.spans) != 2 || !slices.Equal(h.Flagged(end), []store.Range{{After: 1, UpTo: end}}) {
 		t.Errorf("got %+v", h)
 	}
 }
@@ -265,7 +265,7 @@ func FuzzRequests(f *testing.F) {
 }
 
 func FuzzRows(f *testing.F) {
-	row := (&History{"k", []span{{from: 5, state: flagged, because: change.Ref{Key: "j", Version: 2}}, {from: 9, jumps: true, restores: 5}}}).Rows()[0]
+	row := (&History{"k", []span{{from: 5, state: flagged, because: change.Ref{Key: "j", Version: 2}}, {from: 9, shape: jumpSpan, source: 5}}}).Rows()[0]
 	f.Add(row.Key, row.Value)
 	for block := range packed("p", func(yield func(name, value []byte) bool) { yield([]byte(row.Key), row.Value) }) {
 		f.Add(block.Key, block.Value)

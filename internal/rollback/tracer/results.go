@@ -16,9 +16,14 @@ func (s *Tracer) Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) erro
 	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
 }
 
+// Now returns a moment that covers a rollback's record, and every change that has been acknowledged.
+func (s *Tracer) Now(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error) {
+	return s.system.Now(ctx, max(after, rec.Version))
+}
+
 // AwaitNow is Await for the present, which it returns.
 func (s *Tracer) AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error) {
-	now, err := s.system.Now(ctx, max(after, rec.Version))
+	now, err := s.Now(ctx, rec, after)
 	if err != nil {
 		return 0, err
 	}
@@ -27,7 +32,7 @@ func (s *Tracer) AwaitNow(ctx context.Context, rec *record.Record, after hlc.Tim
 
 // Glance is AwaitNow for one who can do without. Unless somebody else needs the trace, it stops soon after ctx ends.
 func (s *Tracer) Glance(ctx context.Context, rec *record.Record, after hlc.Timestamp) error {
-	now, err := s.system.Now(ctx, max(after, rec.Version))
+	now, err := s.Now(ctx, rec, after)
 	if err != nil {
 		return err
 	}

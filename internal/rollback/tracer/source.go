@@ -46,6 +46,8 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 		return trace.Revert | late
 	case c.Op == change.Resolve && own:
 		return trace.Resolve | late
+	case c.Op == change.Resolve:
+		return trace.Edit | trace.Drawing | late
 	case c.ReadPrev():
 		return trace.Edit | late | unconditional
 	default:

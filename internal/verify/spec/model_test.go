@@ -91,18 +91,41 @@ func (m *model) targets(changes []change) []change {
 	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return !m.isTarget(c) })
 }
 
+func (m *model) others(changes []change) []change {
+	return slices.DeleteFunc(slices.Clone(changes), m.isTarget)
+}
+
 // line returns the line that ends at a version, oldest first.
-func (m *model) line(key, version string) (line []change) {
+func (m *model) line(key, version string) []change {
+	line, _ := m.walk(key, version, false)
+	return line
+}
+
+// walk returns a line or a trail, and the reverts that it skips.
+func (m *model) walk(key, version string, trail bool) (line, skipped []change) {
 	for version != "" {
 		c, _ := m.history.find(ref{key, version})
 		if c.Op == "revert" && !m.isTarget(c) {
-			version = c.Restores
+			skipped, version = append(skipped, c), c.Restores
 			continue
 		}
 		line, version = append(line, c), c.Prev
+		if drawn := slices.DeleteFunc(c.drawn(), func(v string) bool { return !m.tainted(ref{key, v}) }); trail && len(drawn) > 0 && !m.isTarget(c) && !m.resolves(c) {
+			version = slices.Min(drawn)
+		}
 	}
 	slices.Reverse(line)
-	return line
+	return line, skipped
+}
+
+// drawn returns the versions that a resolve read, apart from the one that it replaced.
+func (c change) drawn() (versions []string) {
+	for _, read := range c.Reads {
+		if c.Op == "resolve" && read.Version != c.Prev {
+			versions = append(versions, read.Version)
+		}
+	}
+	return versions
 }
 
 type verdict struct {
@@ -157,39 +180,64 @@ func (m *model) tainted(r ref) bool {
 
 // A finding is an entry of the conflict list, with its detail.
 type finding struct {
-	kind, state string
-	flagged     []change
-	first       change // the line's first target or flagged change since the last resolve, if any
+	kind, state  string
+	flagged      []change
+	firstTainted change   // of those on the trail, if any
+	onset        change   // of an open conflict
+	since        []change // the line from the onset on
+	adrift       bool     // it is open only because a later rollback went further back than a targeted revert
 }
 
 // finding returns false for a key that is not on the conflict list.
 func (m *model) finding(key string) (finding, bool) {
-	f := finding{kind: "derived", state: "resolved"}
-	line := m.line(key, m.history.newest(key).Version)
-	var oldestTarget string
+	f, head := finding{kind: "derived", state: "resolved"}, m.history.newest(key).Version
 	if m.outcomes[key] == "conflict" {
 		f.kind = "edited"
-		oldestTarget = append(m.targets(line), m.targets(m.history[key])...)[0].Version
 	}
-	everResolved := false
-	for _, c := range line {
-		if m.resolves(c) {
-			everResolved, f.first = true, change{}
-			continue
-		}
-		afterTarget := f.kind == "edited" && c.Version > oldestTarget && !everResolved
-		flagged := !m.isTarget(c) && (m.tainted(c.ref()) || afterTarget)
-		if flagged {
+	trail, skipped := m.walk(key, head, true)
+	hasTarget, everResolved := false, false
+	for _, c := range trail {
+		switch {
+		case m.isTarget(c):
+			hasTarget = true
+		case m.resolves(c):
+			everResolved, f.onset = true, change{}
+		case m.tainted(c.ref()) || f.kind == "edited" && hasTarget && !everResolved:
 			f.flagged = append(f.flagged, c)
 		}
-		if (flagged || m.isTarget(c)) && f.first.Version == "" {
-			f.first = c
+		if m.tainted(c.ref()) && f.onset.Version == "" {
+			f.onset = c
+		}
+		if m.tainted(c.ref()) && !m.isTarget(c) && f.firstTainted.Version == "" {
+			f.firstTainted = c
 		}
 	}
-	if f.first.Version != "" || m.onlyLost[key] && !everResolved {
-		f.state = "open"
+	listed := f.kind == "edited" || len(f.flagged) > 0 || hasTarget && m.hasReturned(key, m.targets(trail)[0], skipped)
+	if f.adrift = m.onlyLost[key] && !everResolved && !hasTarget; f.adrift {
+		if first := m.targets(m.history[key])[0]; f.onset.Version == "" || first.Version < f.onset.Version {
+			f.onset = first
+		}
 	}
-	return f, f.kind == "edited" || len(f.flagged) > 0
+	if f.onset.Version != "" {
+		f.state = "open"
+		f.since = slices.DeleteFunc(m.line(key, head), func(c change) bool { return c.Version < f.onset.Version })
+		f.flagged = append(f.flagged, m.others(f.since)...)
+		slices.SortFunc(f.flagged, func(a, b change) int { return strings.Compare(a.Version, b.Version) })
+		f.flagged = slices.CompactFunc(f.flagged, func(a, b change) bool { return a.Version == b.Version })
+	}
+	return f, listed
+}
+
+// hasReturned reports whether a target on a trail is one that the rollback found undone, and so left alone.
+func (m *model) hasReturned(key string, target change, skipped []change) bool {
+	for _, own := range m.history[key] {
+		if own.Op == "revert" && own.Rollback == m.id {
+			return slices.ContainsFunc(skipped, func(c change) bool {
+				return c.Version > own.Version && c.Restores < own.Restores && c.Restores >= target.Version
+			})
+		}
+	}
+	return m.outcomes[key] == "already_undone"
 }
 
 func (m *model) counts() map[string]int {

@@ -36,9 +36,10 @@ func (h history) touched(changes []change) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// later returns an open conflict's flagged changes since the last resolve.
-func (f finding) later() []change {
-	return slices.DeleteFunc(slices.Clone(f.flagged), func(c change) bool { return c.Version < f.first.Version })
+// later returns the changes that a restore of an open conflict would discard, apart from the targets.
+func (m *model) later(key string) []change {
+	f, _ := m.finding(key)
+	return m.others(f.since)
 }
 
 func actorsOf(changes []change) []string {
@@ -47,27 +48,48 @@ func actorsOf(changes []change) []string {
 
 // merged returns nil where no merge is offered.
 func (m *model) merged(key string) raw {
-	current := m.history.newest(key)
-	line := m.line(key, current.Version)
-	oldest := slices.IndexFunc(line, m.isTarget)
-	if m.outcomes[key] != "conflict" || oldest < 0 || slices.ContainsFunc(line, m.resolves) {
+	f, _ := m.finding(key)
+	oldest := slices.IndexFunc(f.since, m.isTarget)
+	if oldest < 0 {
 		return nil
 	}
-	line = line[oldest:]
-	base := m.history.valueAt(key, line[0].Prev)
-	if base == nil || slices.ContainsFunc(line, func(c change) bool { return c.Value == nil }) {
+	base, current := m.history.valueAt(key, f.since[oldest].Prev), m.history.newest(key)
+	if base == nil || slices.ContainsFunc(f.since[oldest:], func(c change) bool { return c.Value == nil }) || !m.holdsDrawn(key, m.others(f.since)) {
 		return nil
 	}
-	spoilt, edited := m.history.touched(m.targets(line)), m.history.touched(slices.DeleteFunc(slices.Clone(line), m.isTarget))
+	held, edited := map[string][]string{}, map[string]bool{}
+	for _, c := range f.since {
+		for _, name := range m.history.touched([]change{c}) {
+			before, after := string(fieldsOf(m.history.valueAt(key, c.Prev))[name]), string(fieldsOf(c.Value)[name])
+			if m.isTarget(c) {
+				held[name] = append(held[name], before, after)
+			} else if c.Op != "resolve" || !slices.Contains(held[name], after) {
+				edited[name] = true
+			}
+		}
+	}
 	merged := string(current.Value)
-	for _, name := range spoilt {
-		if slices.Contains(edited, name) {
+	for name := range held {
+		if edited[name] {
 			return nil
 		}
 		label := `"` + name + `":`
 		merged = strings.Replace(merged, label+string(fieldsOf(current.Value)[name]), label+string(fieldsOf(base)[name]), 1)
 	}
 	return raw(merged)
+}
+
+// holdsDrawn reports whether the key's line has all that some changes drew on.
+func (m *model) holdsDrawn(key string, changes []change) bool {
+	line := each(m.line(key, m.history.newest(key).Version), change.ref)
+	for _, c := range changes {
+		for _, version := range c.drawn() {
+			if source := m.line(key, version); len(source) > 0 && !slices.Contains(line, source[len(source)-1].ref()) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // resolution returns the value that an action gives a key with an open conflict, or false if it is refused.
@@ -81,10 +103,34 @@ func (m *model) resolution(key, action string) (raw, bool) {
 	case "set":
 		return raw(`{"put":"set","rate":1.50,"patch":0}`), true
 	}
-	if f.first.Version == "" { // the exception for a targeted revert, with nothing written since
-		f.first = m.targets(m.history[key])[0]
+	return m.history.valueAt(key, f.onset.Prev), true
+}
+
+// readsOf returns what that resolve reads.
+func (m *model) readsOf(key, action string) []ref {
+	f, _ := m.finding(key)
+	current := m.history.newest(key)
+	versions := []string{current.Version}
+	for _, c := range m.targets(append(slices.Clone(f.since), f.onset)) {
+		if c.Op == "resolve" {
+			versions = append(versions, c.Prev)
+		}
 	}
-	return m.history.valueAt(key, f.first.Prev), true
+	switch {
+	case action == "restore":
+		versions = append(versions, f.onset.Prev)
+	case action == "merge" && slices.ContainsFunc(f.since, func(c change) bool { return c.Op == "resolve" }):
+		taken := m.history.touched([]change{{Key: key, Prev: current.Version, Value: m.merged(key)}})
+		for _, c := range slices.Backward(m.line(key, m.targets(f.since)[0].Prev)) {
+			if slices.ContainsFunc(m.history.touched([]change{c}), func(name string) bool { return slices.Contains(taken, name) }) {
+				versions = append(versions, c.Version)
+				break
+			}
+		}
+	case action == "merge":
+		versions = append(versions, m.targets(f.since)[0].Prev)
+	}
+	return each(slices.DeleteFunc(versions, func(v string) bool { return v == "" }), func(v string) ref { return ref{key, v} })
 }
 
 // asOf returns the model as it stood at a version by which every key had been decided.

@@ -100,14 +100,11 @@ func (w *world) expectResolves(m *model, action, run string, keys []string, got 
 	w.Helper()
 	want := each(keys, func(key string) change {
 		value, _ := m.resolution(key, action)
-		return change{Key: key, Actor: rootSubject, Op: "resolve", Prev: w.log.newest(key).Version, Rollback: m.id, Run: run, Value: value}
+		return change{Key: key, Actor: rootSubject, Op: "resolve", Prev: w.log.newest(key).Version, Rollback: m.id, Run: run, Value: value, Reads: m.readsOf(key, action)}
 	})
 	slices.SortStableFunc(got, func(a, b change) int { return strings.Compare(a.Key, b.Key) })
-	same(w.T, "the resolves", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time", "Reads"))
+	same(w.T, "the resolves", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time"))
 	for _, c := range got {
-		if !slices.Contains(c.Reads, ref{c.Key, c.Prev}) {
-			w.Fatalf("the resolve %v did not read what it replaced", c)
-		}
 		w.note(c)
 	}
 }
@@ -126,13 +123,14 @@ func (w *world) resolveAll(m *model, order jobOrder) map[string]string {
 	var resolved []string
 	var skipped []skip
 	for _, key := range then.open() {
-		if f, _ := then.finding(key); order.actor != "" && !slices.Contains(actorsOf(f.later()), order.actor) {
+		if order.actor != "" && !slices.Contains(actorsOf(then.later(key)), order.actor) {
 			continue
 		}
+		f, _ := then.finding(key)
 		fate := "resolved"
 		if w.log.newest(key).Version > order.asOf {
 			fate = "changed"
-		} else if _, offered := then.resolution(key, order.action); !offered {
+		} else if _, offered := then.resolution(key, order.action); !offered || order.action == "restore" && f.adrift {
 			fate = "not_mergeable"
 		}
 		if fate != "resolved" {
@@ -160,8 +158,8 @@ func (w *world) resolveAll(m *model, order jobOrder) map[string]string {
 func (c caller) checkReview(detail page, m *model, key string) {
 	c.Helper()
 	if f, _ := m.finding(key); f.state == "open" {
-		same(c.T, "the later actors of "+key, detail.Actors, actorsOf(f.later()))
-		same(c.T, "the later fields of "+key, detail.Fields, m.history.touched(f.later()))
+		same(c.T, "the later actors of "+key, detail.Actors, actorsOf(m.later(key)))
+		same(c.T, "the later fields of "+key, detail.Fields, m.history.touched(m.later(key)))
 	}
 	if slices.ContainsFunc(m.history[key], func(c change) bool { return fieldsOf(c.Value)["."] != nil }) {
 		return // not a world's values
@@ -175,8 +173,8 @@ func (w *world) checkPath(m *model, key string) []step {
 	steps := w.list(rollbackPath(m.id)+"/path/"+url.PathEscape(key), w.pageRows).Steps
 	f, _ := m.finding(key)
 	var allowed []ref
-	if i := slices.IndexFunc(f.flagged, func(c change) bool { return m.tainted(c.ref()) }); i >= 0 {
-		allowed = []ref{f.flagged[i].ref()}
+	if f.firstTainted.Version != "" {
+		allowed = []ref{f.firstTainted.ref()}
 	}
 	for _, s := range steps {
 		c, _ := m.history.find(s.ref())
@@ -205,7 +203,7 @@ func (w *world) checkGroups(m *model) {
 	want, members := map[string]group{}, map[string][]string{}
 	for _, key := range m.open() {
 		f, _ := m.finding(key)
-		g := group{Kind: f.kind, Actors: actorsOf(f.later()), Mergeable: m.merged(key) != nil, Example: key}
+		g := group{Kind: f.kind, Actors: actorsOf(m.later(key)), Mergeable: m.merged(key) != nil, Example: key}
 		for example, other := range want {
 			if other.Kind == g.Kind && other.Mergeable == g.Mergeable && slices.Equal(other.Actors, g.Actors) {
 				g = want[example]

@@ -49,12 +49,14 @@ func testRandomResolves(c caller) {
 
 func testResolves(c caller) {
 	c.runAll(map[string]func(caller){
-		"conditions": testResolveConditions,
-		"racing":     testRacingResolves,
-		"merge":      testMergeKeepsText,
-		"filters":    testConflictFilters,
-		"preview":    testPreview,
-		"bad input":  testBadResolves,
+		"conditions":    testResolveConditions,
+		"racing":        testRacingResolves,
+		"merge":         testMergeKeepsText,
+		"filters":       testConflictFilters,
+		"preview":       testPreview,
+		"plan's moment": testPlansMoment,
+		"no names":      testMatchOnlyNeedsAName,
+		"bad input":     testBadResolves,
 	})
 }
 
@@ -105,6 +107,28 @@ func testResolveConditions(c caller) {
 	once.call("POST", rollbackPath(plan)+"/resolutions", object{"action": "restore"}).fails("invalid")
 }
 
+// A plan's list stays as it was shown, and is no ground for a resolution, since starting the plan decides each key afresh.
+func testPlansMoment(c caller) {
+	key := c.name("k")
+	c.spoilPremium(key, "ann", `{"paid":1}`)
+	id := c.await(c.createRollback(object{"select": c.everythingBy("job"), "dry_run": true}).ID, "planned").ID
+	reviewed := c.groups(id, "by=kind,mergeable")
+	same(c.T, "the plan's groups", reviewed.Groups, []group{{Kind: "edited", Mergeable: true, Count: 1, Example: key}})
+	c.control(id, "start").ok()
+	c.await(id, "complete")
+	same(c.T, "the groups as of the plan", c.groups(id, "by=kind,mergeable&as_of="+reviewed.AsOf), reviewed)
+	c.call("POST", rollbackPath(id)+"/resolutions", object{"action": "restore", "as_of": reviewed.AsOf}).fails("invalid")
+	same(c.T, "the keys merged after a new review", c.finishJob(id, object{"action": "merge", "as_of": c.groups(id, "").AsOf}).Counts["resolved"], 1)
+}
+
+func testMatchOnlyNeedsAName(c caller) {
+	c.spoilPremium(c.name("k"), "bot", `{"zone":9}`)
+	id := c.undo(c.everythingBy("job")).ID
+	c.undo(c.everythingBy("bot"))
+	same(c.T, "the open keys", c.conflictKeys(id, 10, "state", "open"), []string{c.name("k")})
+	same(c.T, "those that only ann edited", c.conflictKeys(id, 10, "actor", c.name("ann"), "match", "only"), nil)
+}
+
 // Jobs and single resolves that all reviewed the same moment write to each key once between them.
 func testRacingResolves(c caller) {
 	keys := c.numbered("k", 60)
@@ -140,6 +164,8 @@ func testMergeKeepsText(c caller) {
 		{`{"list":[1,2]}`, `{"list":[9,2]}`, `{"list":[9,3]}`, ``},
 		{`{"a":{"x":1}}`, `{"a":{"x":9}}`, `{"a":5}`, ``},
 		{`[1]`, `{"a":1}`, `{"b":1}`, ``},
+		{`{"a":{"x":1,"y":1}}`, `{"a":{"y":1}}`, `{"a":null}`, ``},
+		{`{"a":{"x":1}}`, `{}`, `{"a":{"y":1}}`, ``},
 	}
 	keys := c.numbered("k", len(cases))
 	for i, x := range cases {

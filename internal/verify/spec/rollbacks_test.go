@@ -121,6 +121,10 @@ func (c caller) interrupt(action, state string, check func(c caller, id string, 
 func testPauseAndResume(c caller) {
 	c.interrupt("pause", "paused", func(c caller, id string, selector filter, _ int) {
 		c.setAll(c.numbered("k", interruptedKeys)[interruptedKeys-200:], "edited during the pause")
+		// A key that has yet to be decided is listed without its target, so nothing may be resolved.
+		edited := c.get(c.numbered("k", interruptedKeys)[interruptedKeys-1])
+		c.call("POST", rollbackPath(id)+"/resolve", object{"key": edited.Key, "action": "keep", "if_version": edited.Version}).fails("invalid")
+		c.call("POST", rollbackPath(id)+"/resolutions", object{"action": "keep"}).fails("invalid")
 		c.control(id, "resume").ok()
 		c.await(id, "complete")
 		c.checkInHindsight(c.history(), id, selector)
@@ -269,7 +273,8 @@ func testLongChain(c caller) {
 	same(c.T, "derived, later", c.checkInHindsight(c.history(), done.ID, selector).status.Counts["derived"], 300)
 }
 
-// Taint runs along a key's own versions, stops at an overwrite, and starts again at a stale read.
+// Taint runs along a key's own versions, stops at an overwrite, and starts again at a stale read. A restore would
+// discard all the changes from the first tainted one on, so those are all flagged.
 func testHotKey(c caller) {
 	bad, selector := c.actingFor("job").set(c.name("bad"), 1), c.everythingBy("job")
 	hot := c.name("hot")
@@ -293,6 +298,6 @@ func testHotKey(c caller) {
 	c.batch(readers...)
 	id := c.undo(selector).ID
 	r := c.checkInHindsight(c.history(), id, selector)
-	same(c.T, "flagged changes and keys", []int{len(r.details[hot].Changes), len(r.conflicts)}, []int{1200, 1 + 24})
+	same(c.T, "flagged changes and keys", []int{len(r.details[hot].Changes), len(r.conflicts)}, []int{1800, 1 + 24})
 	same(c.T, "the detail in pages", c.list(rollbackPath(id)+"/conflicts/"+url.PathEscape(hot), 170).Changes, r.details[hot].Changes)
 }

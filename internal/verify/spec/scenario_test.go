@@ -113,7 +113,7 @@ func (s scenario) step(words []string) []string {
 
 // runJob prints what became of each key that the job matched.
 func (s scenario) runJob(name string, m *model, action string, options []string) (lines []string) {
-	order := jobOrder{action: action, asOf: s.latest, dry: slices.Contains(options, "dry")}
+	order := jobOrder{action: action, asOf: s.with("Recant-After", s.latest).groups(m.id, "").AsOf, dry: slices.Contains(options, "dry")}
 	for _, option := range options {
 		if label, ok := strings.CutPrefix(option, "as_of="); ok {
 			order.asOf = s.parseRef(label).Version
@@ -226,7 +226,7 @@ func (s scenario) showReport(r report) []string {
 	}
 	for _, entry := range r.conflicts {
 		fact := entry.State + " " + entry.Kind
-		if entry.Kind == "derived" {
+		if entry.Kind == "derived" && entry.Because != (ref{}) {
 			fact += " because " + s.label(entry.Because)
 		}
 		facts[entry.Key] = append(facts[entry.Key], fact)

@@ -33,6 +33,7 @@ func TestSpec(t *testing.T) {
 		"rollbacks":        testRollbacks,
 		"resolves":         testResolves,
 		"random resolves":  testRandomResolves,
+		"intent":           testIntent,
 		"random histories": testRandomHistories,
 		"wide history":     testWideHistory,
 		"racing histories": testRacingHistories,

@@ -207,10 +207,10 @@ func (c caller) check(r report, m *model) {
 	for _, entry := range r.conflicts {
 		f, _ := m.finding(entry.Key)
 		var causes []ref
-		if i := slices.IndexFunc(f.flagged, func(c change) bool { return m.tainted(c.ref()) }); i >= 0 {
-			causes = slices.DeleteFunc(m.history.readBy(f.flagged[i]), func(r ref) bool { return !m.tainted(r) })
+		if f.firstTainted.Version != "" {
+			causes = slices.DeleteFunc(m.history.readBy(f.firstTainted), func(r ref) bool { return !m.tainted(r) })
 		}
-		if (f.kind == "derived" || entry.Because != ref{}) && !slices.Contains(causes, entry.Because) {
+		if (f.kind == "derived" && causes != nil || entry.Because != ref{}) && !slices.Contains(causes, entry.Because) {
 			c.Fatalf("%s is flagged because of %v, want one of %v", entry.Key, entry.Because, causes)
 		}
 		detail, fetched := r.details[entry.Key]
@@ -220,8 +220,8 @@ func (c caller) check(r report, m *model) {
 		same(c.T, "the flagged changes of "+entry.Key, detail.Changes, f.flagged)
 		same(c.T, "the current value of "+entry.Key, detail.Current, m.history.newest(entry.Key).Value)
 		c.checkReview(detail, m, entry.Key)
-		if f.first.Version != "" {
-			before, _ := m.history.find(ref{entry.Key, f.first.Prev})
+		if f.onset.Version != "" {
+			before, _ := m.history.find(ref{entry.Key, f.onset.Prev})
 			same(c.T, "the earlier value of "+entry.Key, detail.Before, before.Value)
 		}
 	}

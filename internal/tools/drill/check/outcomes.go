@@ -79,10 +79,10 @@ func (h *history) checkRollback(id RollbackID, r *Rollback) (tally Tally) {
 	got.AtCompletion.Derived, got.AtCompletion.Open, got.AtCompletion.Resolved = 0, 0, 0 // these were still moving
 	want.AtCompletion = t.checkOutcomes()
 	want.AtRest = want.AtCompletion
-	if r.Merge != nil {
-		got.Merge, want.Merge = r.Merge.Counts, t.checkMerge(r.Merge)
-	}
 	tainted := t.trace()
+	if r.Merge != nil {
+		got.Merge, want.Merge = r.Merge.Counts, t.checkMerge(r.Merge, tainted)
+	}
 	for i := range r.Lists {
 		want.AtRest.Derived, want.AtRest.Open, want.AtRest.Resolved = t.checkList(&r.Lists[i], tainted)
 	}

@@ -32,22 +32,35 @@ func (l *Log) AddResolve(c Change) {
 	l.changes.add(c)
 }
 
-// spoiler returns the target on the line that ends at head, or nil, and whether a later edit on that
-// line rewrote one of the target's sections.
-func (t *trial) spoiler(head int) (target *Change, touched bool) {
-	var later policy.Sections
+// spoiler returns the target on the line that ends at head, or nil, and the sections that later edits on that line rewrote.
+func (t *trial) spoiler(head int) (target *Change, later policy.Sections) {
 	for place := range t.line(head) {
 		c := t.at(place)
 		if c.Op != Patch {
 			break
 		}
-		sections := t.data.Sections(uint32(c.Key), c.Edit)
 		if t.isTarget(c) {
-			return c, sections&later != 0
+			return c, later
 		}
-		later |= sections
+		later |= t.data.Sections(uint32(c.Key), c.Edit)
 	}
-	return nil, false
+	return nil, 0
+}
+
+// mergeable reports whether the line that ends at head has a target whose sections no flagged change rewrote,
+// be it after the target or before.
+func (t *trial) mergeable(head int, tainted *taint) bool {
+	target, flagged := t.spoiler(head)
+	if target == nil {
+		return false
+	}
+	for place := range t.line(t.find(target.Key, target.Prev)) {
+		if !tainted.has(place) {
+			break
+		}
+		flagged |= t.data.Sections(uint32(target.Key), t.at(place).Edit)
+	}
+	return t.data.Sections(uint32(target.Key), target.Edit)&flagged == 0
 }
 
 // merged returns what the resolve c must hold, and fills in what it must have read. versions are its
@@ -64,7 +77,7 @@ func (h *history) merged(c *Change, versions []policy.Record, current policy.Rec
 
 // checkMerge requires each edited key to be merged once, on top of the version that was reviewed, or
 // to be reported as skipped for a true reason. It returns the counts that go with that.
-func (t *trial) checkMerge(m *Merge) (want MergeCounts) {
+func (t *trial) checkMerge(m *Merge, tainted *taint) (want MergeCounts) {
 	for k := range Key(t.keys) {
 		resolves := 0
 		for _, c := range t.changes.of(k) {
@@ -80,8 +93,7 @@ func (t *trial) checkMerge(m *Merge) (want MergeCounts) {
 			continue
 		}
 		head := t.newest(k, m.AsOf)
-		target, touched := t.spoiler(head)
-		mergeable, next := target != nil && !touched, t.next(head)
+		mergeable, next := t.mergeable(head, tainted), t.next(head)
 		switch {
 		case resolves > 1:
 			t.add(DoubleResolve, Ref{Key: k}, "it has %d resolves", resolves)

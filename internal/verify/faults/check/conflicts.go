@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -14,12 +15,15 @@ const (
 	derived = pb.ConflictKind_CONFLICT_KIND_DERIVED
 )
 
-func (u *undo) findEdited() {
-	u.edited = map[string]bool{}
+func (u *undo) findOutcomes() {
+	u.edited, u.undone = map[string]bool{}, map[string]bool{}
 	for _, list := range u.Outcomes {
 		for _, k := range list.Keys {
 			if list.State == complete && k.Outcome == conflict {
 				u.edited[k.Key] = true
+			}
+			if list.State == complete && k.Outcome == alreadyUndone {
+				u.undone[k.Key] = true
 			}
 		}
 	}
@@ -39,14 +43,58 @@ func (u *undo) findTainted() {
 
 func (u *undo) isOwnResolve(e *entry) bool { return e.Op == pb.Op_OP_RESOLVE && e.Rollback == u.id }
 
+// drawn returns the versions that a resolve read, apart from the one that it replaced, oldest first.
+func (u *undo) drawn(e *entry) (sources []*entry) {
+	for _, read := range e.Reads {
+		if source := u.find(e.Key, read.Version); e.Op == pb.Op_OP_RESOLVE && source != nil && read.Version < e.Prev {
+			sources = append(sources, source)
+		}
+	}
+	slices.SortFunc(sources, inHistoryOrder)
+	return sources
+}
+
+// trail returns a key's trail from head back, newest first.
+func (u *undo) trail(head *entry) (trail []*entry) {
+	for _, e := range u.line(head) {
+		trail = append(trail, e)
+		sources := u.drawn(e)
+		if i := slices.IndexFunc(sources, func(s *entry) bool { return u.tainted[s] }); i >= 0 && !u.isTarget[e] && !u.isOwnResolve(e) {
+			return append(trail, u.trail(sources[i])...)
+		}
+	}
+	return trail
+}
+
+// hasReturned reports whether a target on head's line is one that the rollback found undone, and so left alone.
+func (u *undo) hasReturned(head, target *entry) bool {
+	i := slices.IndexFunc(u.byKey[head.Key], func(e *entry) bool { return e.Op == pb.Op_OP_REVERT && e.Rollback == u.id })
+	if i < 0 {
+		return u.undone[head.Key]
+	}
+	own := u.byKey[head.Key][i]
+	for e := head; e != nil && e.Version > own.Version; {
+		back := e.Prev
+		if e.Op == pb.Op_OP_REVERT {
+			if back = e.Restores; back < own.Restores && back >= target.Version {
+				return true
+			}
+		}
+		e = u.find(e.Key, min(back, e.Version-1))
+	}
+	return false
+}
+
 // standing is what the conflict list should say of a key with a given newest change.
 type standing struct {
 	// kind is zero if the key is not listed.
 	kind pb.ConflictKind
-	// firstTainted is the first tainted flagged change, and onset the first target or flagged change since the last resolve.
+	// firstTainted is the first tainted flagged change, and onset the first target or tainted change since the last resolve.
 	firstTainted, onset *entry
-	// mustBeOpen and mayBeOpen differ only for an edited key with no target and no resolve on its line.
-	// That is open or not by how it became a conflict, which leaves no trace in the ledger.
+	// overtaken is the key's first target, if that is a revert and an edited key has no target and no resolve on its trail.
+	// It is then the onset, or the key is not open on its account. Which depends on how the key became a conflict,
+	// and that leaves no trace in the ledger. Only so do mustBeOpen and mayBeOpen differ.
+	overtaken             *entry
 	mustBeOpen, mayBeOpen bool
 }
 
@@ -54,36 +102,33 @@ func (u *undo) standing(head *entry) (s standing) {
 	if head == nil {
 		return s
 	}
-	isEdited, hasTarget, resolved := u.edited[head.Key], false, false
-	for _, e := range slices.Backward(u.line(head)) {
+	var oldestTarget *entry
+	resolved := false
+	for _, e := range slices.Backward(u.trail(head)) {
 		switch {
 		case u.isOwnResolve(e):
 			s.onset, resolved = nil, true
 		case u.tainted[e] && s.onset == nil:
 			s.onset = e
 		}
-		if hasTarget = hasTarget || u.isTarget[e]; u.tainted[e] && !u.isTarget[e] && s.firstTainted == nil {
-			s.firstTainted = e
+		if u.isTarget[e] {
+			oldestTarget = cmp.Or(oldestTarget, e)
+		} else if u.tainted[e] {
+			s.firstTainted = cmp.Or(s.firstTainted, e)
 		}
 	}
 	switch {
-	case isEdited:
+	case u.edited[head.Key]:
 		s.kind = edited
-	case s.firstTainted != nil:
+	case s.firstTainted != nil, oldestTarget != nil && u.hasReturned(head, oldestTarget):
 		s.kind = derived
 	default:
 		return standing{}
 	}
-	s.mustBeOpen = s.onset != nil
-	if s.mayBeOpen = s.mustBeOpen; isEdited && !hasTarget && !resolved && len(u.targets[head.Key]) > 0 {
-		s.mayBeOpen = true
-		// Here every change after the key's oldest target is flagged, tainted or not.
-		for _, e := range u.line(head) {
-			if e.Version > u.targets[head.Key][0].Version && (s.onset == nil || e.Version < s.onset.Version) {
-				s.onset, s.mustBeOpen = e, true
-			}
-		}
+	if targets := u.targets[head.Key]; s.kind == edited && oldestTarget == nil && !resolved && len(targets) > 0 && targets[0].Op == pb.Op_OP_REVERT {
+		s.overtaken = targets[0]
 	}
+	s.mustBeOpen, s.mayBeOpen = s.onset != nil, s.onset != nil || s.overtaken != nil
 	return s
 }
 
@@ -123,8 +168,8 @@ func (c *checker) compareConflicts(u *undo, list history.Conflicts) {
 		delete(unlisted, got.Key)
 		rightState := got.State == pb.ConflictState_CONFLICT_STATE_OPEN && want.mayBeOpen ||
 			got.State == pb.ConflictState_CONFLICT_STATE_RESOLVED && !want.mustBeOpen
-		rightCause := want.kind != derived ||
-			got.Because != nil && hasRef(want.firstTainted.read, got.Because) && u.tainted[c.find(got.Because.Key, got.Because.Version)]
+		rightCause := want.kind != derived || want.firstTainted == nil && got.Because == nil ||
+			got.Because != nil && want.firstTainted != nil && hasRef(want.firstTainted.read, got.Because) && u.tainted[c.find(got.Because.Key, got.Because.Version)]
 		if !c.holds(expected && got.Kind == want.kind && rightState && rightCause) {
 			c.failf("rollback %s as of %v (%v) lists {%v}; it should be %v, open: %t, with the first tainted flagged change %v",
 				u.id, version(asOf), list.Call, got, want.kind, want.mayBeOpen, want.firstTainted)

@@ -10,7 +10,10 @@ import (
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
-const merge = pb.ResolveAction_RESOLVE_ACTION_MERGE
+const (
+	restore = pb.ResolveAction_RESOLVE_ACTION_RESTORE
+	merge   = pb.ResolveAction_RESOLVE_ACTION_MERGE
+)
 
 // resolve is a resolve in the ledger, with what was asked of it.
 type resolve struct {
@@ -96,12 +99,11 @@ func (u *undo) hasRightValue(r resolve) bool {
 	switch r.action {
 	case pb.ResolveAction_RESOLVE_ACTION_KEEP:
 		return bytes.Equal(r.Value, u.value(r.Key, r.Prev))
-	case pb.ResolveAction_RESOLVE_ACTION_RESTORE:
+	case restore:
 		s := u.standing(head)
-		if s.onset == nil { // the manual names no value
-			return s.mayBeOpen
-		}
-		return bytes.Equal(r.Value, u.value(r.Key, s.onset.Prev))
+		return slices.ContainsFunc([]*entry{s.onset, s.overtaken}, func(onset *entry) bool {
+			return onset != nil && bytes.Equal(r.Value, u.value(r.Key, onset.Prev))
+		})
 	case merge:
 		merged := u.merged(head)
 		return merged != nil && maps.Equal(fieldsOf(r.Value), merged)
@@ -118,41 +120,75 @@ func fieldsOf(value []byte) (fields map[string]string) {
 	return fields
 }
 
+// altered returns the fields in which two values differ.
+func altered(before, after map[string]string) (names []string) {
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
+		was, had := before[name]
+		if is, has := after[name]; was != is || had != has {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // merged returns the fields that a merge on top of head gives, or nil if none is offered.
 func (u *undo) merged(head *entry) map[string]string {
-	line := u.line(head)
-	slices.Reverse(line)
-	oldest := slices.IndexFunc(line, func(e *entry) bool { return u.isTarget[e] })
-	if oldest < 0 || !u.edited[head.Key] || slices.ContainsFunc(line, u.isOwnResolve) {
+	onset, line := u.standing(head).onset, u.line(head)
+	if onset == nil {
 		return nil
 	}
-	base := fieldsOf(u.value(head.Key, line[oldest].Prev))
-	current, alteredByTarget := base, map[string]bool{}
-	for _, e := range line[oldest:] {
-		next := fieldsOf(e.Value)
-		if current == nil || next == nil {
+	type field struct {
+		name, value string
+		present     bool
+	}
+	fieldOf := func(fields map[string]string, name string) field {
+		value, present := fields[name]
+		return field{name, value, present}
+	}
+	var base map[string]string
+	spoilt, edited, held := map[string]bool{}, map[string]bool{}, map[field]bool{}
+	for _, e := range slices.Backward(line) {
+		if e.Version < onset.Version {
+			continue
+		}
+		before, after := fieldsOf(u.value(e.Key, e.Prev)), fieldsOf(e.Value)
+		if (base != nil || u.isTarget[e]) && (before == nil || after == nil) || !u.isTarget[e] && !u.drewOnLine(e, line) {
 			return nil
 		}
-		for _, name := range slices.Concat(slices.Collect(maps.Keys(current)), slices.Collect(maps.Keys(next))) {
-			before, had := current[name]
-			if after, has := next[name]; before == after && had == has {
-				continue
-			}
-			if byTarget, altered := alteredByTarget[name]; altered && byTarget != u.isTarget[e] {
-				return nil
-			}
-			alteredByTarget[name] = u.isTarget[e]
+		if base == nil && u.isTarget[e] {
+			base = before
 		}
-		current = next
+		for _, name := range altered(before, after) {
+			if u.isTarget[e] {
+				spoilt[name], held[fieldOf(before, name)], held[fieldOf(after, name)] = true, true, true
+			} else if e.Op != pb.Op_OP_RESOLVE || !held[fieldOf(after, name)] {
+				edited[name] = true
+			}
+		}
 	}
-	for name, byTarget := range alteredByTarget {
-		if value, had := base[name]; byTarget && had {
+	if base == nil {
+		return nil
+	}
+	current := fieldsOf(head.Value)
+	for name := range spoilt {
+		switch value, had := base[name]; {
+		case edited[name]:
+			return nil
+		case had:
 			current[name] = value
-		} else if byTarget {
+		default:
 			delete(current, name)
 		}
 	}
 	return current
+}
+
+// drewOnLine reports whether a change took no values from a version that is off a line.
+func (u *undo) drewOnLine(e *entry, line []*entry) bool {
+	return !slices.ContainsFunc(u.drawn(e), func(source *entry) bool {
+		own := u.line(source)
+		return len(own) > 0 && !slices.Contains(line, own[0])
+	})
 }
 
 func (c *checker) checkReplies(u *undo, r *history.Resolve) {
@@ -225,7 +261,8 @@ func (c *checker) checkFates(u *undo, job *history.Resolution, last *pb.Resoluti
 		case skip == pb.SkipReason_SKIP_REASON_CHANGED:
 			right = right && !resolved[key] && len(above(c.byKey[key], last.AsOf)) > 0
 		case skip == pb.SkipReason_SKIP_REASON_NOT_MERGEABLE:
-			right = right && !resolved[key] && req.Action == merge && u.merged(c.at(key, last.AsOf)) == nil
+			right = right && !resolved[key] &&
+				(req.Action == merge && u.merged(c.at(key, last.AsOf)) == nil || req.Action == restore && s.overtaken != nil)
 		case !resolved[key]:
 			right = !passes || !s.mustBeOpen || last.State != complete
 		}

@@ -32,8 +32,9 @@ type undo struct {
 	isTarget map[*entry]bool
 	targets  map[string][]*entry
 	afterCut int
-	// edited has the keys whose final outcome is a conflict, and tainted the targets and all that was built on them.
-	edited  map[string]bool
+	// edited and undone have the keys whose final outcome is conflict, and already_undone.
+	edited, undone map[string]bool
+	// tainted has the targets and all that was built on them.
 	tainted map[*entry]bool
 }
 
@@ -62,7 +63,7 @@ func (c *checker) newUndos() (undos []*undo) {
 				u.isTarget[e], u.targets[e.Key] = true, append(u.targets[e.Key], e)
 			}
 		}
-		u.findEdited()
+		u.findOutcomes()
 		u.findTainted()
 		undos = append(undos, u)
 	}

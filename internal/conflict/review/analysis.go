@@ -1,0 +1,156 @@
+package review
+
+import (
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxPathBytes bounds what one conflict's paths may hold. The largest value's leaves take a third of it.
+const maxPathBytes = 64 << 20
+
+// analysis takes a conflict's links, oldest first, and fills in its findings.
+type analysis struct {
+	*Findings
+	buffers                      *Buffers
+	actors, fields, targetFields nameSet
+
+	// noMerge is the first reason found. Until there is one, spoilt has the leaves that the targets altered, and
+	// edited what the other changes did.
+	noMerge   string
+	edited    jsondoc.Paths
+	pathBytes int
+	// held has the values that targets found or left. It is nil unless the line has a resolve.
+	held map[heldValue]bool
+}
+
+// heldValue is a value, or the lack of one, at a place in spoilt.
+type heldValue struct {
+	at   *jsondoc.Paths
+	hash uint64
+}
+
+const heldValueBytes = 48
+
+func heldAt(at *jsondoc.Paths, value []byte) heldValue {
+	return heldValue{at, maphash.Bytes(seeds[0], value)}
+}
+
+func newAnalysis(f *Findings, c Case, b *Buffers) *analysis {
+	a := &analysis{Findings: f, buffers: b}
+	if f.line.hasResolve() {
+		a.held = map[heldValue]bool{}
+	}
+	hasTarget := c.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN && slices.ContainsFunc(f.line.links, func(k link) bool { return k.target })
+	switch {
+	case !hasTarget && c.GetKind() != recantpb.ConflictKind_CONFLICT_KIND_EDITED:
+		a.giveUp(notEdited)
+	case !f.line.whole:
+		a.giveUp(tooLong)
+	case !hasTarget:
+		a.giveUp(noTarget)
+	}
+	if !f.line.whole {
+		a.actors.more, a.fields.more, a.targetFields.more = true, true, true
+	}
+	return a
+}
+
+func (a *analysis) giveUp(why string) {
+	if a.noMerge == "" {
+		a.noMerge = why
+	}
+}
+
+// note takes what a link tells without its values.
+func (a *analysis) note(l link) {
+	switch {
+	case !l.target:
+		a.actors.add(l.actor)
+	case a.Bad == 0:
+		a.Bad, a.Base = l.version, l.prev
+	default:
+		a.Bad = l.version
+	}
+}
+
+// compare takes the values of the link that was noted last.
+func (a *analysis) compare(l link, before, after []byte) {
+	if l.target && l.prev == a.Base {
+		a.buffers.base = append(a.buffers.base[:0], before...) // if it is absent, no merge needs it
+		a.baseValue = a.buffers.base
+	}
+	if a.Bad != 0 && (!isObject(before) || !isObject(after)) {
+		a.giveUp(notObjects)
+	}
+	for field := range jsondoc.EachField(before, after) {
+		if l.target {
+			a.takeSpoilt(field)
+		} else {
+			a.takeEdited(field, l.resolve)
+		}
+	}
+}
+
+func (a *analysis) takeSpoilt(field jsondoc.FieldChange) {
+	for leaf := range field.Leaves() {
+		a.targetFields.addField(leaf)
+		if at := a.addPath(&a.spoilt, leaf.Path); at != nil && a.held != nil {
+			had := len(a.held)
+			a.held[heldAt(at, leaf.Before)], a.held[heldAt(at, leaf.After)] = true, true
+			a.pathBytes += (len(a.held) - had) * heldValueBytes
+		}
+	}
+}
+
+// takeEdited counts an object that comes or goes as altered in whole, unless it is the record. A resolve that puts
+// back what a target found or left has made no decision of its own about that leaf.
+func (a *analysis) takeEdited(field jsondoc.FieldChange, resolve bool) {
+	for leaf := range field.Leaves() {
+		a.fields.addField(leaf)
+		switch {
+		case resolve && a.held[heldAt(a.spoilt.At(leaf.Path), leaf.After)]:
+		case len(field.Path) == 0:
+			a.addPath(&a.edited, leaf.Path)
+		default:
+			a.addPath(&a.edited, field.Path)
+		}
+	}
+}
+
+// addPath returns nil once no merge can be offered.
+func (a *analysis) addPath(to *jsondoc.Paths, path []string) *jsondoc.Paths {
+	if a.pathBytes > maxPathBytes {
+		a.giveUp(tooMuch)
+	}
+	if a.noMerge != "" {
+		return nil
+	}
+	at, grown := to.Add(path)
+	a.pathBytes += grown
+	return at
+}
+
+func isObject(value []byte) bool { return len(value) > 0 && value[0] == '{' }
+
+func (a *analysis) whyNoMerge() (string, error) {
+	switch {
+	case a.noMerge != "":
+		return a.noMerge, nil
+	case a.spoilt.Overlaps(&a.edited):
+		return overlap, nil
+	case len(a.Current)+len(a.baseValue) > recantpb.MaxValueBytes && len(a.Merged()) > recantpb.MaxValueBytes:
+		return tooLarge, nil
+	}
+	switch holds, err := a.line.holdsDrawn(); {
+	case errors.Is(err, errTooLong):
+		return tooLong, nil
+	case err == nil && !holds:
+		return offLine, nil
+	default:
+		return "", err
+	}
+}

@@ -1,0 +1,185 @@
+package review
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+)
+
+// link is a change on the line that is a target or is flagged.
+type link struct {
+	version, prev   hlc.Timestamp
+	actor           string
+	target, resolve bool
+}
+
+// line is a conflict's line from the onset on.
+type line struct {
+	history  History
+	isTarget func(*change.Change) bool
+	// stepsLeft is how many more changes may be read.
+	stepsLeft int
+
+	links []link // oldest first
+	// whole says that those are all of them, and the line then goes on at below.
+	whole bool
+	below hlc.Timestamp
+	// drawn are the older versions that the resolves among them read, unless those are targets.
+	drawn []hlc.Timestamp
+}
+
+var errTooLong = errors.New("the line is too long")
+
+// top returns the newest change of the line that ends at a version, or nil if that has none from floor on.
+func (l *line) top(version, floor hlc.Timestamp) (_ *change.Change, reached hlc.Timestamp, _ error) {
+	for version >= max(floor, 1) {
+		if l.stepsLeft--; l.stepsLeft < 0 {
+			return nil, version, errTooLong
+		}
+		c, err := l.history.Change(version)
+		if err != nil || c.Op != change.Revert || l.isTarget(c) {
+			return c, version, err
+		}
+		version = c.Restores
+	}
+	return nil, version, nil
+}
+
+func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, error) {
+	l := &line{history: h, isTarget: isTarget, stepsLeft: MaxChanges}
+	for flagged, version := c.Flagged, c.Head; ; {
+		at, reached, err := l.top(version, c.Onset)
+		if err != nil && !errors.Is(err, errTooLong) {
+			return nil, err
+		}
+		if at == nil {
+			slices.Reverse(l.links)
+			l.whole, l.below = err == nil, reached
+			return l, nil
+		}
+		for len(flagged) > 0 && flagged[len(flagged)-1].After >= at.Version {
+			flagged = flagged[:len(flagged)-1]
+		}
+		next := link{at.Version, at.Prev, at.Actor, isTarget(at), at.Op == change.Resolve}
+		if next.target || len(flagged) > 0 && at.Version <= flagged[len(flagged)-1].UpTo {
+			l.links = append(l.links, next)
+		}
+		if next.resolve && !next.target {
+			for _, read := range at.Reads {
+				l.drawn = append(l.drawn, read.Version)
+			}
+		}
+		version = at.Prev
+	}
+}
+
+func (l *line) hasResolve() bool {
+	return slices.ContainsFunc(l.links, func(k link) bool { return k.resolve })
+}
+
+// holdsDrawn reports whether all that the line's resolves took values from is on the line. Otherwise one may
+// have brought back a target's value, which no target among the links accounts for. The conflict must be open.
+func (l *line) holdsDrawn() (bool, error) {
+	var older []hlc.Timestamp
+	for _, version := range l.drawn {
+		c, version, err := l.top(version, 0)
+		_, linked := slices.BinarySearchFunc(l.links, version, func(k link, v hlc.Timestamp) int { return cmp.Compare(k.version, v) })
+		switch {
+		case err != nil:
+			return false, err
+		case c == nil || linked:
+		case version > l.below:
+			return false, nil
+		default:
+			older = append(older, version)
+		}
+	}
+	slices.Sort(older)
+	version := l.below
+	for _, wanted := range slices.Backward(slices.Compact(older)) {
+		for found := false; !found; {
+			c, _, err := l.top(version, wanted)
+			if c == nil || err != nil {
+				return false, err
+			}
+			version, found = c.Prev, c.Version == wanted
+		}
+	}
+	return true, nil
+}
+
+// withdrawn returns the version that each targeted resolve replaced, among the links and the onset.
+func (l *line) withdrawn(onset hlc.Timestamp) (versions []hlc.Timestamp, err error) {
+	for _, k := range l.links {
+		if k.target && k.resolve {
+			versions = append(versions, k.prev)
+		}
+	}
+	if len(l.links) > 0 && l.links[0].version == onset {
+		return versions, nil
+	}
+	c, err := l.history.Change(onset)
+	if err == nil && c.Op == change.Resolve && l.isTarget(c) {
+		versions = append(versions, c.Prev)
+	}
+	return versions, err
+}
+
+// lastToAlter returns the newest change, on the line that ends at a version, that altered one of some paths, or zero.
+// If that is too far back it returns a later version, which holds the same there.
+func (l *line) lastToAlter(version hlc.Timestamp, paths *jsondoc.Paths) (hlc.Timestamp, error) {
+	values := lastValue{history: l.history, buffers: new(Buffers)}
+	for values.bytes <= MaxValueBytes {
+		c, reached, err := l.top(version, 0)
+		if errors.Is(err, errTooLong) {
+			return reached, nil
+		}
+		if c == nil || err != nil {
+			return 0, err
+		}
+		after, afterErr := values.at(c.Version)
+		before, beforeErr := values.at(c.Prev)
+		if err := cmp.Or(afterErr, beforeErr); err != nil {
+			return 0, err
+		}
+		for leaf := range jsondoc.EachLeaf(before, after) {
+			if paths.Touches(leaf.Path) {
+				return c.Version, nil
+			}
+		}
+		version = c.Prev
+	}
+	return version, nil
+}
+
+// Withdrawn returns what any resolve of a conflict must declare as read: the version that each resolve
+// among its targets replaced. That opens again the conflict which the undone resolve had settled.
+func Withdrawn(h History, isTarget func(*change.Change) bool, c Case) ([]hlc.Timestamp, error) {
+	l, err := readLine(h, isTarget, c)
+	if err != nil {
+		return nil, err
+	}
+	return l.withdrawn(c.Onset)
+}
+
+// MergeReads returns what a merge must declare as read: Withdrawn, and where it takes its values from.
+func (f *Findings) MergeReads(c Case, merged []byte) ([]hlc.Timestamp, error) {
+	reads, err := f.line.withdrawn(c.Onset)
+	if err != nil || !f.line.hasResolve() {
+		return append(reads, f.Base), err
+	}
+	// The base may hold what another rollback has since put right, and reading it would open that conflict again.
+	var taken jsondoc.Paths
+	for leaf := range jsondoc.EachLeaf(f.Current, merged) {
+		taken.Add(leaf.Path)
+	}
+	if !taken.Touches(nil) {
+		return reads, nil
+	}
+	source, err := f.line.lastToAlter(f.Base, &taken)
+	return append(reads, source), err
+}

@@ -197,17 +197,18 @@ func TestAnUndoneRollbackSaysSo(t *testing.T) {
 func TestAChangeShowsTheScansThatItDeclared(t *testing.T) {
 	b, s := open(t)
 	s.create("claim/1", "claim/2", "claim/3")
-	page := call[object](s, "GET", "/v1/records?prefix=claim/&limit=2", nil)
+	first := call[object](s, "GET", "/v1/records?prefix=claim/&limit=1", nil)
+	page := call[object](s, "GET", fmt.Sprint("/v1/records?prefix=claim/&limit=1&cursor=", first["cursor"]), nil)
 	s.write(1, func(int) object {
 		return object{"op": "put", "key": "total", "value": 1, "read_sets": []any{page["read_set"]}}
 	})
 	s.signIn(b, "ann", "auditor")
 	b.open("record?key=total")
-	b.see("Built on A scan of claim/ through claim/2 at 20")
+	b.see("Built on A scan of claim/ after claim/1 through claim/2 at 20")
 	b.inspect("timeline-scan")
 	b.press("Open in Audit")
 	b.press("Export…")
-	if _, rows := b.exportCSV(); rows[0][len(rows[0])-1] != fmt.Sprint(`"claim/"("","claim/2"]@`, page["as_of"]) {
+	if _, rows := b.exportCSV(); rows[0][len(rows[0])-1] != fmt.Sprint(`"claim/"("claim/1","claim/2"]@`, page["as_of"]) {
 		t.Errorf("the export has the row %q", rows[0])
 	}
 }

@@ -96,7 +96,10 @@ export function parseReply(text) {
   if (text[0] === '[') return items(text).map(parseReply);
   if (text[0] !== '{') return JSON.parse(text);
   const members = items(text).map(splitMember);
-  return Object.fromEntries(members.map(([name, value]) => [name, DOCUMENTS.has(name) ? new Doc(value) : parseReply(value)]));
+  return Object.fromEntries(members.map(([name, value]) => {
+    if (name === 'scans') return [name, JSON.parse(value)]; // a scan's `after` is a key
+    return [name, DOCUMENTS.has(name) ? new Doc(value) : parseReply(value)];
+  }));
 }
 
 /** The inverse of parseReply. Members that are undefined are left out. */

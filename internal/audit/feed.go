@@ -14,59 +14,114 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Each look costs a quiet group one empty entry, so a waiting feed looks less and less often.
-const firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
+const (
+	// Each look costs a quiet group one empty entry, so a waiting feed looks less and less often.
+	firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
+	// startPatience is how long a feed from now waits for every group to say when now is.
+	startPatience = time.Second
+)
+
+// feed is one call of a series of audits, each up to a new cut. No group can gain a change at or below
+// a cut that it has answered for, so the series misses nothing, and the nodes keep no state for a follower.
+type feed struct {
+	*Audits
+	by    records.Author
+	query *recantpb.AuditRequest
+	// name is what its cursors are bound to.
+	name []byte
+	// position moves only once a look has succeeded.
+	position cursor.Cursor
+}
 
 // Feed returns the next matches after a cursor, and always a cursor to go on from.
-//
-// It is a series of audits, each up to a new cut. No group can gain a change at or below a cut that
-// it has answered for, so the series misses nothing, and the nodes keep no state for a follower.
 func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.FeedRequest) (*recantpb.AuditResponse, error) {
 	query := queryOf(req.Audit)
 	query.From = 0 // the cursor holds it
-	queryBytes, err := query.MarshalVT()
+	name, err := query.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	queryBytes = append(queryBytes, "feed"...)
 	query.Limit, query.Before, query.Fields = req.Audit.Limit, req.Audit.Before, req.Audit.Fields
+	f := &feed{a, by, query, append(name, "feed"...), cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}}
 
-	position, fromNow := cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}, req.FromNow && req.Audit.Cursor == ""
-	if req.Audit.Cursor != "" {
-		if position, err = cursor.Decode(req.Audit.Cursor, queryBytes); err != nil {
+	var changes []*recantpb.Change
+	switch patience := time.Duration(req.WaitMs) * time.Millisecond; {
+	case req.Audit.Cursor != "":
+		if f.position, err = cursor.Decode(req.Audit.Cursor, f.name); err != nil {
 			return nil, err
 		}
-		if err := a.router.Clock().Admit(ctx, position.AsOf); err != nil {
+		if err := a.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
 			return nil, err
 		}
+		fallthrough
+	case !req.FromNow:
+		changes, err = f.await(ctx, patience)
+	default:
+		changes = f.fromNow(ctx, patience)
 	}
-	giveUp := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
-	for pause := firstLook; ; pause, fromNow = min(2*pause, slowestLook), false {
-		q := a.inquire(by, query)
-		q.listing = budget.ListingOf(string(queryBytes), 0) // its pages have a cut each, but are one listing
-		if position.AsOf, err = a.router.Now(ctx, q.groups, max(by.After, position.AsOf)); err != nil {
-			return nil, err
-		}
-		if fromNow {
-			position.Version = position.AsOf + 1
-		}
-		changes, more, err := q.page(ctx, position, nil)
-		if errors.Is(err, route.ErrDivided) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if more {
-			position = positionAfter(changes, position.AsOf)
-		} else if position.Version <= position.AsOf {
-			position.Version, position.Key = position.AsOf+1, "" // before every key
-		}
+	if err != nil {
+		return nil, err
+	}
+	return &recantpb.AuditResponse{AsOf: uint64(f.position.AsOf), Changes: changes, Cursor: cursor.Encode(f.position, f.name)}, nil
+}
+
+// fromNow skips the changes made so far. It does not fail, as a repeat of the call would start later and
+// skip more. If a group does not answer, the feed starts at a time that had surely passed when the call
+// came, and it is the next call that fails.
+func (f *feed) fromNow(ctx context.Context, patience time.Duration) []*recantpb.Change {
+	clock := f.router.Clock()
+	passed := max(f.by.After, clock.Now().Add(-2*clock.Doubt()))
+	f.position = cursor.Cursor{AsOf: passed, Version: passed + 1}
+
+	soon, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	if _, err := f.look(soon, true); err != nil || patience == 0 {
+		return nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, patience+startPatience)
+	defer cancel()
+	changes, _ := f.await(ctx, patience)
+	return changes
+}
+
+// await looks until there is a match, or its patience is spent.
+func (f *feed) await(ctx context.Context, patience time.Duration) ([]*recantpb.Change, error) {
+	giveUp := time.Now().Add(patience)
+	for pause := firstLook; ; pause = min(2*pause, slowestLook) {
+		changes, err := f.look(ctx, false)
 		left := time.Until(giveUp)
-		if len(changes) > 0 || left <= 0 {
-			return &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes, Cursor: cursor.Encode(position, queryBytes)}, nil
+		if err != nil || len(changes) > 0 || left <= 0 {
+			return changes, err
 		}
 		if !wait.Sleep(ctx, min(pause, left)) {
 			return nil, ctx.Err()
 		}
+	}
+}
+
+// look returns a page of the matches up to a new cut, or skips them all, and moves past them.
+func (f *feed) look(ctx context.Context, skip bool) (_ []*recantpb.Change, err error) {
+	for {
+		q, position := f.inquire(f.by, f.query), f.position
+		q.listing = budget.ListingOf(string(f.name), 0) // its pages have a cut each, but are one listing
+		if position.AsOf, err = f.router.Now(ctx, q.groups, max(f.by.After, position.AsOf)); err != nil {
+			return nil, err
+		}
+		if skip {
+			position.Version = position.AsOf + 1
+		}
+		changes, more, err := q.page(ctx, position, nil)
+		switch {
+		case errors.Is(err, route.ErrDivided):
+			continue
+		case err != nil:
+			return nil, err
+		case more:
+			position = positionAfter(changes, position.AsOf)
+		case position.Version <= position.AsOf:
+			position.Version, position.Key = position.AsOf+1, "" // before every key
+		}
+		f.position = position
+		return changes, nil
 	}
 }

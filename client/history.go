@@ -43,6 +43,10 @@ func paged[Row any](first string, limit uint32, fetch func(cursor string, limit 
 
 // CreateRollback fixes a rollback's targets and, unless it is a dry run, starts it.
 func (c *Client) CreateRollback(ctx context.Context, req *recantpb.CreateRollbackRequest) (*recantpb.Rollback, error) {
+	s := req.GetSelect()
+	if err := cmp.Or(notEmpty("Actors", s.GetActors()), notEmpty("Keys", s.GetKeys()), notEmpty("Changes", s.GetChanges())); err != nil {
+		return nil, err
+	}
 	return c.service.CreateRollback(ctx, req)
 }
 

@@ -136,7 +136,7 @@ func TestRequests(t *testing.T) {
 		"an unknown rollback":      {"a", &recantpb.Selector{Rollback: "rb-none"}, recantpb.Code_CODE_NOT_FOUND},
 		"another key's version":    {"b", &recantpb.Selector{Changes: []*recantpb.Ref{{Key: d.key(1), Version: d.bad[2].GetVersion()}}}, recantpb.Code_CODE_INVALID},
 		"a future version":         {"c", &recantpb.Selector{Changes: []*recantpb.Ref{{Key: d.key(1), Version: d.bad[1].GetVersion() + 1e15}}}, recantpb.Code_CODE_INVALID},
-		"a huge selector":          {"d", &recantpb.Selector{Keys: slices.Repeat([]string{fmt.Sprintf("%01000d", 1)}, 2000)}, recantpb.Code_CODE_TOO_LARGE},
+		"a huge selector":          {"d", &recantpb.Selector{AllTime: true, Keys: slices.Repeat([]string{fmt.Sprintf("%01000d", 1)}, 2000)}, recantpb.Code_CODE_TOO_LARGE},
 	} {
 		if _, err := try(h.keyed(test.key), h, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: test.sel}); recantpb.CodeOf(err) != test.want {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)

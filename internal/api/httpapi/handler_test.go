@@ -127,6 +127,8 @@ func TestRefusals(t *testing.T) {
 			`PUT /v1/records/ {"value":1}`, `PUT /v1/records/%ff {"value":1}`, `PUT /v1/records/k?overwrite=true {"value":1}`,
 			`PUT /v1/records/k`, `DELETE /v1/records/k`, `POST /v1/write`, `POST /v1/read {}`, `POST /v1/audit?limit=1 {}`,
 			`POST /v1/audit {"from":"0000000000000002","to":` + v1 + `}`, `GET /v1/rollbacks/r1/keys?outcome=lost`,
+			`POST /v1/rollbacks {"select":{"run":"7","prefix":""}}`, `POST /v1/audit {"prefix":""}`, `GET /v1/rollbacks/r1/conflicts?kind=`,
+			`GET /v1/rollbacks/r1/conflicts?prefix=`, `GET /v1/rollbacks/r1/groups?match=`,
 			`POST /v1/rollbacks/r1/start {"dry_run":true}`, `GET /v1/status?verbose`,
 		},
 		http.StatusNotFound:         {`POST /`, `GET /v1`, `GET /v2/status`, `GET /v1/status/`, `GET //v1/status`, `GET /v1/rollbacks/`, `POST /v1/rollbacks/r1/finish`},

@@ -60,6 +60,16 @@ func (q *query) text(name string) string {
 	return take(q, name, func(text string) (string, error) { return text, nil })
 }
 
+// filter takes text that narrows a selection, and so may be absent but not empty.
+func (q *query) filter(name string) string {
+	return take(q, name, func(text string) (string, error) {
+		if text == "" {
+			return "", recantpb.Invalidf("is empty; leave it out if it should not apply")
+		}
+		return text, nil
+	})
+}
+
 func (q *query) asOf() uint64 { return uint64(take(q, "as_of", hlc.ParseBound)) }
 
 func (q *query) limit() uint32 {

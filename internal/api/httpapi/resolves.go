@@ -55,7 +55,7 @@ func (q *query) each(name string) []string {
 
 func (q *query) conflictFilter() *recantpb.ConflictFilter {
 	return &recantpb.ConflictFilter{
-		Kind: enum[recantpb.ConflictKind](q, "kind"), State: enum[recantpb.ConflictState](q, "state"), Prefix: q.text("prefix"),
+		Kind: enum[recantpb.ConflictKind](q, "kind"), State: enum[recantpb.ConflictState](q, "state"), Prefix: q.filter("prefix"),
 		Actors: q.each("actor"), Fields: q.each("field"), Match: enum[recantpb.Match](q, "match"),
 		Mergeable: take(q, "mergeable", func(text string) (*bool, error) {
 			if text != "true" && text != "false" {

@@ -19,7 +19,7 @@ func (p auditPage) proto() *recantpb.AuditRequest {
 	f := p.Filter
 	return &recantpb.AuditRequest{
 		Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
-		Prefix: f.Prefix, From: uint64(f.From), To: uint64(f.To), Limit: p.Limit, Cursor: p.Cursor, Before: p.Before, Fields: p.Fields,
+		Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To), Limit: p.Limit, Cursor: p.Cursor, Before: p.Before, Fields: p.Fields,
 	}
 }
 

@@ -44,7 +44,7 @@ func DecodeExport(body []byte) (*recantpb.ExportRequest, error) {
 	f := form.Filter
 	return &recantpb.ExportRequest{
 		Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
-		Prefix: f.Prefix, From: uint64(f.From), To: uint64(f.To), Limit: form.Limit, Cursor: form.Cursor,
+		Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To), Limit: form.Limit, Cursor: form.Cursor,
 		Format: form.Format, Before: form.Before, Fields: form.Fields, Zone: form.Zone,
 	}, err
 }

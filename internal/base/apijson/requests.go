@@ -9,7 +9,7 @@ type filter struct {
 	Run      name           `json:"run,omitzero"`
 	Rollback name           `json:"rollback,omitzero"`
 	Keys     someOf[string] `json:"keys,omitempty"`
-	Prefix   string         `json:"prefix,omitzero"`
+	Prefix   name           `json:"prefix,omitzero"`
 	From     instant        `json:"from,omitzero"`
 	To       instant        `json:"to,omitzero"`
 }
@@ -45,7 +45,7 @@ func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) 
 	return &recantpb.CreateRollbackRequest{
 		Select: &recantpb.Selector{
 			Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
-			Prefix: f.Prefix, From: uint64(f.From), To: uint64(f.To),
+			Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To),
 			AllTime: form.Select.AllTime, Changes: mapped(form.Select.Changes, ref.proto),
 		},
 		Reason: form.Reason, DryRun: form.DryRun, SuspendActor: form.SuspendActor,

@@ -10,7 +10,7 @@ func selectorForm(s *recantpb.Selector) selector {
 	return selector{
 		Filter: filter{
 			Actor: s.Actors, Via: name(s.Via), Run: name(s.Run), Rollback: name(s.Rollback),
-			Keys: s.Keys, Prefix: s.Prefix, From: instant(s.From), To: instant(s.To),
+			Keys: s.Keys, Prefix: name(s.Prefix), From: instant(s.From), To: instant(s.To),
 		},
 		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm),
 	}

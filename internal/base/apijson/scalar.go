@@ -54,13 +54,13 @@ func Name[E Enum](e E) string {
 	return strings.ToLower(strings.TrimPrefix(e.String(), prefix))
 }
 
-// ParseName is the inverse of Name.
+// ParseName is the inverse of Name, but refuses "", which in a filter would select everything.
 func ParseName[E Enum](name string) (E, error) {
 	var names []string
 	values := E(0).Descriptor().Values()
 	for i := range values.Len() {
 		e := E(values.Get(i).Number())
-		if Name(e) == name {
+		if e != 0 && Name(e) == name {
 			return e, nil
 		}
 		names = append(names, Name(e))

@@ -3,8 +3,10 @@ package target
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,20 +27,22 @@ func TestValidate(t *testing.T) {
 		"actor and run":       {&selector{Actors: job, Run: "r"}, ok},
 		"actor and from":      {&selector{Actors: job, From: 5}, ok},
 		"prefix for all time": {&selector{Prefix: "p", AllTime: true}, ok},
-		"keys":                {&selector{Keys: []string{"k"}}, ok},
+		"keys":                {&selector{Keys: []string{"k"}}, invalid},
+		"keys for all time":   {&selector{Keys: []string{"k"}, AllTime: true}, ok},
+		"from before 1970":    {&selector{Actors: job, From: uint64(hlc.FromTime(time.Time{}))}, invalid},
 		"list":                {&selector{Changes: listed}, ok},
 		"rollback":            {&selector{Rollback: "rb"}, ok},
 		"list and run":        {&selector{Changes: listed, Run: "r"}, invalid},
 		"list and rollback":   {&selector{Changes: listed, Rollback: "rb"}, invalid},
 		"backwards":           {&selector{From: 6, To: 5}, invalid},
 		"beyond all time":     {&selector{From: 1 << 63}, invalid},
-		"system key":          {&selector{Keys: []string{"_rollback/x"}}, invalid},
+		"system key":          {&selector{Keys: []string{"_rollback/x"}, AllTime: true}, invalid},
 		"system prefix":       {&selector{Prefix: "_", AllTime: true}, invalid},
 		"nil in the list":     {&selector{Changes: []*recantpb.Ref{nil}}, invalid},
 		"empty actor":         {&selector{Actors: []string{""}, AllTime: true}, invalid},
 		"not UTF-8":           {&selector{Run: "\xff"}, invalid},
-		"long key":            {&selector{Keys: []string{strings.Repeat("k", recantpb.MaxKeyBytes+1)}}, invalid},
-		"too many keys":       {&selector{Keys: make([]string, recantpb.MaxBatchItems+1)}, tooLarge},
+		"long key":            {&selector{Keys: []string{strings.Repeat("k", recantpb.MaxKeyBytes+1)}, AllTime: true}, invalid},
+		"too many keys":       {&selector{Keys: make([]string, recantpb.MaxBatchItems+1), AllTime: true}, tooLarge},
 	} {
 		if err := Validate(test.sel); recantpb.CodeOf(err) != test.want || (err == nil) != (test.want == ok) {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)

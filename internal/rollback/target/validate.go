@@ -9,16 +9,18 @@ import (
 
 // Validate refuses a selector that is malformed, or so wide that it is probably a slip.
 func Validate(sel *recantpb.Selector) error {
-	wide := len(sel.GetActors()) > 0 || sel.GetVia() != "" || sel.GetPrefix() != "" || sel.GetTo() != 0
-	filters := wide || sel.GetRun() != "" || len(sel.GetKeys()) > 0 || sel.GetFrom() != 0
+	filters := len(sel.GetActors()) > 0 || sel.GetVia() != "" || sel.GetRun() != "" || len(sel.GetKeys()) > 0 ||
+		sel.GetPrefix() != "" || sel.GetFrom() != 0 || sel.GetTo() != 0
+	// Every time up to 1970, such as a program's zero time, arrives as 1.
+	bounded := sel.GetRun() != "" || sel.GetFrom() > 1 || sel.GetAllTime()
 	lists, undoes := len(sel.GetChanges()) > 0, sel.GetRollback() != ""
 	switch {
 	case !filters && !lists && !undoes:
 		return recantpb.Invalidf("the selector is empty: give actor, via, run, keys, prefix, from or to; or changes; or rollback")
 	case lists && undoes, filters && (lists || undoes):
 		return recantpb.Invalidf("select by a filter, by changes or by rollback, but by only one of the three")
-	case wide && sel.GetRun() == "" && sel.GetFrom() == 0 && !sel.GetAllTime():
-		return recantpb.Invalidf("a selector by actor, via, prefix or to reaches back through all of history: add a run or a from time, or say all_time (--all-time) if you mean that")
+	case filters && !bounded:
+		return recantpb.Invalidf("the selector reaches back through all of history: add a run or a from time after 1970, or say all_time (--all-time) if you mean that")
 	case max(sel.GetFrom(), sel.GetTo()) > uint64(hlc.Max):
 		return recantpb.Invalidf("from and to must each be a version or a time")
 	case sel.GetTo() != 0 && sel.GetFrom() > sel.GetTo():

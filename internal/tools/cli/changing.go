@@ -13,6 +13,10 @@ import (
 func (a *app) changing(cmd *cobra.Command, fn clientFunc) *cobra.Command {
 	key := cmd.Flags().String("idempotency-key", "", "a `name` that makes this command safe to repeat for ten minutes")
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return fn(client.WithIdempotencyKey(ctx, *key), c, args)
+		err := fn(client.WithIdempotencyKey(ctx, *key), c, args)
+		if a.printed { // such a command prints only what the cluster has answered
+			a.applied = "the request was applied"
+		}
+		return err
 	})
 }

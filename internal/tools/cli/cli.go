@@ -44,9 +44,10 @@ type app struct {
 	stderr io.Writer
 	// Whether each output is a terminal.
 	stdoutTerminal, stderrTerminal bool
-	// stdoutFile means that results cannot reach the terminal, as they can through a pipe.
-	stdoutFile bool
+	// stdoutFile is set if results go to a regular file. They cannot reach the terminal then, as they can through a pipe.
+	stdoutFile interface{ Sync() error }
 
+	args   []string
 	json   bool
 	target target
 	// zone is the time zone that dates are read in, and that history is shown in.
@@ -56,6 +57,8 @@ type app struct {
 	running     bool // the arguments were accepted, and a command has begun
 	printed     bool // some of a result is out
 	progressing bool // the terminal's last line is progress, to be erased
+	// applied tells what the command has changed, in case its result cannot be printed.
+	applied string
 }
 
 // Main runs the program and returns its exit code.
@@ -67,18 +70,24 @@ func Main() int {
 		stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr,
 		stdoutTerminal: term.IsTerminal(int(os.Stdout.Fd())), stderrTerminal: term.IsTerminal(int(os.Stderr.Fd())),
 	}
-	if info, err := os.Stdout.Stat(); err == nil {
-		a.stdoutFile = info.Mode().IsRegular()
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		a.stdoutFile = os.Stdout
 	}
 	return a.run(ctx, os.Args[1:])
 }
 
 func (a *app) run(ctx context.Context, args []string) int {
 	root := a.root()
-	root.SetArgs(unescapeArgs(args))
+	a.args = unescapeArgs(args)
+	root.SetArgs(a.args)
 	cmd, err := root.ExecuteContextC(ctx)
 	a.clearProgress()
-	if err = cmp.Or(a.stdout.Flush(), err); err == nil {
+	switch unprinted := a.stdout.Flush(); {
+	case unprinted != nil && a.applied != "":
+		err = fmt.Errorf("%s, but the result could not be printed: %w", a.applied, unprinted)
+	case unprinted != nil:
+		err = unprinted
+	case err == nil:
 		return exitOK
 	}
 	if status, ok := errors.AsType[exitStatus](err); ok {
@@ -132,7 +141,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 		SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			// Cobra makes these checks only after this hook.
-			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseSlips(cmd.Flags(), a.args))
 			if err == nil {
 				err = a.settleFlags(cmd.Flags())
 			}

@@ -40,7 +40,7 @@ key has a change that was built on a bad value, directly or through other record
 				req := filter.ListRequest(args[0])
 				req.AsOf, req.Cursor, req.Limit = asOf, cursor, limit
 				reply, err := c.ConflictsPage(ctx, req)
-				return page[*recantpb.Conflict]{reply.GetAsOf(), reply.GetConflicts(), reply.GetCursor()}, err
+				return page[*recantpb.Conflict]{asOf: reply.GetAsOf(), rows: reply.GetConflicts(), cursor: reply.GetCursor()}, err
 			},
 			columns: []string{"key", "kind", "state", "because"},
 			cells: func(c *recantpb.Conflict) []string {
@@ -118,9 +118,9 @@ func conflictFilterFlags(cmd *cobra.Command) *recantpb.ConflictFilter {
 	f, flags := &recantpb.ConflictFilter{}, cmd.Flags()
 	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited or derived")
 	enumFlag(flags, &f.State, "state", "only this `state`: open or resolved")
-	narrowingFlag(flags, func(v string) { f.Prefix = v }, "prefix", "only keys that begin with this `text`")
-	narrowingFlag(flags, func(v string) { f.Actors = append(f.Actors, v) }, "actor", "only keys with a later change by this `actor` (repeatable)")
-	narrowingFlag(flags, func(v string) { f.Fields = append(f.Fields, v) }, "field", "only keys with a later change to this `field`, such as billing.tax (repeatable)")
+	flags.StringVar(&f.Prefix, "prefix", "", "only keys that begin with this `text`")
+	flags.StringArrayVar(&f.Actors, "actor", nil, "only keys with a later change by this `actor` (repeatable)")
+	flags.StringArrayVar(&f.Fields, "field", nil, "only keys with a later change to this `field`, such as billing.tax (repeatable)")
 	enumFlag(flags, &f.Match, "match", "`how` --actor and --field apply: a key has any of them (the default), only those, or exact")
 	flags.BoolFunc("mergeable", "only keys that can be merged; =false for those that cannot", func(text string) error {
 		mergeable, err := strconv.ParseBool(text)
@@ -165,7 +165,7 @@ func (a *app) pathCommand() *cobra.Command {
 			name: "steps",
 			fetch: func(cursor string, limit uint32) (page[*recantpb.PathStep], error) {
 				reply, err := c.Service().GetConflictPath(ctx, &recantpb.GetConflictPathRequest{Id: args[0], Key: args[1], Cursor: cursor, Limit: limit})
-				return page[*recantpb.PathStep]{reply.GetAsOf(), reply.GetSteps(), reply.GetCursor()}, err
+				return page[*recantpb.PathStep]{asOf: reply.GetAsOf(), rows: reply.GetSteps(), cursor: reply.GetCursor()}, err
 			},
 			columns: []string{"time", "version", "key", "actor", "op", "note"},
 			cells: func(s *recantpb.PathStep) []string {

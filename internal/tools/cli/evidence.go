@@ -35,7 +35,7 @@ and fails unless the history has grown from that.`,
 		Example: `  recant checkpoint create > march.json
   recant checkpoint create --previous march.json > april.json`,
 	}
-	narrowingFlag(create.Flags(), func(v string) { previous = v }, "previous", "extend the checkpoint in this `file`")
+	create.Flags().StringVar(&previous, "previous", "", "extend the checkpoint in this `file`")
 	a.calling(create, func(ctx context.Context, c *client.Client, _ []string) (err error) {
 		req := &recantpb.CreateCheckpointRequest{}
 		if previous != "" {

@@ -32,9 +32,14 @@ type feedOptions struct {
 	saved      string
 }
 
+// feedSource is a client.
+type feedSource interface {
+	FeedPage(context.Context, *recantpb.FeedRequest) (*recantpb.AuditResponse, error)
+}
+
 // followChanges prints the change feed until it is interrupted or reaches the limit. A cursor is
 // saved only once every row before it is out, so a restart can repeat rows but never miss one.
-func (a *app) followChanges(ctx context.Context, c *client.Client, query *recantpb.AuditRequest, l list[*recantpb.Change], o *listOptions, f *feedOptions) error {
+func (a *app) followChanges(ctx context.Context, c feedSource, query *recantpb.AuditRequest, l list[*recantpb.Change], o *listOptions, f *feedOptions) error {
 	if o.format == formatJSON {
 		return recantpb.Invalidf("a feed has no end, so it cannot be one JSON document; use --format jsonl")
 	} else if a.json {
@@ -44,27 +49,24 @@ func (a *app) followChanges(ctx context.Context, c *client.Client, query *recant
 		return err
 	}
 	o.cursor = cmp.Or(o.cursor, f.saved)
-	req, printedTo, next := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow}, "", ""
-	l.fetch = func(cursor string, limit uint32) (none page[*recantpb.Change], _ error) {
-		if query.Cursor, query.Limit = cursor, limit; next != "" { // the cluster has accepted the first cursor
-			printedTo, req.WaitMs = cursor, feedWaitMs
-			if err := f.save(cursor); err != nil {
-				return none, err
-			}
-		}
-		for {
-			reply, err := c.FeedPage(ctx, req)
-			if code := client.CodeOf(err); ctx.Err() != nil || code != client.CodeUnavailable && code != client.CodeOverloaded {
-				next = reply.GetCursor()
-				return page[*recantpb.Change]{rows: reply.GetChanges(), cursor: next}, err
-			}
-			a.notef("Still trying: %s", err.Error())
+	req, printedTo := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow}, ""
+	l.fetch = func(cursor string, limit uint32) (page[*recantpb.Change], error) {
+		query.Cursor, query.Limit = cursor, limit
+		reply, err := c.FeedPage(ctx, req)
+		if code := client.CodeOf(err); ctx.Err() == nil && (code == client.CodeUnavailable || code == client.CodeOverloaded) {
 			wait.Sleep(ctx, feedPause)
+			return page[*recantpb.Change]{cursor: cursor, outage: err}, nil
 		}
+		req.WaitMs = feedWaitMs
+		return page[*recantpb.Change]{rows: reply.GetChanges(), cursor: reply.GetCursor()}, err
+	}
+	l.done = func(cursor string) error {
+		printedTo = cursor
+		return f.save(a, cursor)
 	}
 	err := printList(a, o, l)
 	if err == nil {
-		return f.save(next)
+		return nil
 	}
 	if printedTo != "" && f.cursorFile == "" {
 		a.notef("To go on from here, add: --cursor %s", shell.Word(printedTo))
@@ -88,9 +90,15 @@ func (f *feedOptions) load() error {
 	return err
 }
 
-func (f *feedOptions) save(cursor string) error {
+// save makes the rows durable before the cursor that is past them.
+func (f *feedOptions) save(a *app, cursor string) error {
 	if f.cursorFile == "" {
 		return nil
+	}
+	if a.stdoutFile != nil {
+		if err := a.stdoutFile.Sync(); err != nil {
+			return err
+		}
 	}
 	return durable.Replace(vfs.Default, f.cursorFile, []byte(cursor+"\n"))
 }

@@ -51,27 +51,15 @@ func enumFlag[E apijson.Enum](flags *pflag.FlagSet, into *E, name, usage string)
 	})
 }
 
-// narrowingFlag takes text that narrows a selection. It refuses "", which an unset shell variable
-// gives, and which would otherwise select more than was meant.
-func narrowingFlag(flags *pflag.FlagSet, set func(string), name, usage string) {
-	flags.Func(name, usage, func(text string) error {
-		if text == "" {
-			return errors.New("it is empty")
-		}
-		set(text)
-		return nil
-	})
-}
-
 // filterFlags adds the flags that an audit and a rollback share.
 func filterFlags(flags *pflag.FlagSet, s *recantpb.Selector) {
-	narrowingFlag(flags, func(v string) { s.Actors = append(s.Actors, v) }, "actor", "changes by this `actor` (repeatable)")
-	narrowingFlag(flags, func(v string) { s.Via = v }, "via", "changes made through this `delegate`")
-	narrowingFlag(flags, func(v string) { s.Run = v }, "run", "changes of this `run`")
-	narrowingFlag(flags, func(v string) { s.Keys = append(s.Keys, v) }, "key", "changes to this `key` (repeatable)")
+	flags.StringArrayVar(&s.Actors, "actor", nil, "changes by this `actor` (repeatable)")
+	flags.StringVar(&s.Via, "via", "", "changes made through this `delegate`")
+	flags.StringVar(&s.Run, "run", "", "changes of this `run`")
+	flags.StringArrayVar(&s.Keys, "key", nil, "changes to this `key` (repeatable)")
 	keysFileFlags(flags, &s.Keys)
-	narrowingFlag(flags, func(v string) { s.Prefix = v }, "prefix", "changes to keys that begin with this `text`")
-	narrowingFlag(flags, func(v string) { s.Rollback = v }, "rollback", "the changes made by the rollback with this `ID`")
+	flags.StringVar(&s.Prefix, "prefix", "", "changes to keys that begin with this `text`")
+	flags.StringVar(&s.Rollback, "rollback", "", "the changes made by the rollback with this `ID`")
 	rangeFlags(flags, s)
 }
 

@@ -88,7 +88,7 @@ The table shows which fields each change touched. The other formats have the who
 	follow := flags.Bool("follow", false, "go on printing changes as they are made")
 	var feed feedOptions
 	flags.BoolVar(&feed.fromNow, "from-now", false, "with --follow, skip the changes made so far")
-	narrowingFlag(flags, func(v string) { feed.cursorFile = v }, "cursor-file", "with --follow, resume from the cursor in this `file`, and keep it there")
+	flags.StringVar(&feed.cursorFile, "cursor-file", "", "with --follow, resume from the cursor in this `file`, and keep it there")
 	for _, other := range []string{"follow", "cursor", "before", "fields"} {
 		cmd.MarkFlagsMutuallyExclusive("summary", other)
 	}
@@ -125,7 +125,7 @@ The table shows which fields each change touched. The other formats have the who
 }
 
 func changePage(reply *recantpb.AuditResponse) page[*recantpb.Change] {
-	return page[*recantpb.Change]{reply.GetAsOf(), reply.GetChanges(), reply.GetCursor()}
+	return page[*recantpb.Change]{asOf: reply.GetAsOf(), rows: reply.GetChanges(), cursor: reply.GetCursor()}
 }
 
 // changeList lists an audit. For a table, it makes req ask for the values before.

@@ -47,7 +47,7 @@ the same command again.`,
   recant rollback start --run load-2027-03 --reason "wrong file"`,
 	}
 	flags := cmd.Flags()
-	narrowingFlag(flags, func(v string) { form.Key = v }, "key", "build each key from a `template` such as 'policy/{id}'")
+	flags.StringVar(&form.Key, "key", "", "build each key from a `template` such as 'policy/{id}'")
 	form.Types = typesFlag(flags)
 	flags.BoolVar(&form.AllRows, "all-rows", false, "take CSV rows that look like totals or footers for records")
 	flags.BoolVar(&form.DecimalComma, "decimal-comma", false, "read CSV numbers such as 1.234,5")

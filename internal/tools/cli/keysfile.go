@@ -12,11 +12,9 @@ import (
 // keysFileFlags adds the keys that a file lists.
 func keysFileFlags(flags *pflag.FlagSet, keys *[]string) {
 	option := func(name, usage string) *lateFlag {
-		flag := &lateFlag{settle: func(_ *app, text string) error {
+		flag := &lateFlag{settle: func(_ *app, _ string) error {
 			if !flags.Changed("keys-file") {
 				return recantpb.Invalidf("it needs --keys-file")
-			} else if text == "" {
-				return recantpb.Invalidf("it is empty")
 			}
 			return nil
 		}}

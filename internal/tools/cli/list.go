@@ -54,6 +54,8 @@ type page[Row any] struct {
 	asOf   uint64
 	rows   []Row
 	cursor string
+	// outage, if set, is why there is no page yet. It is asked for again, with the same cursor.
+	outage error
 }
 
 // list describes a list and how to show it.
@@ -65,6 +67,8 @@ type list[Row any] struct {
 	cells        func(Row) []string
 	tableColumns []string
 	tableRows    func([]Row) ([][]string, error)
+	// done, if set, is given each page's cursor once the page is out. Fetching runs ahead of that, on another goroutine.
+	done func(cursor string) error
 	// readSet, if set, is called after the last page.
 	readSet func() string
 }
@@ -94,15 +98,23 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 	for p, err := range l.pages(o) {
 		if err != nil {
 			return err
+		} else if p.outage != nil {
+			a.notef("Still trying: %s", p.outage.Error())
+			continue
 		}
-		if cursor = p.cursor; len(p.rows) == 0 && (printed > 0 || cursor != "") {
-			continue // so that a printer's first call is the only one with nothing printed before it
+		// A printer's first call is the only one with nothing printed before it.
+		if cursor = p.cursor; len(p.rows) > 0 || printed == 0 && cursor == "" {
+			if err := cmp.Or(printPage(a, p, printed), a.stdout.Flush()); err != nil {
+				return err
+			}
+			if printed += uint64(len(p.rows)); a.stdoutFile != nil {
+				a.progressf("%d %s", printed, l.name)
+			}
 		}
-		if err := cmp.Or(printPage(a, p, printed), a.stdout.Flush()); err != nil {
-			return err
-		}
-		if printed += uint64(len(p.rows)); a.stdoutFile {
-			a.progressf("%d %s", printed, l.name)
+		if l.done != nil {
+			if err := l.done(cursor); err != nil {
+				return err
+			}
 		}
 	}
 	switch {
@@ -134,7 +146,7 @@ func (l list[Row]) pages(o *listOptions) iter.Seq2[page[Row], error] {
 		for more := true; more; {
 			f := <-next
 			left -= min(left, uint64(len(f.rows)))
-			if more = f.err == nil && f.cursor != "" && left > 0; more {
+			if more = f.err == nil && (f.cursor != "" || f.outage != nil) && left > 0; more {
 				fetching.Go(func() { fetch(f.cursor, left) })
 			}
 			more = yield(f.page, f.err) && more

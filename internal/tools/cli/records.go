@@ -110,6 +110,7 @@ func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
 		if result.Err != nil {
 			return result.Err
 		}
+		a.applied = "the write was applied as version " + result.Version.String()
 		return a.result(apijson.ResultOf(w.Key, &recantpb.WriteResult{Version: uint64(result.Version)}), func() {
 			a.printf("%s\n", result.Version)
 		})
@@ -175,7 +176,7 @@ func (a *app) scanCommand() *cobra.Command {
 				req.Cursor, req.Limit = cursor, limit
 				reply, err := c.Service().Scan(ctx, &req)
 				shown.add(reply.GetReadSet())
-				return page[*recantpb.Record]{reply.GetAsOf(), reply.GetRecords(), reply.GetCursor()}, err
+				return page[*recantpb.Record]{asOf: reply.GetAsOf(), rows: reply.GetRecords(), cursor: reply.GetCursor()}, err
 			},
 			columns: []string{"key", "version", "time", "actor", "value"},
 			cells: func(r *recantpb.Record) []string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,9 +20,9 @@ import (
 // else may create a rollback at any moment.
 const lastID = "last"
 
-const selectorHelp = `A change is a target if it matches every filter given, or is listed with --change. A selection by
---actor, --via, --prefix or --to must be bounded by --run or --from, or say --all-time. No filter
-selects a rollback's own reverts: undo those with --rollback ID.`
+const selectorHelp = `A change is a target if it matches every filter given, or is listed with --change. A filter must be
+bounded by --run or --from, or say --all-time. No filter selects a rollback's own reverts: undo
+those with --rollback ID.`
 
 func (a *app) rollbackCommand() *cobra.Command {
 	return parent("rollback", "Undo a chosen set of changes",
@@ -42,6 +43,12 @@ func creationFlags(cmd *cobra.Command) *recantpb.CreateRollbackRequest {
 	refsFlag(flags, &s.Changes, "change", "exactly this change, as `KEY@VERSION` (repeatable)")
 	reasonFlag(flags, &req.Reason)
 	flags.BoolVar(&req.SuspendActor, "suspend-actor", false, "first make every shard refuse the actor's writes")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if s.AllTime {
+			return nil
+		}
+		return cmp.Or(refuseBareYear(flags, "from"), refuseBareYear(flags, "to"))
+	}
 	return req
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -66,6 +67,16 @@ func rangeFlags(flags *pflag.FlagSet, s *recantpb.Selector) {
 		a.notef("--during %s is from %s to %s.", text, readable.Moment(period.Start, period.Zone), readable.Moment(period.End, period.Zone))
 		return nil
 	}}, "during", "changes in this whole `period`: 2027, 2027-03 or 2027-03-01")
+}
+
+var bareYear = regexp.MustCompile(`^\s*\d{4}(\s|$|[Zz+])`)
+
+// refuseBareYear refuses a bound such as 2015, which may have been meant as a quarter past eight.
+func refuseBareYear(flags *pflag.FlagSet, name string) error {
+	if text := flags.Lookup(name).Value.String(); bareYear.MatchString(text) {
+		return recantpb.Invalidf("--%s %s could be a year or a time of day; give the month too, as in 2027-01 or 2027-03-09T14:30, or say --all-time if you mean the year", name, text)
+	}
+	return nil
 }
 
 func timeText(version uint64) string { return readable.Moment(hlc.Timestamp(version), time.UTC) }

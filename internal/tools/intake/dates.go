@@ -28,6 +28,9 @@ var calendarForms = []struct {
 	{layout: "2006-01-02T15:04"}, {layout: "2006-01-02T15:04:05"}, {layout: "2006-01-02 15:04"}, {layout: "2006-01-02 15:04:05"},
 }
 
+// Versions lie between these years. Four digits outside them were probably meant as a time of day.
+const firstYear, lastYear = 1970, 2262
+
 var fraction = regexp.MustCompile(`^\.\d+`)
 
 // ParsePeriod reads a version, an RFC 3339 time, or a year, month, day or time of day in a zone.
@@ -48,6 +51,9 @@ func ParsePeriod(text string, zone *time.Location) (Period, error) {
 		// In "2027-03-01:00" the hyphen is more likely a slip than an offset.
 		if err != nil || rest != "" && !strings.ContainsAny(rest[:1], " Zz+") && (rest[0] != '-' || !instant) {
 			continue
+		}
+		if wall.Year() < firstYear || wall.Year() > lastYear && form.years > 0 {
+			return Period{}, fmt.Errorf("no change can be from the year %d; give a time of day with its date, as in 2027-03-01T14:30", wall.Year())
 		}
 		if rest != "" {
 			if zone, err = readable.ParseZone(strings.TrimSpace(rest)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,7 +15,11 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const keyColumn = "key"
+const (
+	keyColumn = "key"
+	// cellEnds are the separators that a key in a plain list can hold only inside quotes.
+	cellEnds = ",;\t"
+)
 
 // KeyOptions say how to read a list of keys.
 type KeyOptions struct {
@@ -102,7 +107,7 @@ func (t text) keysByLine(key template) iter.Seq2[string, error] {
 				yield("", err)
 				return
 			}
-			entry := strings.TrimSpace(strings.TrimRight(string(line.text), separators+" "))
+			entry := strings.TrimSpace(strings.TrimRight(string(line.text), cellEnds+" "))
 			if entry == "" || entry == `""` {
 				continue
 			}
@@ -123,7 +128,7 @@ func (t text) onlyCell(line string) (string, error) {
 		return "", t.badBytes
 	case opened && closed && !strings.Contains(strings.ReplaceAll(inner, `""`, ""), `"`):
 		line = strings.ReplaceAll(inner, `""`, `"`)
-	case opened || strings.ContainsAny(line, ",;\t") && !readable.IsRounded(line):
+	case opened || strings.ContainsAny(line, cellEnds) && !readable.IsRounded(line):
 		return "", recantpb.Invalidf("%.60q may be several cells; give one key a line, in quotes if it has a comma, or name a table's column with --keys-column", line)
 	}
 	return line, checkNotRounded(line)
@@ -143,6 +148,9 @@ func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, 
 			if err = cmp.Or(row.err, h.fits(row.cells)); err == nil {
 				text, err = keys.read(row)
 			}
+			if title, found := h.titleLike(row.cells, keys.columns); err == nil && found {
+				row.line, err = title.line, recantpb.Invalidf("%.40q is above the header, and could be a title or a key; remove it, or move it into the table", title.cells[0].text)
+			}
 			if err == nil && built {
 				if label := footers.label(row); label != "" {
 					err = recantpb.Invalidf("the row %.40q looks like a total or a footer; remove it, or if it is an ID, give the list as JSON", label)
@@ -155,6 +163,25 @@ func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, 
 			}
 		}
 	}
+}
+
+// titleLike returns a line above the header that could be a key like a row's: one cell, of as many words,
+// and likewise with or without digits and signs.
+func (h header) titleLike(cells []cell, keyColumns []int) (tableRow, bool) {
+	if len(keyColumns) != 1 || keyColumns[0] >= len(cells) {
+		return tableRow{}, false
+	}
+	key := cells[keyColumns[0]].text
+	plain := func(text string) bool {
+		return !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsSpace(r) })
+	}
+	for _, title := range h.titles {
+		text := title.cells[0].text
+		if (tableRow{cells: title.cells[1:]}).blank() && len(strings.Fields(text)) == len(strings.Fields(key)) && plain(text) == plain(key) {
+			return title, true
+		}
+	}
+	return tableRow{}, false
 }
 
 func (t text) keysInJSON(key template) iter.Seq2[string, error] {

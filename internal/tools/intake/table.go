@@ -54,6 +54,7 @@ func (t text) findHeader(wanted ...string) (header, bool) {
 			if !slices.ContainsFunc(wanted, func(name string) bool { return h.column(name) < 0 }) {
 				return h, true
 			}
+			row.line = line
 			titles[separator] = append(h.titles, row)
 		}
 		length, _, _ := splitLine(rest, true)

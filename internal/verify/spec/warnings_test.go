@@ -105,7 +105,7 @@ func testWideSelectors(c caller) {
 		c.call("POST", "/v1/rollbacks", object{"select": selector, "dry_run": true}).fails("invalid")
 	}
 	c.plan(filter{Via: c.name("app"), AllTime: true})
-	c.plan(filter{Keys: []string{key}})
+	c.plan(filter{Keys: []string{key}, AllTime: true})
 }
 
 func testNothingSelected(c caller) {
@@ -119,7 +119,7 @@ func testNothingSelected(c caller) {
 		}
 	}
 	nothing := c.undo(c.everythingBy("nobody")).ID
-	for _, id := range []string{nothing, c.plan(filter{Run: c.name("typo")}), c.undo(filter{Rollback: nothing}).ID, c.plan(filter{Keys: []string{c.name("none")}})} {
+	for _, id := range []string{nothing, c.plan(filter{Run: c.name("typo")}), c.undo(filter{Rollback: nothing}).ID, c.plan(filter{Keys: []string{c.name("none")}, AllTime: true})} {
 		c.wantWarned(id, warned{MatchedNothing: true}, "No change matches")
 	}
 }

@@ -17,7 +17,6 @@ const TERMS = [
   [/--keys-(template|column)/g, 'Key template'],
   [/select it by its ID: --rollback/g, 'fill in only Rollback, with'],
   [/, or name its --encoding/g, ''],
-  [/\bprefix or to\b/g, 'prefix or Before'],
   [/`recant actor resume`/g, 'Lift, on the Rollbacks page'],
   [/\ba (from|to) time\b/g, (_, name) => `a ${name === 'to' ? 'Before' : 'From'} time`],
   [/(an RFC 3339|a) time such as \S+Z/g, 'a time such as 2027-03-01 09:00'],

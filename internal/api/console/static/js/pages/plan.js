@@ -31,7 +31,7 @@ export function planPage(params, all) {
       card('Changes to undo', h('div.stack.padded',
         h('p.muted', 'A change is undone if it matches every filled field. To undo an earlier rollback, fill in only its ID.'),
         h('div.pairs', inputs.elements),
-        checkbox('Go back through all time. Without this, a plan needs a run or a From time, unless it names only keys or a rollback.', 'all_time'))),
+        checkbox('Go back through all time. Without this, a plan needs a run or a From time, unless it names only a rollback.', 'all_time'))),
       card('The plan', h('div.stack.padded',
         field('Reason, which is recorded with every revert', 'reason', '', { required: true }),
         checkbox('Suspend the actor now, so that it can write nothing more until someone lifts that', 'suspend', whyNotOperator()))),

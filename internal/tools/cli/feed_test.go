@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// feedFunc gives the page after a cursor, which is the number of pages so far.
+type feedFunc func(pages int) error
+
+func (f feedFunc) FeedPage(_ context.Context, req *recantpb.FeedRequest) (*recantpb.AuditResponse, error) {
+	pages := len(req.Audit.Cursor)
+	if err := f(pages); err != nil {
+		return nil, err
+	}
+	return &recantpb.AuditResponse{Changes: []*recantpb.Change{{Key: fmt.Sprint("page", pages)}}, Cursor: req.Audit.Cursor + "x"}, nil
+}
+
+// slowFile takes a second over each write, and keeps only what was synced.
+type slowFile struct {
+	written, synced bytes.Buffer
+	room, writing   atomic.Int32
+	overlapped      atomic.Bool
+}
+
+func (f *slowFile) Write(p []byte) (int, error) {
+	if f.writing.Add(1) > 1 {
+		f.overlapped.Store(true)
+	}
+	defer f.writing.Add(-1)
+	if time.Sleep(time.Second); f.room.Add(-1) < 0 {
+		return 0, errors.New("the disk is full")
+	}
+	return f.written.Write(p)
+}
+
+func (f *slowFile) Sync() error {
+	_, err := f.written.WriteTo(&f.synced)
+	return err
+}
+
+// followInto follows a feed until a file with room for three pages is full, and returns the saved cursor.
+func followInto(t *testing.T, file *slowFile, source feedFunc) string {
+	file.room.Store(3)
+	a := &app{stdout: bufio.NewWriter(file), stdoutFile: file, stderr: io.Discard}
+	f := &feedOptions{cursorFile: filepath.Join(t.TempDir(), "cursor")}
+	if err := a.followChanges(t.Context(), source, &recantpb.AuditRequest{}, list[*recantpb.Change]{}, &listOptions{format: formatJSONL}, f); err == nil {
+		t.Fatal("a full disk did not end the feed")
+	}
+	cursor, err := os.ReadFile(f.cursorFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(cursor))
+}
+
+func TestAFeedsCursorIsSavedOnlyOnceItsRowsAreDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var file slowFile
+		cursor := followInto(t, &file, func(int) error { return nil })
+		if rows := strings.Count(file.synced.String(), "\n"); len(cursor) != 3 || rows != 3 {
+			t.Errorf("the cursor is past %d pages, and %d are on the disk; want 3 and 3", len(cursor), rows)
+		}
+	})
+}
+
+func TestAnOutageDoesNotDisturbAFeedsOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var file slowFile
+		outages := 0
+		followInto(t, &file, func(pages int) error {
+			if time.Sleep(time.Millisecond); pages == 1 && outages < 3 {
+				outages++
+				return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no leader")
+			}
+			return nil
+		})
+		out := file.synced.String()
+		if file.overlapped.Load() || strings.Count(out, "\n") != 3 || strings.Count(out, "page0") != 1 || strings.Count(out, "page1") != 1 {
+			t.Errorf("two writes at once: %v; the output is:\n%s", file.overlapped.Load(), out)
+		}
+	})
+}

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	idempotencyKeyBytes = 16
 	// sliceBytes bounds how much of a batch is in flight at once. It is well under the protocol's
 	// limit, so that one caller's batch does not hold up the others on its connection.
 	sliceBytes = 8 << 20
@@ -84,14 +83,15 @@ func itemsOf(writes []Write, actor string) []item {
 	}
 	items := make([]item, len(writes))
 	refs, pointers := make([]recantpb.Ref, reads), make([]*recantpb.Ref, reads)
-	random := make([]byte, idempotencyKeyBytes*len(writes))
+	random := make([]byte, recantpb.SingleUseKeyBytes*len(writes))
 	rand.Read(random)
 	for i := range writes {
 		w, m := &writes[i], &items[i].message
 		m.Op, m.Key, m.Value = w.Op, w.Key, w.Value
 		m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
 		m.Run, m.Reason, m.Actor = w.Run, w.Reason, cmp.Or(w.Actor, actor)
-		m.IdempotencyKey = random[i*idempotencyKeyBytes:][:idempotencyKeyBytes]
+		m.IdempotencyKey = random[i*recantpb.SingleUseKeyBytes:][:recantpb.SingleUseKeyBytes]
+		copy(m.IdempotencyKey, recantpb.SingleUsePrefix)
 		if w.IdempotencyKey != "" {
 			m.IdempotencyKey = []byte(w.IdempotencyKey)
 		}

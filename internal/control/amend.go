@@ -12,14 +12,12 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
-
-// grantedFor is how long a request is remembered, as for a write's idempotency key.
-const grantedFor = 10 * time.Minute
 
 // ask has the control group make a change, or none, and returns a layout that is at least that new.
 func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, error) {
@@ -36,7 +34,7 @@ func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire
 		if len(a.Request) == 0 {
 			return amended(l, a)
 		}
-		return amendedOnce(w, l, a, c.host.Clock.Now())
+		return amendedOnce(w, l, a, c.host.Clock)
 	})
 	if err != nil {
 		return nil, err
@@ -44,20 +42,28 @@ func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire
 	return changesSince(c.host.Layout(), a.Have)
 }
 
-// amendedOnce ignores an attempt at a request that has been granted, even if that changed nothing. An attempt
-// that was given up for lost may arrive after its repeat, and after a later request that it would undo.
-func amendedOnce(w *store.Writer, l *cluster.Layout, a *wire.Amendment, now hlc.Timestamp) (*cluster.Layout, error) {
+// amendedOnce gives a request one outcome, even if that is a refusal or changes nothing. An attempt that was
+// given up for lost may arrive after its repeat, and after a later request that it would undo.
+func amendedOnce(w *store.Writer, l *cluster.Layout, a *wire.Amendment, clock *hlc.Clock) (*cluster.Layout, error) {
 	key := grantedRows + string(a.Request)
 	row, err := w.Row(store.Control, key)
 	if err != nil {
 		return nil, err
 	}
-	if row != nil && now < hlc.Timestamp(binary.BigEndian.Uint64(row)).Add(grantedFor) {
-		return l, nil
+	if row != nil && hlc.Timestamp(binary.BigEndian.Uint64(row)) >= clock.Horizon() {
+		first := new(recantpb.Error)
+		if err := strict.Unmarshal(row[8:], first); err != nil || first.Code == 0 {
+			return l, err
+		}
+		return nil, records.RefusedBefore(first)
 	}
 	next, err := amended(l, a)
-	if err == nil {
-		w.SetRow(store.Control, key, binary.BigEndian.AppendUint64(nil, uint64(now)))
+	if refusal := records.FinalRefusal(err); err == nil || refusal != nil {
+		text, err := refusal.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		w.SetRow(store.Control, key, append(binary.BigEndian.AppendUint64(nil, uint64(clock.Now())), text...))
 	}
 	return next, err
 }
@@ -69,6 +75,9 @@ func requestID(request string, what ...any) []byte {
 }
 
 func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
+	if a.Refusal != nil {
+		return nil, a.Refusal
+	}
 	return l.Amend(func(draft *cluster.Layout) error {
 		switch change := a.Change.(type) {
 		case *wire.Amendment_Join:
@@ -128,11 +137,20 @@ var statesByAction = map[recantpb.NodeAction]cluster.State{
 func (c *Control) ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error) {
 	if action != recantpb.NodeAction_NODE_ACTION_UNDRAIN {
 		if err := c.checkSoleCopies(ctx, name); err != nil {
-			return nil, err
+			return c.RefuseChange(ctx, request, name, action, err)
 		}
 	}
 	state := &wire.NodeState{Name: name, State: string(statesByAction[action])}
 	return c.progressAfter(ctx, name, &wire.Amendment{Change: &wire.Amendment_SetState{SetState: state}, Request: requestID(request, name, action)})
+}
+
+// RefuseChange is ChangeNode for a request that this node would refuse. An earlier attempt's outcome stands instead, if there is one.
+func (c *Control) RefuseChange(ctx context.Context, request, name string, action recantpb.NodeAction, why error) (*recantpb.NodeProgress, error) {
+	refusal := records.FinalRefusal(why)
+	if refusal == nil {
+		return nil, why
+	}
+	return c.progressAfter(ctx, name, &wire.Amendment{Request: requestID(request, name, action), Refusal: refusal})
 }
 
 // checkSoleCopies refuses to empty a node whose shards nobody can copy, which would never end.

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -12,7 +13,11 @@ func DivideRows(heirs int, heirOf func(key string) int, give func(heir int, t st
 	rollbacks := rollback.NewSplitter(heirs, heirOf, func(heir int, row store.Row) { give(heir, store.Rollbacks, row) })
 	return func(t store.Table, row store.Row) error {
 		switch t {
-		case store.Retries, store.Suspensions, store.Signed: // a retry does not name its key, and does no harm where it is not needed
+		case store.Retries, store.Suspensions, store.Signed:
+			if key, ok := records.KeyOfRetryRow(row); ok && t == store.Retries {
+				give(heirOf(key), t, row)
+				return nil
+			}
 			for heir := range heirs {
 				give(heir, t, row)
 			}

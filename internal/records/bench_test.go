@@ -223,11 +223,13 @@ func (w *workbench) write(actor string, items []int) {
 			cold()
 		}
 		w.writer.Begin(w.now)
-		j := newJudge(w.writer, "service", retryTable{writer: w.writer})
+		j := newJudge(w.writer, "service", &Outcomes{writer: w.writer, group: g, clock: clock})
 		defer j.release()
 		for i, write := range writes {
 			batch.FetchValue(i + 1)
-			version, rejection, err := j.write(write, w.Uint64())
+			id := w.Uint64()
+			write.IdempotencyKey = singleUseKey
+			version, rejection, err := j.write(write, requestIDs{id, id})
 			if err != nil || rejection != nil {
 				w.b.Fatal(rejection, err)
 			}
@@ -300,3 +302,9 @@ func BenchmarkWork(b *testing.B) {
 		})
 	}
 }
+
+var (
+	clock = hlc.NewClock()
+	// singleUseKey has writes judged as the Go client's are.
+	singleUseKey = append([]byte(recantpb.SingleUsePrefix), make([]byte, recantpb.SingleUseKeyBytes)...)[:recantpb.SingleUseKeyBytes]
+)

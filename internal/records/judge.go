@@ -16,11 +16,13 @@ import (
 
 // judge decides one caller's writes inside a transaction.
 type judge struct {
-	writer  *store.Writer
-	subject string
-	retries retryTable
+	writer   *store.Writer
+	subject  string
+	outcomes *Outcomes
 	// allowed is the last actor found not to be suspended. A batch usually has only one.
 	allowed string
+	// neverSuspended is the last actor found never to have been.
+	neverSuspended string
 	// previous is the version that the call's last write to this group made, or zero if it was rejected.
 	previous uint64
 	// term is the leader's.
@@ -35,37 +37,40 @@ type judge struct {
 
 var judges = sync.Pool{New: func() any { return new(judge) }}
 
-func newJudge(w *store.Writer, subject string, retries retryTable) *judge {
+func newJudge(w *store.Writer, subject string, outcomes *Outcomes) *judge {
 	j := judges.Get().(*judge)
-	j.writer, j.subject, j.retries, j.allowed = w, subject, retries, ""
+	j.writer, j.subject, j.outcomes, j.allowed, j.neverSuspended = w, subject, outcomes, "", ""
 	return j
 }
 
 func (j *judge) release() {
-	j.writer, j.retries = nil, retryTable{}
+	j.writer, j.outcomes = nil, nil
 	judges.Put(j)
 }
 
 // write returns the write's version, or why it is rejected. An error ends the transaction.
-func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
+func (j *judge) write(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *recantpb.Error, error) {
+	if write.IfPrevious && j.previous == 0 {
+		return 0, ErrPreviousFailed, nil // not remembered, as the caller may send the write again on its own
+	}
 	if write.IfPrevious && write.IfVersion == 0 && !write.Overwrite && !write.Unconditional {
 		// From here on it is a plain conditional write, so it may be repeated in either form.
 		write = proto.CloneOf(write)
 		write.IfVersion = j.previous
 	}
-	digest := digestOf(write, requestID)
-	var head hlc.Timestamp
-	var unfit *recantpb.Error
-	if err := j.writer.Look(write.Key, func(version hlc.Timestamp, value []byte) {
+	return j.once(write, ids)
+}
+
+// look returns the newest version of a write's record, and why the write does not suit that, if it does not.
+func (j *judge) look(write *recantpb.Write) (head hlc.Timestamp, unfit *recantpb.Error, err error) {
+	err = j.writer.Look(write.Key, func(version hlc.Timestamp, value []byte) {
 		head, unfit = version, j.weigh(write, store.Record{Version: version, Value: value})
-	}); err != nil {
-		return 0, nil, err
-	}
-	if mayBeRepeat(write, digest, head) {
-		if version, rejection, err := j.firstResult(write, digest); version != 0 || rejection != nil || err != nil {
-			return version, rejection, err
-		}
-	}
+	})
+	return head, unfit, err
+}
+
+// decide applies or rejects the write that was last looked at.
+func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recantpb.Error) (hlc.Timestamp, *recantpb.Error, error) {
 	actor, via := actorAndVia(j.subject, write)
 	if rejection, err := j.checkSuspension(actor, via); rejection != nil || err != nil {
 		return 0, rejection, err
@@ -85,9 +90,6 @@ func (j *judge) write(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *
 	c.Scans = scansOf(write)
 	if err := j.append(c, write); err != nil {
 		return 0, nil, err
-	}
-	if needsRetryRow(write, c) {
-		j.retries.addResult(c.Key, digest.ID, c.Version)
 	}
 	return c.Version, nil, nil
 }
@@ -142,6 +144,9 @@ func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error 
 		return errTurnLapsed
 	}
 	if rejection := checkCondition(write, head); rejection != nil {
+		if rejection.Code != recantpb.Code_CODE_NOT_FOUND {
+			rejection.Version = uint64(head.Version)
+		}
 		return rejection
 	}
 	j.findDelta(write, head.Value)

@@ -4,10 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-
-	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // Request identifies an operator's request across all the attempts at it, through any nodes. The zero
@@ -30,23 +26,4 @@ func (r Request) ID() uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(r[:]) | 1
-}
-
-// Grants remembers, for as long as a write's idempotency key is, which requests about a group's system
-// records have been granted. It lasts for one transaction.
-type Grants struct{ retries retryTable }
-
-// Grants is for those who write system records in transactions of their own.
-func (s *Records) Grants(g cluster.GroupID, w *store.Writer) Grants {
-	return Grants{s.retryTable(g, w)}
-}
-
-// Find returns the version at which a request left a record, which is zero if it left it absent.
-func (g Grants) Find(key string, request uint64) (version hlc.Timestamp, found bool, err error) {
-	return g.retries.result(key, request)
-}
-
-// Add notes that a request is granted, whether or not that changed the record.
-func (g Grants) Add(key string, request uint64, version hlc.Timestamp) {
-	g.retries.addResult(key, request, version)
 }

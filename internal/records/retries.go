@@ -2,35 +2,34 @@ package records
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
-	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A repeated write is recognized from history where history can tell: a conditional write's first
-// result is the version after its if_version, and a creation's is its key's first version. Only
-// the other writes, which could have landed anywhere, need a row in a table.
+// A keyed write leaves its outcome in a row, whether it is applied or rejected. So no later attempt is judged afresh,
+// whatever it has become: not one that was held up on its way, nor one with a newer condition.
 //
-// So does every keyed write of a system record. It stands for an operator's request, and each attempt
-// at that builds its own value on whichever version it finds.
+// The exception is a write whose key is never sent with another (see recantpb.SingleUsePrefix). If that
+// names the version that it replaces, or is its record's first, history can tell its outcome: it is the next
+// version. Release 0.1.0 treated all keys so.
 
-// retryPeriod is the least time for which a row is kept. A look-up tries this period and the last.
-const retryPeriod = 10 * time.Minute
+// requestIDs name a write. Both are zero if it has no idempotency key.
+type requestIDs struct {
+	// change is stored in the change that the write makes, and outcome finds its row.
+	change, outcome uint64
+}
 
-// requestID returns zero for a write with no idempotency key. A call's key is shared by its items, which differ by position.
+// requestID hashes a write's key. A call's key is shared by its items, which differ by position.
 func requestID(by Author, write *recantpb.Write, position int) uint64 {
 	var d xxhash.Digest
 	d.Reset()
@@ -46,6 +45,22 @@ func requestID(by Author, write *recantpb.Write, position int) uint64 {
 		return 0
 	}
 	return max(d.Sum64(), 1)
+}
+
+// placesInRecord counts, for each write, the earlier ones to the same record. Unlike its position in the
+// call, that stays the same when a batch is sent again without other records' items. Zeros are left out.
+func placesInRecord(writes []*recantpb.Write) map[int]int {
+	if slices.IsSortedFunc(writes, func(a, b *recantpb.Write) int { return cmp.Or(strings.Compare(a.GetKey(), b.GetKey()), -1) }) {
+		return nil // strictly ascending, as a job's are
+	}
+	places, seen := map[int]int{}, make(map[string]int, len(writes))
+	for i, w := range writes {
+		if earlier := seen[w.GetKey()]; earlier > 0 {
+			places[i] = earlier
+		}
+		seen[w.GetKey()]++
+	}
+	return places
 }
 
 func digestOf(write *recantpb.Write, requestID uint64) change.Digest {
@@ -72,32 +87,117 @@ func hashText(d *xxhash.Digest, text string) {
 	_, _ = d.WriteString(text)
 }
 
-func mayBeRepeat(write *recantpb.Write, digest change.Digest, head hlc.Timestamp) bool {
-	return digest.ID != 0 && (head > hlc.Timestamp(write.IfVersion) || recantpb.IsSystemKey(write.Key))
-}
-
-func needsRetryRow(write *recantpb.Write, c *change.Change) bool {
-	return c.Request.ID != 0 && (write.IfVersion == 0 && (c.Prev != 0 || !createsOnly(write)) || recantpb.IsSystemKey(c.Key))
-}
-
-// firstResult returns the version that an earlier attempt made, or zero if there was none.
-func (j *judge) firstResult(write *recantpb.Write, digest change.Digest) (version hlc.Timestamp, rejection *recantpb.Error, err error) {
-	system := recantpb.IsSystemKey(write.Key)
-	if write.IfVersion == 0 || system {
-		version, _, err = j.retries.result(write.Key, digest.ID)
-	}
-	if system {
-		return version, nil, err
-	}
-	if err == nil && version == 0 && (write.IfVersion != 0 || createsOnly(write)) {
-		version, err = j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
-	}
-	if err != nil || version == 0 {
+// once judges a keyed write, unless an earlier attempt has been judged. An error ends the transaction.
+func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *recantpb.Error, error) {
+	digest := digestOf(write, ids.change)
+	head, unfit, err := j.look(write)
+	if err != nil {
 		return 0, nil, err
 	}
+	if ids.change == 0 {
+		return j.decide(write, digest, unfit)
+	}
+	system := recantpb.IsSystemKey(write.Key)
+	singleUse := !system && recantpb.IsSingleUse(write.IdempotencyKey)
+	if !singleUse || !j.isFirstAttempt(write, head) {
+		if version, rejection, err := j.firstOutcome(write, ids, digest, head); version != 0 || rejection != nil || err != nil {
+			return version, rejection, err
+		}
+	}
+	version, rejection, err := j.decide(write, digest, unfit)
+	switch code := rejection.GetCode(); {
+	case err != nil:
+	// Each attempt at an operator's request builds its own value on whichever version it finds, so a lost race is no answer.
+	case system && (code == recantpb.Code_CODE_EXISTS || code == recantpb.Code_CODE_VERSION_MISMATCH):
+	case singleUse && code == recantpb.Code_CODE_VERSION_MISMATCH: // a record never returns to a version
+	case singleUse && version != 0 && (write.IfVersion != 0 || head == 0 && createsOnly(write)):
+	default:
+		err = j.outcomes.Add(write.Key, ids.outcome, Outcome{Version: version, Refusal: rejection, Body: bodyOf(write, digest)})
+	}
+	return version, rejection, err
+}
+
+// isFirstAttempt reports whether a write can have had no other outcome than it gets now. That is so if its
+// record is still as the write expects, unless a suspension has come and gone.
+func (j *judge) isFirstAttempt(write *recantpb.Write, head hlc.Timestamp) bool {
+	if head != hlc.Timestamp(write.IfVersion) || head == 0 && write.Op != recantpb.Op_OP_PUT {
+		return false
+	}
+	actor, via := actorAndVia(j.subject, write)
+	if actor == j.neverSuspended {
+		return true
+	}
+	for _, name := range [...]string{actor, via} {
+		if row, err := j.writer.Row(store.Suspensions, name); row != nil || err != nil {
+			return false
+		}
+	}
+	j.neverSuspended = actor
+	return true
+}
+
+// bodyOf adds the other conditions to a write's digest, as they bear on its rejection.
+func bodyOf(write *recantpb.Write, digest change.Digest) uint32 {
+	body := digest.Body
+	for bit, set := range [...]bool{write.Overwrite, write.Unconditional, write.IfChanged} {
+		if set {
+			body ^= 1 << bit
+		}
+	}
+	return body
+}
+
+// firstOutcome returns what an earlier attempt got, or a refusal if that was another write, or neither if there was none.
+func (j *judge) firstOutcome(write *recantpb.Write, ids requestIDs, digest change.Digest, head hlc.Timestamp) (hlc.Timestamp, *recantpb.Error, error) {
+	first, err := j.outcomes.Find(write.Key, ids.outcome)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case first == nil:
+		return j.outcomeWithoutRow(write, digest, head)
+	case recantpb.IsSystemKey(write.Key):
+		return first.Version, first.Refusal, nil
+	case first.Refusal == nil:
+		return j.sameWrite(write, digest, first.Version, true)
+	case first.Body != bodyOf(write, digest):
+		return 0, ReusedAfterRefusal("write", write.Key), nil
+	}
+	return 0, first.Refusal, nil
+}
+
+// outcomeWithoutRow is firstOutcome for a write with a single-use key, or one that release 0.1.0 has judged.
+func (j *judge) outcomeWithoutRow(write *recantpb.Write, digest change.Digest, head hlc.Timestamp) (hlc.Timestamp, *recantpb.Error, error) {
+	if row, err := j.outcomes.findOfRelease(write.Key, ^digest.ID); row != nil || err != nil {
+		rejection := &recantpb.Error{}
+		return 0, rejection, cmp.Or(err, strict.Unmarshal(row, rejection))
+	}
+	row, err := j.outcomes.findOfRelease(write.Key, digest.ID)
+	if err != nil {
+		return 0, nil, err
+	}
+	if len(row) == 8 {
+		version := hlc.Timestamp(binary.BigEndian.Uint64(row))
+		if own, err := j.writer.VersionAt(write.Key, version); err != nil {
+			return 0, nil, err
+		} else if own == version && version != 0 {
+			return j.sameWrite(write, digest, version, true)
+		}
+	}
+	if head <= hlc.Timestamp(write.IfVersion) || write.IfVersion == 0 && !createsOnly(write) || recantpb.IsSystemKey(write.Key) {
+		return 0, nil, nil
+	}
+	version, err := j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
+	if err != nil || version == 0 || !recantpb.IsSingleUse(write.IdempotencyKey) && version < j.outcomes.clock.Horizon() {
+		return 0, nil, err
+	}
+	return j.sameWrite(write, digest, version, false)
+}
+
+// sameWrite returns version if the write made it, and a refusal if another with the same idempotency key did.
+func (j *judge) sameWrite(write *recantpb.Write, digest change.Digest, version hlc.Timestamp, hasSameKey bool) (hlc.Timestamp, *recantpb.Error, error) {
 	first, err := j.writer.Change(version)
 	switch {
-	case err != nil || first.Request.ID != digest.ID:
+	case err != nil || !hasSameKey && first.Request.ID != digest.ID:
 		return 0, nil, err
 	case first.Request.Body != digest.Body:
 		return 0, recantpb.Invalidf("this idempotency key was already used for a different write of %q, at version %s", write.Key, version), nil
@@ -126,103 +226,4 @@ func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
 		now[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] = true
 	}
 	return maps.Equal(before, now) && slices.Equal(first.Scans, scansOf(write)) // the service has sorted and joined those
-}
-
-// followedWrites returns the positions of the writes whose key comes again later.
-func followedWrites(writes []*recantpb.Write) (followed map[int]bool) {
-	if slices.IsSortedFunc(writes, func(a, b *recantpb.Write) int { return cmp.Or(strings.Compare(a.GetKey(), b.GetKey()), -1) }) {
-		return nil // strictly ascending, as a job's are
-	}
-	followed, last := map[int]bool{}, make(map[string]int, len(writes))
-	for i, w := range writes {
-		if earlier, ok := last[w.GetKey()]; ok {
-			followed[earlier] = true
-		}
-		last[w.GetKey()] = i
-	}
-	return followed
-}
-
-// writeFollowed is write for an item that a later one of the same key follows. Its rejection is
-// remembered too: a retry must not apply it now, after the item that was meant to come second.
-func (j *judge) writeFollowed(write *recantpb.Write, requestID uint64) (hlc.Timestamp, *recantpb.Error, error) {
-	rejectionID := ^requestID
-	if row, err := j.retries.find(write.Key, rejectionID); row != nil || err != nil {
-		rejection := &recantpb.Error{}
-		return 0, rejection, cmp.Or(err, strict.Unmarshal(row, rejection))
-	}
-	version, rejection, err := j.write(write, requestID)
-	if rejection != nil && err == nil {
-		var row []byte
-		row, err = rejection.MarshalVT()
-		j.retries.add(write.Key, rejectionID, row)
-	}
-	return version, rejection, err
-}
-
-// retryTable maps a period, a request's ID and a key to the request's result.
-type retryTable struct {
-	writer *store.Writer
-	period uint32
-}
-
-func (s *Records) retryTable(g cluster.GroupID, w *store.Writer) retryTable {
-	// The clock has seen every applied stamp, so no earlier leader's period is later than this one.
-	period := uint32(s.router.Clock().Latest() / hlc.Timestamp(retryPeriod))
-	if s.sweptPeriod[g].Swap(period) != period {
-		w.DropRows(store.Retries, string(binary.BigEndian.AppendUint32(nil, period-1)))
-	}
-	return retryTable{w, period}
-}
-
-// calledHereKey marks the context of Write, which a handler on another node does not get.
-type calledHereKey struct{}
-
-// fence refuses an attempt that a later one of its call has overtaken. That one may have reported
-// a rejection, such as "exists" or "actor_suspended", which no longer holds. The caller's own node
-// waits for its attempt to end, so there the first has nothing to fear.
-func (t retryTable) fence(ctx context.Context, req *wire.Writes) error {
-	if req.Call == 0 || req.Repeats == 0 && ctx.Value(calledHereKey{}) != nil {
-		return nil
-	}
-	row, err := t.find("", req.Call)
-	switch {
-	case err != nil:
-		return err
-	case row != nil && binary.BigEndian.Uint32(row) > req.Repeats:
-		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a later attempt at the write has been judged")
-	case req.Repeats > 0:
-		t.add("", req.Call, binary.BigEndian.AppendUint32(nil, req.Repeats))
-	}
-	return nil
-}
-
-func retryRowKey(period uint32, key string, requestID uint64) string {
-	b := binary.BigEndian.AppendUint32(make([]byte, 0, 16), period)
-	b = binary.BigEndian.AppendUint64(b, requestID)
-	return string(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64String(key)>>32)))
-}
-
-func (t retryTable) add(key string, requestID uint64, result []byte) {
-	t.writer.SetRow(store.Retries, retryRowKey(t.period, key, requestID), result)
-}
-
-func (t retryTable) addResult(key string, requestID uint64, version hlc.Timestamp) {
-	t.add(key, requestID, binary.BigEndian.AppendUint64(nil, uint64(version)))
-}
-
-// result returns the version at which a request left its key, if addResult has noted one.
-func (t retryTable) result(key string, requestID uint64) (version hlc.Timestamp, found bool, err error) {
-	row, err := t.find(key, requestID)
-	if row == nil {
-		return 0, false, err
-	}
-	return hlc.Timestamp(binary.BigEndian.Uint64(row)), true, nil
-}
-
-func (t retryTable) find(key string, requestID uint64) ([]byte, error) {
-	if row, err := t.writer.Row(store.Retries, retryRowKey(t.period, key, requestID)); row != nil || err != nil {
-		return row, err
-	}
-	return t.writer.Row(store.Retries, retryRowKey(t.period-1, key, requestID))
 }

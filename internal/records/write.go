@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -41,8 +40,10 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 		}
 		return writes[i].GetKey(), writes[i] != nil
 	})
-	batch := writeBatch{by, writes, results, method, followedWrites(writes), isBulk(ctx, len(writes))}
-	ctx = context.WithValue(ctx, calledHereKey{}, true)
+	batch := writeBatch{by: by, writes: writes, results: results, method: method, bulk: isBulk(ctx, len(writes))}
+	if by.IdempotencyKey != "" {
+		batch.places = placesInRecord(writes)
+	}
 	if len(todo) > 1 && slices.ContainsFunc(todo, func(p part) bool { return len(p.items) > maxTransactionWrites }) {
 		s.writeApart(ctx, batch, todo)
 	} else {
@@ -53,12 +54,12 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 
 // writeBatch is one call of Write. Each part fills in its own results.
 type writeBatch struct {
-	by       Author
-	writes   []*recantpb.Write
-	results  []*recantpb.WriteResult
-	method   *route.Method[*wire.Writes, *recantpb.WriteResponse]
-	followed map[int]bool
-	bulk     bool
+	by      Author
+	writes  []*recantpb.Write
+	results []*recantpb.WriteResult
+	method  *route.Method[*wire.Writes, *recantpb.WriteResponse]
+	places  map[int]int
+	bulk    bool
 }
 
 // writeApart lets each part that needs several rounds go at its own pace, so a stalled group holds up no other's.
@@ -83,7 +84,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 		calls := make([]route.Call[*wire.Writes, *recantpb.WriteResponse], len(todo))
 		for i, p := range todo {
 			// most is set once the group has done fewer than it was sent.
-			req := nextWrites(b.by, writes, b.followed, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
+			req := nextWrites(b.by, writes, b.places, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
 			if req.Bulk = b.bulk; writes[p.items[0]].IfPrevious {
 				req.Previous = results[p.items[0]-1].Version
 			}
@@ -116,7 +117,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 }
 
 // nextWrites takes one transaction's worth from the start of items.
-func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, items []int) *wire.Writes {
+func nextWrites(by Author, writes []*recantpb.Write, places map[int]int, items []int) *wire.Writes {
 	n := len(items)
 	req := &wire.Writes{
 		Subject: by.Subject, After: uint64(by.After),
@@ -124,14 +125,11 @@ func nextWrites(by Author, writes []*recantpb.Write, followed map[int]bool, item
 	}
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
 		i := items[len(req.Writes)]
-		if followed[i] {
-			req.Followed = append(req.Followed, uint32(len(req.Writes)))
+		if by.IdempotencyKey != "" {
+			req.OutcomeIds = append(req.OutcomeIds, requestID(by, writes[i], places[i]))
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)
-		if req.Call == 0 && req.RequestIds[len(req.Writes)-1] != 0 {
-			req.Call = rand.Uint64() | 1
-		}
 	}
 	return req
 }
@@ -186,22 +184,19 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
 	proposal, err := r.ProposeAfter(ctx, priority, prefetch, func(w *store.Writer) error {
 		w.Raise(hlc.Timestamp(req.After))
-		j := newJudge(w, req.Subject, s.retryTable(r.ID(), w))
+		j := newJudge(w, req.Subject, s.Outcomes(r, w))
 		defer j.release()
-		if err := j.retries.fence(ctx, req); err != nil {
+		if err := s.sweep(r.ID(), j.outcomes); err != nil {
 			return err
 		}
 		j.previous, j.term = req.Previous, r.LeadTerm()
 		for i := 0; i < len(results) && w.HasTimeAfter(i); i++ {
 			batch.FetchValue(i + 1)
-			judge := j.write
-			if _, followed := slices.BinarySearch(req.Followed, uint32(i)); followed && req.RequestIds[i] != 0 {
-				judge = j.writeFollowed
+			ids := requestIDs{req.RequestIds[i], req.RequestIds[i]}
+			if len(req.OutcomeIds) > 0 {
+				ids.outcome = req.OutcomeIds[i]
 			}
-			if req.Writes[i].IfPrevious && j.previous == 0 {
-				judge = rejectAfterFailure
-			}
-			version, rejection, err := judge(req.Writes[i], req.RequestIds[i])
+			version, rejection, err := j.write(req.Writes[i], ids)
 			if err != nil {
 				return err
 			}
@@ -233,11 +228,6 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 		return route.Failed[*recantpb.WriteResponse](err)
 	}
 	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}
-}
-
-// rejectAfterFailure is not remembered, as the caller may send the write again on its own.
-func rejectAfterFailure(*recantpb.Write, uint64) (hlc.Timestamp, *recantpb.Error, error) {
-	return 0, ErrPreviousFailed, nil
 }
 
 // actorAndVia returns who a write is recorded under.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -21,35 +22,56 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 		return nil, err
 	}
 	if by.IdempotencyKey != "" {
-		if status, err := s.repeated(ctx, rec); recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
+		if status, err := s.repeated(ctx, by, req, rec); recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
 			return status, err
 		}
 	}
 	if req.GetDryRun() {
 		rec.PlannedBy = rec.StartedBy
-	} else if err := s.checkSecondOperator(ctx, by, nil); err != nil {
+	}
+	err = s.checkAllowed(ctx, by, req, rec)
+	if by.IdempotencyKey != "" && (err != nil || req.GetSuspendActor()) { // nobody is suspended for a request that has been refused
+		err = s.system.Refuse(ctx, rec.Key(), err)
+	}
+	switch {
+	case errors.Is(err, system.ErrRaced):
+		return s.recordedBefore(ctx, rec)
+	case err != nil:
 		return nil, err
+	case req.GetSuspendActor():
+		return s.suspendAndCreate(ctx, by, rec, req.GetDryRun())
 	}
-	if err := s.checkNamed(ctx, rec.Selector); err != nil {
-		return nil, err
-	}
-	if err := s.planner.CheckNotOnlyReverts(ctx, rec.Selector); err != nil {
-		return nil, err
-	}
-	if !req.GetSuspendActor() {
-		return s.create(ctx, by, rec, req.GetDryRun())
-	}
-	suspender := by
-	suspender.IdempotencyKey = rec.ID
-	for _, actor := range rec.Selector.GetActors() {
-		suspension := &recantpb.SetSuspensionRequest{Actor: actor, Suspended: true, Reason: cmp.Or(rec.Reason, "rollback "+rec.ID)}
-		if _, err := s.suspensions.SetSuspension(ctx, suspender, suspension); err != nil {
-			return nil, err
+	return s.create(ctx, by, rec, req.GetDryRun())
+}
+
+// checkAllowed has the refusals that depend on the state of the cluster.
+func (s *Rollbacks) checkAllowed(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest, rec record.Record) error {
+	if !req.GetDryRun() {
+		if err := s.checkSecondOperator(ctx, by, nil); err != nil {
+			return err
 		}
 	}
-	status, err := s.create(ctx, by, rec, req.GetDryRun())
-	if recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE {
-		err = system.Unfinished(err, "the actor is suspended")
+	if err := s.checkNamed(ctx, rec.Selector); err != nil {
+		return err
+	}
+	return s.planner.CheckNotOnlyReverts(ctx, rec.Selector)
+}
+
+// suspendAndCreate never says "not applied" once it has suspended an actor.
+func (s *Rollbacks) suspendAndCreate(ctx context.Context, by records.Author, rec record.Record, dryRun bool) (*recantpb.Rollback, error) {
+	suspender, actors := by, rec.Selector.GetActors()
+	suspender.IdempotencyKey = rec.ID
+	for i, actor := range actors {
+		suspension := &recantpb.SetSuspensionRequest{Actor: actor, Suspended: true, Reason: cmp.Or(rec.Reason, "rollback "+rec.ID)}
+		if _, err := s.suspensions.SetSuspension(ctx, suspender, suspension); err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			return nil, system.Unfinished(err, fmt.Sprintf("the first %d of the %d actors are suspended, up to %q", i, len(actors), actors[i-1]))
+		}
+	}
+	status, err := s.create(ctx, by, rec, dryRun)
+	if err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_OUTCOME_UNKNOWN {
+		err = system.Unfinished(err, "every actor of the selector is suspended")
 	}
 	return status, err
 }
@@ -73,10 +95,19 @@ func newRecord(by records.Author, req *recantpb.CreateRollbackRequest) (record.R
 	}
 	author := system.AuthorOf(by)
 	return record.Record{Selector: sel, Document: record.Document{
-		ID:     "rb-" + system.Digest("%q %q %q", by.Subject, by.Actor, cmp.Or(by.IdempotencyKey, rand.Text())),
+		ID:     rollbackID(by.Subject, "", cmp.Or(by.IdempotencyKey, rand.Text())),
 		Select: selectJSON, StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(), SuspendActor: req.GetSuspendActor(),
-		Request: system.Digest("%s %q %t %t", selectJSON, req.GetReason(), req.GetDryRun(), req.GetSuspendActor()),
+		Request: requestDigest(selectJSON, req, by.Actor),
 	}}, nil
+}
+
+// rollbackID takes an actor only to find a rollback of release 0.1.0, which had that in the ID and not in the request's digest.
+func rollbackID(subject, actor, idempotencyKey string) string {
+	return "rb-" + system.Digest("%q %q %q", subject, actor, idempotencyKey)
+}
+
+func requestDigest(selectJSON []byte, req *recantpb.CreateRollbackRequest, actor string) string {
+	return system.Digest("%s %q %t %t%s", selectJSON, req.GetReason(), req.GetDryRun(), req.GetSuspendActor(), actor)
 }
 
 // checkNamed refuses a selector that names a rollback or a change that does not exist.
@@ -100,11 +131,7 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 	by.After = rec.Cut
 	stored, err := s.rollbacks.MoveTo(ctx, rec, state, system.AuthorOf(by))
 	if errors.Is(err, system.ErrRaced) {
-		status, err := s.repeated(ctx, rec)
-		if recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE {
-			err = system.Unfinished(err, "rollback "+rec.ID+" is recorded")
-		}
-		return status, err
+		return s.recordedBefore(ctx, rec)
 	}
 	if err != nil {
 		return nil, err
@@ -112,8 +139,27 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 	return s.describe(stored, record.Totals{}, 0, nil), nil
 }
 
+// recordedBefore is for a rollback that another attempt has just been found to have created.
+func (s *Rollbacks) recordedBefore(ctx context.Context, rec record.Record) (*recantpb.Rollback, error) {
+	status, err := s.statusOfSame(ctx, rec)
+	if err != nil && records.FinalRefusal(err) == nil {
+		err = system.Unfinished(err, "rollback "+rec.ID+" is recorded")
+	}
+	return status, err
+}
+
 // repeated returns the status of the rollback that an earlier attempt at a request created.
-func (s *Rollbacks) repeated(ctx context.Context, wanted record.Record) (*recantpb.Rollback, error) {
+func (s *Rollbacks) repeated(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest, wanted record.Record) (*recantpb.Rollback, error) {
+	status, err := s.statusOfSame(ctx, wanted)
+	if by.Actor == "" || recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
+		return status, err
+	}
+	wanted.ID, wanted.Request = rollbackID(by.Subject, by.Actor, by.IdempotencyKey), requestDigest(wanted.Select, req, "")
+	return s.statusOfSame(ctx, wanted)
+}
+
+// statusOfSame refuses if the rollback with the wanted ID was created by another request.
+func (s *Rollbacks) statusOfSame(ctx context.Context, wanted record.Record) (*recantpb.Rollback, error) {
 	rec, err := s.rollbacks.Load(ctx, wanted.ID)
 	if err != nil {
 		return nil, err

@@ -99,6 +99,9 @@ func (s *Records) sendPut(ctx context.Context, req *pb.PutRequest, doc any) (res
 	if resp.GetRaced() {
 		return nil, ErrRaced
 	}
+	if first := resp.GetRefusal(); first != nil {
+		return nil, records.RefusedBefore(first)
+	}
 	s.rt.Clock().Observe(hlc.Timestamp(resp.GetVersion()))
 	return resp, nil
 }
@@ -110,10 +113,10 @@ type Amendment struct {
 	Reason string
 }
 
-// Amend grants an operator's request at most once, and returns the record as the request left it.
+// Amend grants or refuses an operator's request once, and returns the record as the request left it.
 //
 // An attempt that was given up for lost can arrive after its repeat, and after a later request that
-// it would undo. So even a request that changes nothing is noted in the record's log.
+// it would undo. So even a request that changes nothing, or is refused, is noted in the record's log.
 func (s *Records) Amend(ctx context.Context, by records.Author, key string, request records.Request,
 	decide func(stored *recantpb.Record) (Amendment, error)) (*recantpb.Record, error) {
 	for {
@@ -122,11 +125,11 @@ func (s *Records) Amend(ctx context.Context, by records.Author, key string, requ
 			return nil, BeforeWriting(err)
 		}
 		next, refusal := decide(stored)
-		if request.ID() == 0 && next.Doc == nil {
+		if request.ID() == 0 && next.Doc == nil || refusal != nil && records.FinalRefusal(refusal) == nil {
 			return stored, refusal
 		}
 		req := &pb.PutRequest{
-			Key: key, Replaces: stored.GetVersion(), Author: AuthorOf(by), Reason: next.Reason, Request: request.ID(), Refused: refusal != nil,
+			Key: key, Replaces: stored.GetVersion(), Author: AuthorOf(by), Reason: next.Reason, Request: request.ID(), Refusal: records.FinalRefusal(refusal),
 		}
 		switch resp, err := s.sendPut(ctx, req, next.Doc); {
 		case errors.Is(err, ErrRaced):
@@ -140,6 +143,22 @@ func (s *Records) Amend(ctx context.Context, by records.Author, key string, requ
 			return &recantpb.Record{Key: key, Version: resp.GetVersion(), Actor: req.GetAuthor().GetActor(), Value: req.GetValue()}, nil
 		}
 	}
+}
+
+// creation stands for the request to create a record whose key is a digest of an idempotency key. No Request's ID is even.
+const creation = 2
+
+// Refuse makes refusal the outcome of the request to create a record, so that a late attempt cannot Write it, and
+// returns that. It returns ErrRaced if the record exists. Given nil, it only looks for an earlier refusal.
+func (s *Records) Refuse(ctx context.Context, key string, refusal error) error {
+	final := records.FinalRefusal(refusal)
+	if refusal != nil && final == nil {
+		return refusal
+	}
+	if _, err := s.sendPut(ctx, &pb.PutRequest{Key: key, Refusal: final}, nil); err != nil {
+		return err
+	}
+	return refusal
 }
 
 func (s *Records) firstResult(ctx context.Context, key string, version hlc.Timestamp) (*recantpb.Record, error) {
@@ -173,11 +192,7 @@ func (s *Records) handlePut(ctx context.Context, r *replica.Replica, req *pb.Put
 		if err != nil {
 			return err
 		}
-		if req.GetRequest() == 0 {
-			resp, err = putOrLeave(w, req)
-		} else {
-			resp, err = putOnce(w, s.records.Grants(r.ID(), w), req)
-		}
+		resp, err = putOnce(w, s.records.Outcomes(r, w), req)
 		if err != nil || hlc.Timestamp(resp.GetVersion()) <= before {
 			return err
 		}
@@ -190,15 +205,26 @@ func (s *Records) handlePut(ctx context.Context, r *replica.Replica, req *pb.Put
 	return resp, err
 }
 
-func putOnce(w *store.Writer, grants records.Grants, req *pb.PutRequest) (*pb.PutResponse, error) {
-	if first, found, err := grants.Find(req.GetKey(), req.GetRequest()); found || err != nil {
-		return &pb.PutResponse{Version: uint64(first), Repeated: true}, err
+func putOnce(w *store.Writer, outcomes *records.Outcomes, req *pb.PutRequest) (*pb.PutResponse, error) {
+	request := req.GetRequest()
+	if request == 0 && req.GetReplaces() == 0 {
+		request = creation
+	}
+	if request == 0 {
+		return putOrLeave(w, req)
+	}
+	first, err := outcomes.Find(req.GetKey(), request)
+	if err != nil {
+		return nil, err
+	}
+	if first != nil {
+		return &pb.PutResponse{Version: uint64(first.Version), Repeated: true, Refusal: first.Refusal}, nil
 	}
 	resp, err := putOrLeave(w, req)
-	if err == nil && !resp.GetRaced() && !req.GetRefused() {
-		grants.Add(req.GetKey(), req.GetRequest(), hlc.Timestamp(resp.GetVersion()))
+	if err != nil || resp.GetRaced() || request == creation && req.GetRefusal() == nil { // a record that exists is its own proof
+		return resp, err
 	}
-	return resp, err
+	return resp, outcomes.Add(req.GetKey(), request, records.Outcome{Version: hlc.Timestamp(resp.GetVersion()), Refusal: req.GetRefusal()})
 }
 
 func putOrLeave(w *store.Writer, req *pb.PutRequest) (*pb.PutResponse, error) {

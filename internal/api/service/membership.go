@@ -21,6 +21,7 @@ type Membership interface {
 	JoinToken(id [10]byte, expires time.Time) *recantpb.JoinToken
 	Node(ctx context.Context, name string) (*recantpb.NodeProgress, error)
 	ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error)
+	RefuseChange(ctx context.Context, request, name string, action recantpb.NodeAction, why error) (*recantpb.NodeProgress, error)
 	Configure(ctx context.Context, request string, req *recantpb.ConfigureRequest, marker string) (*recantpb.Settings, error)
 	// MarkArchive checks that this node can use a location, and returns the marker that it has left there.
 	MarkArchive(ctx context.Context, location string) (string, error)
@@ -84,7 +85,7 @@ func (s *Service) ChangeNode(ctx context.Context, c Caller, req *recantpb.Change
 			return nil, recantpb.Invalidf("the action must be drain, undrain or remove")
 		}
 		if _, err := s.deps.Membership.Node(ctx, req.Node); err != nil {
-			return nil, err
+			return s.deps.Membership.RefuseChange(ctx, c.request(), req.Node, req.Action, err)
 		}
 		w, err := c.systemWrite(clusterKeyPrefix+"request/"+req.Node, map[string]string{"action": action}, req.Reason)
 		if err != nil {

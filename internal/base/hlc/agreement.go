@@ -62,6 +62,8 @@ type Reading struct {
 	Hops uint32
 	// Agreed is the agreed time, if News.Known.
 	Agreed Span
+	// Jumped says that the sender knows of a recent jump of that time.
+	Jumped bool
 	// Votes go only to a peer that is nearer to the keeper.
 	Votes []Vote
 }
@@ -147,7 +149,7 @@ func (a *Agreement) ReadingFor(peer NodeID) Reading {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.clock.monotonic()
-	r := Reading{Start: a.start, Sent: now, News: a.news, Age: now - a.newsAt, Hops: a.hops}
+	r := Reading{Start: a.start, Sent: now, News: a.news, Age: now - a.newsAt, Hops: a.hops, Jumped: a.clock.jumpedLately()}
 	if s := a.clock.setting.Load(); s != nil {
 		r.Agreed = s.at(now)
 	}
@@ -205,7 +207,7 @@ func (a *Agreement) Settle() {
 	if a.voters.Trusted && !a.clock.Known() && now > trustPatience {
 		a.claim(now)
 		own := a.ownWall()
-		a.clock.setting.Store(&setting{exactly(own), now, own})
+		a.clock.set(&setting{exactly(own), now, own})
 	}
 	a.gather(now)
 	if a.keeper != nil {
@@ -270,13 +272,16 @@ func (a *Agreement) narrow(now time.Duration, peers []*peerClock, sameTime bool)
 	}
 	old := a.clock.setting.Load()
 	if old == nil {
-		a.clock.setting.Store(&setting{span, now, span.guess(a.ownWall(), min(peers[0].last.Agreed.doubt(), MaxDoubt))})
+		a.clock.set(&setting{span, now, span.guess(a.ownWall(), min(peers[0].last.Agreed.doubt(), MaxDoubt))})
+		if slices.ContainsFunc(peers, func(p *peerClock) bool { return p.last.Jumped }) {
+			a.clock.hearOfJump()
+		}
 		return
 	}
 	if sameTime {
 		span = span.within(old.at(now))
 	}
-	a.clock.setting.Store(&setting{span, now, span.nearest(old.believed)})
+	a.clock.set(&setting{span, now, span.nearest(old.believed)})
 }
 
 // gather collects the votes of this node, and of those that follow its keeper from further away.

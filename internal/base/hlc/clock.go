@@ -24,6 +24,7 @@ const (
 type Clock struct {
 	origin  time.Time
 	setting atomic.Pointer[setting] // nil until the time is known
+	stretch atomic.Pointer[stretch] // the same
 	why     atomic.Pointer[string]  // it is not known yet
 	latest  atomic.Uint64
 

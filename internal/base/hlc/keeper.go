@@ -89,9 +89,9 @@ func (a *Agreement) keep(now time.Duration) {
 	}
 	followed := near >= a.voters.majority()
 	if old := a.clock.setting.Load(); old != nil {
-		a.clock.setting.Store(a.steer(now, old, followed))
+		a.clock.set(a.steer(now, old, followed))
 	} else if first, ok := a.firstTime(now); ok {
-		a.clock.setting.Store(&setting{exactly(first), now, first})
+		a.clock.set(&setting{exactly(first), now, first})
 	}
 	a.news.Known = a.clock.Known()
 	a.news.Followed, a.newsAt = followed && a.news.Known, now

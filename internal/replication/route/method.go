@@ -50,10 +50,6 @@ type Message interface {
 	MarshalVT() ([]byte, error)
 }
 
-// A repeater is a request that is told of each attempt with an unknown outcome, since that attempt
-// may yet arrive, after the next one.
-type repeater interface{ Repeat() }
-
 // Method is a call that runs on groups.
 type Method[Req, Resp Message] struct {
 	router *Router
@@ -259,9 +255,6 @@ func (m *Method[Req, Resp]) shouldRetry(t *task[Req, Resp], tried cluster.NodeID
 	t.attempts, t.refused = t.attempts+1, append(t.refused, tried)
 	if recantpb.CodeOf(t.err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
 		t.unknown = true
-		if req, ok := any(t.req).(repeater); ok {
-			req.Repeat()
-		}
 		return m.mode&once == 0
 	}
 	return t.elsewhere && !m.router.Layout().Ended(t.group)

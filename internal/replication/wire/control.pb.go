@@ -7,6 +7,7 @@
 package wire
 
 import (
+	recantpb "github.com/harbor-mutual/recant/recantpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -291,7 +292,9 @@ type Amendment struct {
 	//	*Amendment_Finalize
 	Change isAmendment_Change `protobuf_oneof:"change"`
 	// The same in every attempt at one request, of which only one takes effect. A join needs none.
-	Request       []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	// The request is to be refused with this, unless it has been answered before.
+	Refusal       *recantpb.Error `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +382,13 @@ func (x *Amendment) GetFinalize() *Finalization {
 func (x *Amendment) GetRequest() []byte {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *Amendment) GetRefusal() *recantpb.Error {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -598,7 +608,7 @@ var File_internal_replication_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/replication/wire/control.proto\x12\vrecant.wire\x1a#internal/replication/wire/log.proto\")\n" +
+	"'internal/replication/wire/control.proto\x12\vrecant.wire\x1a#internal/replication/wire/log.proto\x1a\x15recantpb/recant.proto\")\n" +
 	"\rLayoutVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
 	"\rLayoutChanges\x12\x12\n" +
@@ -617,14 +627,15 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\amembers\x12\x18\n" +
 	"\ahealing\x18\x04 \x01(\bR\ahealing\x12\x14\n" +
 	"\x05sound\x18\n" +
-	" \x01(\bR\x05sound\"\xfe\x01\n" +
+	" \x01(\bR\x05sound\"\xaa\x02\n" +
 	"\tAmendment\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x14\n" +
 	"\x04join\x18\x02 \x01(\fH\x00R\x04join\x125\n" +
 	"\tset_state\x18\x03 \x01(\v2\x16.recant.wire.NodeStateH\x00R\bsetState\x123\n" +
 	"\bsettings\x18\a \x01(\v2\x15.recant.wire.SettingsH\x00R\bsettings\x127\n" +
 	"\bfinalize\x18\x06 \x01(\v2\x19.recant.wire.FinalizationH\x00R\bfinalize\x12\x18\n" +
-	"\arequest\x18\x05 \x01(\fR\arequestB\b\n" +
+	"\arequest\x18\x05 \x01(\fR\arequest\x12*\n" +
+	"\arefusal\x18\x14 \x01(\v2\x10.recant.v1.ErrorR\arefusalB\b\n" +
 	"\x06change\"\xad\x01\n" +
 	"\bSettings\x12(\n" +
 	"\x10replace_after_ns\x18\x01 \x01(\x03R\x0ereplaceAfterNs\x12\x18\n" +
@@ -656,15 +667,16 @@ func file_internal_replication_wire_control_proto_rawDescGZIP() []byte {
 
 var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_replication_wire_control_proto_goTypes = []any{
-	(*LayoutVersion)(nil), // 0: recant.wire.LayoutVersion
-	(*LayoutChanges)(nil), // 1: recant.wire.LayoutChanges
-	(*Pulse)(nil),         // 2: recant.wire.Pulse
-	(*LedGroup)(nil),      // 3: recant.wire.LedGroup
-	(*Amendment)(nil),     // 4: recant.wire.Amendment
-	(*Settings)(nil),      // 5: recant.wire.Settings
-	(*Finalization)(nil),  // 6: recant.wire.Finalization
-	(*NodeState)(nil),     // 7: recant.wire.NodeState
-	(*Membership)(nil),    // 8: recant.wire.Membership
+	(*LayoutVersion)(nil),  // 0: recant.wire.LayoutVersion
+	(*LayoutChanges)(nil),  // 1: recant.wire.LayoutChanges
+	(*Pulse)(nil),          // 2: recant.wire.Pulse
+	(*LedGroup)(nil),       // 3: recant.wire.LedGroup
+	(*Amendment)(nil),      // 4: recant.wire.Amendment
+	(*Settings)(nil),       // 5: recant.wire.Settings
+	(*Finalization)(nil),   // 6: recant.wire.Finalization
+	(*NodeState)(nil),      // 7: recant.wire.NodeState
+	(*Membership)(nil),     // 8: recant.wire.Membership
+	(*recantpb.Error)(nil), // 9: recant.v1.Error
 }
 var file_internal_replication_wire_control_proto_depIdxs = []int32{
 	3, // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
@@ -672,13 +684,14 @@ var file_internal_replication_wire_control_proto_depIdxs = []int32{
 	7, // 2: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
 	5, // 3: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
 	6, // 4: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
-	0, // 5: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
-	1, // 6: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
+	0, // 6: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
+	1, // 7: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_control_proto_init() }

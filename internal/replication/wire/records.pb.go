@@ -31,12 +31,8 @@ type Writes struct {
 	// For each write, the ID of its digest, or zero if it has no idempotency key.
 	RequestIds []uint64 `protobuf:"fixed64,4,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	Bulk       bool     `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	// The positions, ascending, of writes whose key comes again later in their call.
-	Followed []uint32 `protobuf:"varint,6,rep,packed,name=followed,proto3" json:"followed,omitempty"`
-	// call is the same in all attempts at these writes, and zero if no attempt need be fenced off.
-	Call uint64 `protobuf:"fixed64,7,opt,name=call,proto3" json:"call,omitempty"`
-	// repeats counts the earlier attempts whose outcome is unknown.
-	Repeats uint32 `protobuf:"varint,8,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// For each write, the ID under which its outcome is remembered. Empty if those are the request_ids.
+	OutcomeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=outcome_ids,json=outcomeIds,proto3" json:"outcome_ids,omitempty"`
 	// If the first write has if_previous: the version that the one before it made, or zero.
 	Previous      uint64 `protobuf:"fixed64,20,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -108,25 +104,11 @@ func (x *Writes) GetBulk() bool {
 	return false
 }
 
-func (x *Writes) GetFollowed() []uint32 {
+func (x *Writes) GetOutcomeIds() []uint64 {
 	if x != nil {
-		return x.Followed
+		return x.OutcomeIds
 	}
 	return nil
-}
-
-func (x *Writes) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
-}
-
-func (x *Writes) GetRepeats() uint32 {
-	if x != nil {
-		return x.Repeats
-	}
-	return 0
 }
 
 func (x *Writes) GetPrevious() uint64 {
@@ -860,18 +842,17 @@ var File_internal_replication_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xfd\x01\n" +
+	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xda\x01\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
 	"\x06writes\x18\x03 \x03(\v2\x10.recant.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vrequest_ids\x18\x04 \x03(\x06R\n" +
 	"requestIds\x12\x12\n" +
-	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bfollowed\x18\x06 \x03(\rR\bfollowed\x12\x12\n" +
-	"\x04call\x18\a \x01(\x06R\x04call\x12\x18\n" +
-	"\arepeats\x18\b \x01(\rR\arepeats\x12\x1a\n" +
-	"\bprevious\x18\x14 \x01(\x06R\bprevious\"\xff\x02\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1f\n" +
+	"\voutcome_ids\x18\t \x03(\x06R\n" +
+	"outcomeIds\x12\x1a\n" +
+	"\bprevious\x18\x14 \x01(\x06R\bpreviousJ\x04\b\x06\x10\t\"\xff\x02\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +

@@ -59,36 +59,14 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
-	if m.Repeats != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repeats))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.Call != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Call))
-		i--
-		dAtA[i] = 0x39
-	}
-	if len(m.Followed) > 0 {
-		var pksize2 int
-		for _, num := range m.Followed {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+	if len(m.OutcomeIds) > 0 {
+		for iNdEx := len(m.OutcomeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutcomeIds[iNdEx]))
 		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Followed {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutcomeIds)*8))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x4a
 	}
 	if m.Bulk {
 		i--
@@ -888,18 +866,8 @@ func (m *Writes) SizeVT() (n int) {
 	if m.Bulk {
 		n += 2
 	}
-	if len(m.Followed) > 0 {
-		l = 0
-		for _, e := range m.Followed {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.Call != 0 {
-		n += 9
-	}
-	if m.Repeats != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Repeats))
+	if len(m.OutcomeIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutcomeIds)*8)) + len(m.OutcomeIds)*8
 	}
 	if m.Previous != 0 {
 		n += 10
@@ -1384,24 +1352,15 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bulk = bool(v != 0)
-		case 6:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
 				}
-				m.Followed = append(m.Followed, v)
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OutcomeIds = append(m.OutcomeIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1429,65 +1388,21 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Followed) == 0 {
-					m.Followed = make([]uint32, 0, elementCount)
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OutcomeIds) == 0 {
+					m.OutcomeIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
 					}
-					m.Followed = append(m.Followed, v)
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OutcomeIds = append(m.OutcomeIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
-			}
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
-			}
-			m.Call = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Repeats", wireType)
-			}
-			m.Repeats = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Repeats |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeIds", wireType)
 			}
 		case 20:
 			if wireType != 1 {

@@ -1525,10 +1525,10 @@ type PutRequest struct {
 	Reason   string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The same in every attempt at one write, and never zero.
 	Call uint64 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`
-	// The operator's request, if that has an idempotency key. It is granted at most once.
+	// The operator's request, if that has an idempotency key. It has one outcome.
 	Request uint64 `protobuf:"fixed64,7,opt,name=request,proto3" json:"request,omitempty"`
-	// The request is to be refused, unless it has been granted before.
-	Refused       bool `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The request is to be refused with this, unless it has been answered before.
+	Refusal       *recantpb.Error `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,11 +1612,11 @@ func (x *PutRequest) GetRequest() uint64 {
 	return 0
 }
 
-func (x *PutRequest) GetRefused() bool {
+func (x *PutRequest) GetRefusal() *recantpb.Error {
 	if x != nil {
-		return x.Refused
+		return x.Refusal
 	}
-	return false
+	return nil
 }
 
 type PutResponse struct {
@@ -1626,7 +1626,9 @@ type PutResponse struct {
 	// The version at which the write, or an earlier attempt at its request, left the record.
 	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
 	// It was an earlier attempt.
-	Repeated      bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// That attempt's refusal, if it got one.
+	Refusal       *recantpb.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1682,13 @@ func (x *PutResponse) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *PutResponse) GetRefusal() *recantpb.Error {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 // DatedRequest asks a group for its system records in a folder, newest first.
@@ -2407,7 +2416,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\"Q\n" +
 	"\x0eExpandResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x06R\x04next\"\xe1\x01\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xf9\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2416,12 +2425,13 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06author\x18\x04 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\x12\x18\n" +
-	"\arequest\x18\a \x01(\x06R\arequest\x12\x18\n" +
-	"\arefused\x18\b \x01(\bR\arefused\"Y\n" +
+	"\arequest\x18\a \x01(\x06R\arequest\x12*\n" +
+	"\arefusal\x18\t \x01(\v2\x10.recant.v1.ErrorR\arefusalJ\x04\b\b\x10\t\"\x85\x01\n" +
 	"\vPutResponse\x12\x14\n" +
 	"\x05raced\x18\x01 \x01(\bR\x05raced\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"e\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\x12*\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.recant.v1.ErrorR\arefusal\"e\n" +
 	"\fDatedRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
@@ -2528,10 +2538,11 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*recantpb.ScanRange)(nil),      // 37: recant.v1.ScanRange
 	(*recantpb.Ref)(nil),            // 38: recant.v1.Ref
 	(*recantpb.Change)(nil),         // 39: recant.v1.Change
-	(*recantpb.Count)(nil),          // 40: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 41: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 42: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 43: recant.v1.Conflict
+	(*recantpb.Error)(nil),          // 40: recant.v1.Error
+	(*recantpb.Count)(nil),          // 41: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 42: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 43: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 44: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
 	34, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
@@ -2557,25 +2568,27 @@ var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
 	17, // 20: recant.rollback.ExpandRequest.ranges:type_name -> recant.rollback.Range
 	39, // 21: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
 	3,  // 22: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	38, // 23: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 24: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 25: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	31, // 26: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	32, // 27: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	40, // 28: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 29: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	41, // 30: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	33, // 31: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	42, // 32: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 33: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	43, // 34: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	17, // 35: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 36: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	40, // 23: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	40, // 24: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	38, // 25: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 26: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 27: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	31, // 28: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	32, // 29: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	41, // 30: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 31: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	42, // 32: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	33, // 33: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	43, // 34: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 35: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	44, // 36: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	17, // 37: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 38: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }

@@ -143,14 +143,7 @@ func (l *loader) loadRows(ctx context.Context) error {
 }
 
 func (l *loader) loadRowsOf(ctx context.Context, g int) error {
-	var histories []*store.Group
-	for _, id := range l.heirs[g] {
-		histories = append(histories, l.replicas(id)[0])
-	}
-	splitter, err := heirs{l.layout, l.heirs[g]}.newRowSplitter(histories, l.Cut())
-	if err != nil {
-		return err
-	}
+	splitter := heirs{l.layout, l.heirs[g]}.newRowSplitter()
 	load := func(page []byte) error {
 		pages, err := splitter.split(page)
 		if err != nil {

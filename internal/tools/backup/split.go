@@ -44,26 +44,23 @@ func (h heirs) splitHistory(changes []*store.Packed, stamp hlc.Timestamp) ([][]b
 // keeps a table knows how it divides.
 type rowSplitter struct {
 	pages     [][]byte
-	retries   *records.RetrySplitter
+	heirs     heirs
 	rollbacks *rollback.Splitter
 	strayKey  string
 }
 
-// newRowSplitter takes a replica of each heir, with all its history.
-func (h heirs) newRowSplitter(replicas []*store.Group, cut hlc.Timestamp) (s *rowSplitter, err error) {
-	s = &rowSplitter{pages: make([][]byte, len(h.groups))}
-	if len(h.groups) == 1 {
-		return s, nil
+func (h heirs) newRowSplitter() *rowSplitter {
+	s := &rowSplitter{heirs: h, pages: make([][]byte, len(h.groups))}
+	s.rollbacks = rollback.NewSplitter(len(h.groups), s.heirOf, s.adder(store.Rollbacks))
+	return s
+}
+
+func (s *rowSplitter) heirOf(key string) int {
+	heir := s.heirs.of(key)
+	if heir < 0 || heir >= len(s.heirs.groups) {
+		s.strayKey, heir = key, 0
 	}
-	s.rollbacks = rollback.NewSplitter(len(h.groups), func(key string) int {
-		heir := h.of(key)
-		if heir < 0 || heir >= len(h.groups) {
-			s.strayKey, heir = key, 0
-		}
-		return heir
-	}, s.adder(store.Rollbacks))
-	s.retries, err = records.NewRetrySplitter(replicas, cut)
-	return s, err
+	return heir
 }
 
 func (s *rowSplitter) adder(t store.Table) func(heir int, row store.Row) {
@@ -77,9 +74,11 @@ func (s *rowSplitter) split(page []byte) ([][]byte, error) {
 	s.pages = make([][]byte, len(s.pages))
 	err := store.EachRow(page, func(t store.Table, row store.Row) error {
 		switch t {
-		case store.Retries:
-			s.retries.Split(row, s.adder(t))
-		case store.Suspensions:
+		case store.Retries, store.Suspensions:
+			if key, ok := records.KeyOfRetryRow(row); ok && t == store.Retries {
+				s.adder(t)(s.heirOf(key), row)
+				return nil
+			}
 			for heir := range s.pages {
 				s.adder(t)(heir, row)
 			}

@@ -113,3 +113,24 @@ func testRetryWithOtherReads(c caller) {
 		same(c.T, "the newest version", c.get(key).Version, first.Version)
 	}
 }
+
+// TestARefusedRequestStaysRefused has a cluster of its own, as it requires a second operator.
+func TestARefusedRequestStaysRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	require := func(required bool) { c.call("PUT", "/v1/settings/second_operator", object{"required": required}).ok() }
+	request := object{"select": c.everythingBy("job"), "reason": "a test", "suspend_actor": true}
+	plan := c.await(c.createRollback(object{"select": c.everythingBy("job"), "dry_run": true}).ID, "planned").ID
+	refused := func() {
+		c.once("undo").call("POST", "/v1/rollbacks", request).fails("forbidden")
+		c.once("plain").call("POST", "/v1/rollbacks", object{"select": c.everythingBy("job"), "reason": "a test"}).fails("forbidden")
+		c.once("start").control(plan, "start").fails("forbidden")
+	}
+	require(true)
+	refused()
+	require(false)
+	refused()
+	c.actingFor("job").set(c.name("k"), 1)
+	same(t, "the plan", c.status(plan).State, "planned")
+	c.once("new").control(plan, "start").ok()
+}

@@ -7,14 +7,18 @@ import (
 
 func testRetries(c caller) {
 	c.runAll(map[string]func(caller){
-		"each kind of write":       testRetriedWrites,
-		"at the same time":         testSimultaneousRetries,
-		"a batch":                  testRetriedBatch,
-		"a refusal is not kept":    testRetryAfterRefusal,
-		"scoped to the caller":     testRetryScope,
-		"another body":             testRetryWithAnotherBody,
-		"a rollback":               testRetriedRollback,
-		"no key means no sameness": keyless(testRepeatWithoutKey),
+		"each kind of write":           testRetriedWrites,
+		"at the same time":             testSimultaneousRetries,
+		"a batch":                      testRetriedBatch,
+		"a refusal is kept":            testRetryAfterRefusal,
+		"a rejected item alone":        testRejectedItemAlone,
+		"another condition":            testRetryWithAnotherCondition,
+		"part of a batch":              testRetriedPartOfBatch,
+		"a rollback for another actor": testRollbackKeyWithAnotherActor,
+		"scoped to the caller":         testRetryScope,
+		"another body":                 testRetryWithAnotherBody,
+		"a rollback":                   testRetriedRollback,
+		"no key means no sameness":     keyless(testRepeatWithoutKey),
 	})
 }
 
@@ -109,12 +113,71 @@ func testRetriedBatch(c caller) {
 }
 
 func testRetryAfterRefusal(c caller) {
-	key := c.name("k")
+	key, job := c.name("k"), c.actingFor("job").once("suspended")
 	c.set(key, 0)
 	c.once("try").put(key, object{"value": 1}).fails("exists")
+	c.jobSuspension("PUT")
+	job.put(key, object{"value": 1, "overwrite": true}).fails("actor_suspended")
+	c.jobSuspension("DELETE")
 	c.delete(key, object{"overwrite": true}).ok()
-	applied := c.once("try").put(key, object{"value": 1}).ok()
-	same(c.T, "a retry once it was applied", c.once("try").put(key, object{"value": 1}).record, applied.record)
+	for node := range c.site.nodes {
+		c.on(node).once("try").put(key, object{"value": 1}).fails("exists")
+		c.on(node).once("try").put(key, object{"value": 1, "overwrite": true}).fails("invalid")
+		job.on(node).put(key, object{"value": 1, "overwrite": true}).fails("actor_suspended")
+	}
+	c.get(key).fails("not_found")
+	c.once("new").put(key, object{"value": 1}).ok()
+}
+
+func testRejectedItemAlone(c caller) {
+	remove := func(key string) object {
+		return object{"op": "delete", "key": key, "overwrite": true, "idempotency_key": c.name("remove")}
+	}
+	create := func(key string) object {
+		return object{"op": "put", "key": key, "value": 1, "idempotency_key": c.name("create")}
+	}
+	together, apart := c.name("together"), c.name("apart")
+	c.batch(remove(together), create(together), remove(apart))
+	c.batch(create(apart))
+	for _, key := range []string{together, apart} {
+		same(c.T, "the repeated delete", c.batch(remove(key))[0].Error.Code, "not_found")
+		c.wantValue(key, "1")
+	}
+}
+
+func testRetryWithAnotherCondition(c caller) {
+	for first, sendFirst := range writeKinds {
+		key, version, changes := c.name(first), "", 1
+		if first != "create" {
+			version, changes = c.set(key, 0).Version, 2
+		}
+		made := sendFirst(c.once("pay"), key, version).ok()
+		for second, send := range writeKinds {
+			if r := send(c.once("pay"), key, made.Version); r.Error.Code != "" {
+				r.fails("invalid")
+			} else {
+				same(c.T, second+" after "+first, r.Version, made.Version)
+			}
+		}
+		same(c.T, "the changes after "+first, len(c.history()[key]), changes)
+	}
+}
+
+func testRetriedPartOfBatch(c caller) {
+	var writes []object
+	for _, key := range c.numbered("k", 4) {
+		writes = append(writes, object{"op": "put", "key": key, "value": 1, "overwrite": true})
+	}
+	first := c.once("batch").batch(writes...)
+	same(c.T, "the results", c.once("batch").batch(writes[3], writes[1]), []record{first[3], first[1]})
+}
+
+func testRollbackKeyWithAnotherActor(c caller) {
+	request := object{"select": c.everythingBy("job"), "reason": "a test"}
+	first := c.actingFor("ann").once("undo").createRollback(request)
+	same(c.T, "the repeat", c.actingFor("ann").once("undo").createRollback(request).ID, first.ID)
+	c.actingFor("bob").once("undo").call("POST", "/v1/rollbacks", request).fails("invalid")
+	c.once("undo").call("POST", "/v1/rollbacks", request).fails("invalid")
 }
 
 func testRetryScope(c caller) {

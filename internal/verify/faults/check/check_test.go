@@ -89,6 +89,13 @@ func writeSpoilers() []spoiler {
 			w := s.writes[s.w]
 			w.Attempts = append(w.Attempts, history.Attempt{Call: s.call(), Err: &pb.Error{Code: pb.Code_CODE_EXISTS}})
 		}},
+		{"at-most-once", "a repeat that is applied after a refusal", func(s *scene) {
+			w := s.writes[s.w]
+			w.Attempts = append([]history.Attempt{{Call: w.Attempts[0].Call, Err: &pb.Error{Code: pb.Code_CODE_ACTOR_SUSPENDED}}}, w.Attempts...)
+		}},
+		{"at-most-once", "a repeat that gets another refusal", func(s *scene) {
+			s.refused.Attempts = append(s.refused.Attempts, history.Attempt{Call: s.call(), Err: &pb.Error{Code: pb.Code_CODE_ACTOR_SUSPENDED}})
+		}},
 		{"at-most-once", "two rollbacks from one request", func(s *scene) { s.Listed = append(s.Listed, &pb.Rollback{Id: "r2", Reason: "undo"}) }},
 		{"faithful-records", "a changed value", func(s *scene) { s.w.Value = []byte(`{}`) }},
 		{"faithful-records", "another actor", func(s *scene) { s.w.Actor = "bob" }},

@@ -142,11 +142,16 @@ func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int
 			func() string { return fmt.Sprintf("the write %s as %v (%v)", req.Reason, version(made), call) },
 		})
 	}
+	begin := int64(never)
 	for _, a := range w.Attempts {
-		if a.Err == nil || !history.FailedCondition(a.Err.Code) {
+		refused := history.FailedCondition(a.Err.GetCode())
+		if refused || a.MayHaveApplied() {
+			begin = min(begin, a.Begin.Seq) // a repeat gets the refusal of the first attempt that was judged
+		}
+		if !refused {
 			continue
 		}
-		add(req.Key, a.Begin.Seq, a.End.Seq, step{
+		add(req.Key, begin, a.End.Seq, step{
 			func(r register) (bool, register) {
 				// Once the write has been applied, a repeat must get that result instead.
 				return refusedWith(r, a.Err.Code) && (made == 0 || r.version < made), r

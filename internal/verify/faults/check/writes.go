@@ -36,23 +36,30 @@ func (c *checker) refusedMeansNotApplied() {
 	}
 }
 
-// atMostOnce: however often a write or a rollback is sent, it happens once, and a repeat gets the first result.
+// atMostOnce: however often a write or a rollback is sent, it happens once, and a repeat gets the first result,
+// even if that was a refusal.
 func (c *checker) atMostOnce() {
 	for _, w := range c.Writes {
 		if made := c.byReason[w.Request.Reason]; !c.holds(len(made) <= 1) {
 			c.failf("%s of %s, sent %d times (first %v), was applied as %v and as %v", w.Request.Reason, w.Request.Key,
 				len(w.Attempts), w.Attempts[0].Call, version(made[0].Version), version(made[1].Version))
 		}
-		var first uint64
+		var first *history.Attempt
 		for _, a := range w.Attempts {
 			// A repeat is recognized before its condition or a suspension is looked at.
 			answered := a.Err == nil || history.FailedCondition(a.Err.Code) || a.Err.Code == pb.Code_CODE_ACTOR_SUSPENDED
-			if first != 0 && answered && !c.holds(a.Version == first) {
-				c.failf("%s of %s got %v, and its repeat (%v) got %v, %v", w.Request.Reason, w.Request.Key, version(first), a.Call, version(a.Version), a.Err)
+			switch {
+			case !answered:
+			case first == nil:
+				first = &a
+			case !c.holds(a.Version == first.Version && a.Err.GetCode() == first.Err.GetCode()):
+				c.failf("%s of %s got %v, %v, and its repeat (%v) got %v, %v",
+					w.Request.Reason, w.Request.Key, version(first.Version), first.Err, a.Call, version(a.Version), a.Err)
 			}
-			if first == 0 {
-				first = a.Version
-			}
+		}
+		if made := c.byReason[w.Request.Reason]; first != nil && first.Err != nil && !c.holds(len(made) == 0) {
+			c.failf("%s of %s was refused (%v: %v), and another attempt was applied as %v",
+				w.Request.Reason, w.Request.Key, first.Call, first.Err, version(made[0].Version))
 		}
 	}
 	for _, rb := range c.Rollbacks {

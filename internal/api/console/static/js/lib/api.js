@@ -39,6 +39,9 @@ export const ask = (path, body, options = {}) => call('POST', path, { body, ...r
 /** A browser may repeat a request unasked, so even a node's "not applied" speaks only for the last attempt. */
 const UNSETTLED = ['unreachable', 'outcome_unknown', 'unavailable', 'overloaded'];
 
+/** A node ends a refusal so if it has remembered that every attempt with the key is refused. */
+const REFUSED_FOR_GOOD = /use a new key to ask again\)?$/;
+
 /**
  * Returns send(method, path, body) for one thing that the user wants done. It is the only way to change anything.
  * Its attempts share an idempotency key for as long as one of them may have been applied, and their errors then
@@ -54,7 +57,7 @@ export function sender() {
       inDoubt = false;
       return reply;
     } catch (error) {
-      error.inDoubt = inDoubt ||= UNSETTLED.includes(error.code);
+      error.inDoubt = inDoubt = !REFUSED_FOR_GOOD.test(error.message) && (inDoubt || UNSETTLED.includes(error.code));
       throw error;
     } finally {
       if (!inDoubt) key = undefined;

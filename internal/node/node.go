@@ -111,7 +111,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 }
 
 func (n *node) assemble(st *store.Store, background *budget.Budget) error {
-	layout, self := n.identity.Layout, n.identity.Self
+	self := n.identity.Self
 	clock := hlc.NewClock()
 	n.wall.reload()
 	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, TrustWall: n.TrustClock, Dial: n.Dial, Log: n.Log})
@@ -145,15 +145,13 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.backups = backupsource.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
-	n.tokens = auth.NewSigner(n.identity.TokenKey, layout.ID, func() time.Time { return clock.Now().Time() })
-	if n.signIn, err = signin.New(n.tokens, n.router, policyCopy{n.FS, n.Dir}, n.metrics, n.Log); err != nil {
-		return err
-	}
+	n.tokens = n.newSigner(clock)
+	n.signIn = signin.New(n.tokens, n.router, peers, policyCopy{n.FS, n.Dir}, n.metrics, n.Log)
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
-		Signer: n.tokens, InTouch: n.signIn.InTouch,
+		Signer: n.tokens, SignIn: n.signIn,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished}, Rollbacks: rollbacks,
 		Cluster: overseer{n.host, n.control}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,

@@ -21,7 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
-// clockPatience is how long a starting node keeps callers waiting while it learns the time, and what has been revoked.
+// clockPatience is how long a starting node keeps callers waiting while it learns the time.
 const clockPatience = 1500 * time.Millisecond
 
 // serveCallers serves HTTP and gRPC until the node is asked to stop, or ctx ends because it has failed.
@@ -48,7 +48,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 		MaxHeaderBytes: 32 << 10,
 	}, httpapi.RecordsPath)
 	learning, giveUp := wait.WithPatience(ctx, clockPatience)
-	for (!n.host.Clock.Known() || !n.signIn.Informed()) && learning.Err() == nil {
+	for !n.host.Clock.Known() && learning.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	giveUp()

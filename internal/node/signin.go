@@ -1,23 +1,19 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
-// policyFile holds a version, a newline and the sign-in policy. It lies beside the identity, so
-// that a node whose data is lost still knows what was revoked.
+// policyFile holds the sign-in policy. It lies beside the identity, so that a node whose data is lost still knows what was revoked.
 const policyFile = "signin"
 
 type policyCopy struct {
@@ -25,24 +21,22 @@ type policyCopy struct {
 	dir string
 }
 
-func (c policyCopy) Load() (hlc.Timestamp, []byte, error) {
-	path := c.fs.PathJoin(c.dir, policyFile)
-	text, err := readFile(c.fs, path)
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil, nil
-	} else if err != nil {
-		return 0, nil, err
-	}
-	first, value, _ := bytes.Cut(text, []byte("\n"))
-	version, err := hlc.Parse(string(first))
-	if err != nil || !jsontext.Value(value).IsValid() {
-		return 0, nil, fmt.Errorf("%s is damaged; replace it with another node's", path)
-	}
-	return version, value, nil
+func (c policyCopy) Read() ([]byte, error) { return readFile(c.fs, c.fs.PathJoin(c.dir, policyFile)) }
+
+func (c policyCopy) Replace(text []byte) error {
+	return durable.Replace(c.fs, c.fs.PathJoin(c.dir, policyFile), text)
 }
 
-func (c policyCopy) Save(version hlc.Timestamp, value []byte) error {
-	return durable.Replace(c.fs, c.fs.PathJoin(c.dir, policyFile), fmt.Appendf(nil, "%s\n%s", version, value))
+// newSigner returns a signer that goes by the agreed time. Until that is known, the wall clock has to do.
+func (n *node) newSigner(clock *hlc.Clock) *auth.Signer {
+	signer := auth.NewSigner(n.identity.TokenKey, n.identity.Layout.ID, func() time.Time {
+		if !clock.Known() {
+			return slices.MaxFunc([]time.Time{n.wall.now().Round(0), clock.Latest().Time()}, time.Time.Compare)
+		}
+		return clock.Now().Time()
+	})
+	signer.KnowsTime = clock.Ready
+	return signer
 }
 
 // rescueFile holds the token that Options.Rescue asks for.

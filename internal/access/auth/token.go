@@ -90,6 +90,8 @@ type payload struct {
 type Signer struct {
 	// Refresh adopts the newest policy, or says why it cannot be sure of having it. Set it before use.
 	Refresh func() error
+	// KnowsTime returns an error while now is only a guess. Set it before use.
+	KnowsTime func() error
 
 	// key is generation 0's. It seals cursors even after it is retired.
 	key       ed25519.PrivateKey
@@ -103,7 +105,8 @@ type Signer struct {
 // NewSigner returns a Signer that judges expiry by now, which should be the cluster's agreed time,
 // so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
-	s := &Signer{Refresh: func() error { return nil }, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	sure := func() error { return nil }
+	s := &Signer{Refresh: sure, KnowsTime: sure, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
 	return s
@@ -169,8 +172,8 @@ func orError(claims *Claims, err error) (*Claims, error) {
 // Check returns an error with the code "unauthenticated" once claims have expired or been revoked, or their key withdrawn.
 // It is for connections that outlast the call to Verify.
 func (s *Signer) Check(claims *Claims) error {
-	if !s.now().Before(claims.Expires) {
-		return unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
+	if guessing := s.KnowsTime(); !s.now().Before(claims.Expires) {
+		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
 	}
 	if p := s.policy.Load(); claims.acceptedAt.Load() != uint64(p.version)+1 {
 		if err := p.Refuses(claims); err != nil {
@@ -197,7 +200,12 @@ func (s *Signer) parse(token string) (*Claims, error) {
 		return nil, unauthenticatedf("the token is longer than %d bytes", MaxTokenBytes)
 	}
 	if policy := s.policy.Load(); policy.Provider != nil && issuerOf(token) == policy.Provider.Issuer {
-		return policy.Provider.verify(token, policy.providerKeys)
+		guessing := s.KnowsTime()
+		claims, err := policy.Provider.verify(token, policy.providerKeys)
+		if recantpb.CodeOf(err) == recantpb.Code_CODE_UNAUTHENTICATED { // perhaps for its dates
+			err = cmp.Or(guessing, err)
+		}
+		return claims, err
 	}
 	var p payload
 	var key string

@@ -1,17 +1,20 @@
-// Package signin keeps a node's copy of the sign-in policy up to date.
+// Package signin keeps a node's copy of the sign-in policy up to date, and says whether it can be trusted.
 //
-// Requests are judged by that copy, so they never wait for the policy's shard. A node that cannot
-// reach the shard takes any newer copy that another leader has, and otherwise goes by its own, which
-// it saves so that a restart forgets no revocation. One that reaches no shard at all stops answering for the past.
+// Requests are judged by that copy, but only if the node was sure within the last two seconds that it
+// lacked no acknowledged change. It becomes sure in any of three ways:
+//
+//   - The leader of the policy's group answers. A node asks it once a second.
+//   - More than half of the keepers answer. A change is acknowledged only once at least half of them have
+//     saved it, so one of those has it. This keeps sound shards in service while the policy's own is down.
+//   - A keeper that was sure answers, and says how long ago that was.
+//
+// Each answer counts from when it was asked for, so a pause or a slow link cannot make old news look new.
 package signin
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
-	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +25,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -30,158 +34,226 @@ import (
 
 const (
 	pollEvery = time.Second
-	// askLimit keeps a shard that is down from holding up the others' answers.
-	askLimit = time.Second
-	// isolatedAfter is how long a copy is trusted once no leader with a majority answers. It outlasts several elections.
-	isolatedAfter = 10 * time.Second
+	// trustFor is how long after a change has been acknowledged some node may still go by the old policy.
+	trustFor = 2 * time.Second
+	// askLimit ends a call that hangs although its node is alive.
+	askLimit = 4 * time.Second
 	// minGap bounds the polls that tokens with unknown keys can cause.
 	minGap = 10 * time.Millisecond
-	// maxWitnesses keeps a large cluster's nodes from all calling each other. News spreads from one to the next.
-	maxWitnesses = 24
 )
 
-// Copy is where a node keeps the policy between runs.
-type Copy interface {
-	// Load returns version zero if nothing has been saved.
-	Load() (version hlc.Timestamp, value []byte, err error)
-	Save(version hlc.Timestamp, value []byte) error
-}
+// Waits for an answer are counted in ticks, of which a node that cannot run has none.
+const (
+	tick = 100 * time.Millisecond
+	// keepersAfter leaves the leader time to answer first, and the keepers time before trustFor is over.
+	keepersAfter = 2
+	// A request waits until the node has asked in vain for longPatience, which outlasts an election, and for shortPatience itself.
+	shortPatience, longPatience = 10, 30
+)
+
+var errUnsure = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
+	"this node reaches neither the shard of %s nor most of the nodes, so it cannot tell whether the token has been revoked; ask another node", auth.PolicyKey)
 
 // Follower polls for the policy, and hands it to a signer.
 type Follower struct {
 	signer *auth.Signer
 	router *route.Router
-	log    *slog.Logger
-	// Each takes the version that the asker has, and replies with a value only if it has a later one.
-	confirmed, secondHand *route.Method[*wire.Stamp, *recantpb.Record]
+	peers  *peer.Transport
+	copy   *savedCopy
+	// confirmed takes the version that the asker has, and replies with a value only if there is a later one.
+	confirmed *route.Method[*wire.Stamp, *recantpb.Record]
+	hurry     chan struct{}
 
-	disk  Copy
-	saved hlc.Timestamp
-	// witnesses are the groups whose leaders are asked while the policy's own shard does not answer.
-	witnesses []cluster.GroupID
-	// sure says that the last poll reached the policy's leader.
-	sure bool
-
-	// next is the poll that has not yet begun, so its answer covers whatever has happened by now.
-	next  atomic.Pointer[poll]
-	hurry chan struct{}
-	// informedAt is when the last poll that any leader answered began, and confirmedAt that for the policy's own.
-	informedAt, confirmedAt atomic.Pointer[time.Time]
+	// state is read without the lock, and replaced under it.
+	state atomic.Pointer[state]
+	mu    sync.Mutex
+	// wanted is the latest moment that a request needs the node to be sure of.
+	wanted time.Time
+	// asking has the nodes with a call under way. Zero stands for the leader.
+	asking map[cluster.NodeID]bool
+	// heard has, for each keeper whose copy is whole, when it was last asked and answered.
+	heard map[cluster.NodeID]time.Time
 }
 
-type poll struct {
-	done chan struct{}
-	err  error
+// state does not change. Its successor closes replaced.
+type state struct {
+	// Invariant: the signer has every change that was acknowledged before sureAt. It is zero until the first answer.
+	sureAt time.Time
+	// ticks counts those at which an answer was due, and inVain those since sureAt last moved.
+	ticks, inVain int
+	stopped       bool
+	replaced      chan struct{}
+}
+
+// age returns how long before now the node was sure. The monotonic clock misses the time for which
+// a machine was suspended, so the wall clock is asked too. A step of that costs only an early poll.
+func (s *state) age(now time.Time) time.Duration {
+	if s.sureAt.After(now) {
+		return 0
+	}
+	return max(now.Sub(s.sureAt), now.Round(0).Sub(s.sureAt))
 }
 
 // New registers the follower's methods, and gives the signer the saved policy.
-func New(signer *auth.Signer, rt *route.Router, disk Copy, metrics prometheus.Registerer, log *slog.Logger) (*Follower, error) {
-	version, value, err := disk.Load()
-	if err != nil {
-		return nil, err
+func New(signer *auth.Signer, rt *route.Router, peers *peer.Transport, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
+	f := &Follower{
+		signer: signer, router: rt, peers: peers, copy: loadCopy(signer, file, log), hurry: make(chan struct{}, 1),
+		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{},
 	}
-	f := &Follower{signer: signer, router: rt, log: log, disk: disk, saved: version, hurry: make(chan struct{}, 1)}
-	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, f.readPolicy)
-	f.secondHand = route.Register(rt, "signin.SecondHand", route.Leader, f.shareCopy)
-	f.next.Store(&poll{done: make(chan struct{})})
-	f.confirmedAt.Store(new(time.Now()))
-	signer.Refresh = f.refresh
+	f.state.Store(&state{replaced: make(chan struct{})})
+	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, readPolicy)
+	wire.RegisterSignInServer(peers.Services(), keeper{follower: f})
+	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, patient) }
+	started := time.Now()
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "recant_signin_age_seconds", Help: "Time since this node was sure that it knew of every revocation."},
-		func() float64 { return time.Since(*f.confirmedAt.Load()).Seconds() }))
-	return f, signer.Adopt(version, value)
+		func() float64 { return min(f.state.Load().age(time.Now()), time.Since(started)).Seconds() }))
+	return f
 }
 
-// Informed reports whether any leader has told this node of the policy since it started.
-func (f *Follower) Informed() bool { return f.informedAt.Load() != nil }
+// Confirm returns nil once the signer's policy is new enough to judge a request that arrived at the given time.
+func (f *Follower) Confirm(ctx context.Context, arrived time.Time) error {
+	return f.await(ctx, arrived, trustFor, patient)
+}
 
-// InTouch returns an error if this node is cut off from every shard, and so cannot hear of revocations.
-func (f *Follower) InTouch() error {
-	recent := func() bool {
-		at := f.informedAt.Load()
-		return at != nil && time.Since(*at) < isolatedAfter
-	}
-	if recent() || f.refresh() == nil || recent() {
+// TryConfirm is Confirm for the calls that must work on a node that is cut off. Once that is plain, it
+// returns nil at once, and the node's own copy has to do. It fails if that copy was lost to damage.
+func (f *Follower) TryConfirm(ctx context.Context, arrived time.Time) error {
+	err := f.await(ctx, arrived, trustFor, func(_, now *state) bool {
+		return now.inVain >= longPatience || now.inVain >= shortPatience && !now.sureAt.IsZero()
+	})
+	if errors.Is(err, errUnsure) && !f.copy.lost() {
 		return nil
 	}
-	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
-		"this node reaches no shard's majority, so it cannot tell whether the token has been revoked; ask another node")
+	return err
 }
 
-func (f *Follower) refresh() error {
-	p := f.next.Load()
+func patient(first, now *state) bool {
+	return now.inVain >= longPatience && now.ticks-first.ticks >= shortPatience
+}
+
+// await returns nil once the node has been sure no longer than slack before a moment.
+func (f *Follower) await(ctx context.Context, moment time.Time, slack time.Duration, giveUp func(first, now *state) bool) error {
+	first := f.state.Load()
+	if first.age(moment) <= slack {
+		return nil
+	}
+	f.mu.Lock()
+	if moment.After(f.wanted) {
+		f.wanted = moment
+	}
+	f.mu.Unlock()
 	wait.Nudge(f.hurry)
-	<-p.done
-	return p.err
+	for now := first; now.age(moment) > slack; now = f.state.Load() {
+		if now.stopped {
+			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node is stopping")
+		} else if giveUp(first, now) {
+			return errUnsure
+		}
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node is still asking whether any token has been revoked")
+		}
+	}
+	return nil
+}
+
+func (f *Follower) change(edit func(*state)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := *f.state.Load()
+	edit(&next)
+	next.replaced = make(chan struct{})
+	close(f.state.Swap(&next).replaced)
+}
+
+// noteSure says that the signer has every change that was acknowledged before a moment.
+func (f *Follower) noteSure(at time.Time) {
+	f.copy.noteWhole()
+	f.change(func(s *state) {
+		if at.After(s.sureAt) {
+			s.sureAt, s.inVain = at, 0
+		}
+	})
 }
 
 // Run polls until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
-	ticker := time.NewTicker(pollEvery)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer f.change(func(s *state) { s.stopped = true })
+	tasks.Go(func() { f.copy.run(ctx) })
+	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
-		p := f.next.Swap(&poll{done: make(chan struct{})})
-		p.err = f.poll(ctx)
-		close(p.done)
-		f.save()
-		if time.Sleep(minGap); f.Informed() {
-			select {
-			case <-ticker.C:
-			case <-f.hurry:
-			case <-ctx.Done():
+	for ticked := false; ctx.Err() == nil; {
+		if f.due() {
+			f.begin(ctx, &tasks, 0, f.askLeader)
+			if ticked {
+				f.change(func(s *state) { s.ticks, s.inVain = s.ticks+1, s.inVain+1 })
+			}
+			if ticked && f.state.Load().inVain > keepersAfter {
+				for _, id := range keepersOf(f.router.Layout()) {
+					f.begin(ctx, &tasks, id, func(ctx context.Context) error { return f.askKeeper(ctx, id) })
+				}
 			}
 		}
-	}
-	last := f.next.Load()
-	last.err = errors.New("the node is stopping")
-	close(last.done)
-}
-
-// poll returns nil if the signer now has the newest policy.
-func (f *Follower) poll(ctx context.Context) error {
-	began, layout := time.Now(), f.router.Layout()
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	var others sync.WaitGroup
-	defer others.Wait()
-	defer cancel()
-	if !f.sure {
-		if len(f.witnesses) == 0 || slices.ContainsFunc(f.witnesses, layout.Ended) {
-			f.witnesses = layout.AllGroups()
-			rand.Shuffle(len(f.witnesses), reflect.Swapper(f.witnesses))
-			f.witnesses = f.witnesses[:min(len(f.witnesses), maxWitnesses)]
+		time.Sleep(minGap)
+		select {
+		case <-ticker.C:
+			ticked = true
+		case <-f.hurry:
+			ticked = false
+		case <-ctx.Done():
 		}
-		// The leaders of the shards that this node can still serve may have heard more.
-		others.Go(func() { _ = f.ask(ctx, f.secondHand, f.witnesses...) })
 	}
-	err := f.ask(ctx, f.confirmed, layout.GroupOf(auth.PolicyKey))
-	if f.sure = err == nil; f.sure {
-		f.confirmedAt.Store(&began)
-	}
-	return err
 }
 
-// ask adopts the newest of the groups' answers. It fails if any group does.
-func (f *Follower) ask(ctx context.Context, method *route.Method[*wire.Stamp, *recantpb.Record], groups ...cluster.GroupID) (err error) {
+func (f *Follower) due() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := f.state.Load()
+	return s.age(time.Now()) >= pollEvery-tick || s.sureAt.Before(f.wanted)
+}
+
+// begin starts a call, unless the last one to that node is still under way. So none holds up another.
+func (f *Follower) begin(ctx context.Context, tasks *sync.WaitGroup, to cluster.NodeID, ask func(context.Context) error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.asking[to] {
+		return
+	}
+	f.asking[to] = true
+	tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, askLimit)
+		defer cancel()
+		err := ask(ctx)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.asking, to)
+		if err == nil { // a request that came meanwhile may need a later answer
+			wait.Nudge(f.hurry)
+		}
+	})
+}
+
+func (f *Follower) askLeader(ctx context.Context) error {
 	began := time.Now()
 	known, _ := f.signer.Adopted()
-	reqs := map[cluster.GroupID]*wire.Stamp{}
-	for _, g := range groups {
-		reqs[g] = &wire.Stamp{At: uint64(known)}
+	// Unlike Call, this goes through a relay in a large cluster.
+	group := f.router.Layout().GroupOf(auth.PolicyKey)
+	answers, err := f.confirmed.CallAll(ctx, map[cluster.GroupID]*wire.Stamp{group: {At: uint64(known)}})
+	if err != nil {
+		return err
 	}
-	for _, result := range method.CallEach(ctx, reqs) {
-		if result.Err == nil {
-			result.Err = f.signer.Adopt(hlc.Timestamp(result.Resp.Version), result.Resp.Value)
-		}
-		if result.Err != nil {
-			err = result.Err
-		} else {
-			f.informedAt.Store(&began)
-		}
+	if err := f.copy.adopt(hlc.Timestamp(answers[group].Version), answers[group].Value); err != nil {
+		return err
 	}
-	return err
+	f.noteSure(began)
+	return nil
 }
 
-func (f *Follower) readPolicy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
+func readPolicy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
@@ -191,27 +263,4 @@ func (f *Follower) readPolicy(ctx context.Context, r *replica.Replica, known *wi
 	}
 	value, err := r.Store().Value(version)
 	return &recantpb.Record{Version: uint64(version), Value: value}, err
-}
-
-func (f *Follower) shareCopy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
-	if _, err := r.Confirm(ctx); err != nil { // or a node that has just been cut off would vouch for itself
-		return nil, err
-	}
-	if version, value := f.signer.Adopted(); uint64(version) > known.At {
-		return &recantpb.Record{Version: uint64(version), Value: value}, nil
-	}
-	return &recantpb.Record{}, nil
-}
-
-// save leaves a failure for the next poll to mend.
-func (f *Follower) save() {
-	version, value := f.signer.Adopted()
-	if version == f.saved {
-		return
-	}
-	if err := f.disk.Save(version, value); err != nil {
-		f.log.Warn("could not save the sign-in policy", "error", err)
-		return
-	}
-	f.saved = version
 }

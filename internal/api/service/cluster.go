@@ -21,7 +21,7 @@ type Cluster interface {
 
 // Routes returns where each shard's replicas are.
 func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequest) (*recantpb.RoutesResponse, error) {
-	return serve(ctx, s, c, rule{name: "routes", unordered: true}, func() (*recantpb.RoutesResponse, error) {
+	return serve(ctx, s, c, rule{name: "routes", unordered: true, cutOff: anyone}, func() (*recantpb.RoutesResponse, error) {
 		if req.GetProbe() {
 			return &recantpb.RoutesResponse{}, nil
 		}
@@ -31,7 +31,7 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 
 // Status describes the nodes and the shards.
 func (s *Service) Status(ctx context.Context, c Caller, _ *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
-	return serve(ctx, s, c, rule{name: "status", unordered: true}, func() (*recantpb.StatusResponse, error) {
+	return serve(ctx, s, c, rule{name: "status", unordered: true, cutOff: anOperator}, func() (*recantpb.StatusResponse, error) {
 		return s.deps.Cluster.Status(ctx)
 	})
 }

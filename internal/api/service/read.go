@@ -40,7 +40,7 @@ func readRule(name string, asOf uint64) rule {
 	if asOf != 0 {
 		return rule{name: name + "_as_of", anyOf: auditors}
 	}
-	return rule{name: name, anyOf: readers, present: name != "scan"} // a scan's cursor names a past moment
+	return rule{name: name, anyOf: readers}
 }
 
 func (c Caller) checkReadKey(key string) error {
@@ -108,8 +108,7 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 	})
 }
 
-// updateRule counts as reading the present, since a leader that has lost its majority soon stops leading.
-var updateRule = rule{name: "get_for_update", anyOf: writeRule.anyOf, present: true}
+var updateRule = rule{name: "get_for_update", anyOf: writeRule.anyOf}
 
 func checkGet(req *recantpb.GetRequest) error {
 	switch {

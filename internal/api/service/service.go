@@ -32,8 +32,7 @@ type Deps struct {
 	Membership Membership
 	Evidence   Evidence
 	Backups    Backups
-	// InTouch returns an error while the node cannot hear of revocations. It may be nil.
-	InTouch func() error
+	SignIn     SignIn
 	// Ended is closed when the node waits for no more requests. It may be nil.
 	Ended <-chan struct{}
 	// Registry takes the request metrics. If it is nil, they are not exported.
@@ -46,6 +45,13 @@ type Clock interface {
 	Latest() hlc.Timestamp
 	Outwait(t hlc.Timestamp)
 	Now() hlc.Timestamp
+}
+
+// SignIn says whether the signer's policy can be trusted. Package signin has the rules.
+type SignIn interface {
+	Confirm(ctx context.Context, arrived time.Time) error
+	TryConfirm(ctx context.Context, arrived time.Time) error
+	Spread(ctx context.Context) error
 }
 
 // Router knows where the shards' leaders are.
@@ -79,12 +85,17 @@ func (s *Service) After() hlc.Timestamp {
 // RoutesEpoch returns a number that changes whenever the answer of Routes does.
 func (s *Service) RoutesEpoch() uint64 { return s.deps.Router.Epoch() }
 
+// readyPatience is under the one second that probes commonly allow.
+const readyPatience = 750 * time.Millisecond
+
 // Ready returns nil if the node should be sent traffic.
 func (s *Service) Ready() error {
+	ctx, cancel := context.WithTimeout(context.Background(), readyPatience)
+	defer cancel()
 	if err := s.deps.Cluster.Ready(); err != nil {
 		return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
 	}
-	return nil
+	return s.deps.SignIn.Confirm(ctx, time.Now())
 }
 
 // rule is what all requests for one call have in common.
@@ -98,16 +109,21 @@ type rule struct {
 	// unordered says that the call ignores the causal token, so that it works on a node that does
 	// not know the time yet.
 	unordered bool
-	// present says that the call reads nothing without a majority's word.
-	present bool
+	// cutOff says which callers may make the call on a node that cannot confirm the policy, and so
+	// has to go by its own copy. If it is nil, none may.
+	cutOff func(*auth.Claims) bool
 }
+
+func anyone(*auth.Claims) bool { return true }
+
+func anOperator(c *auth.Claims) bool { return c.Has(auth.Operator) }
 
 // serve runs call if the rule lets the caller in, gives its error a code, and counts it.
 func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call func() (*Resp, error)) (*Resp, error) {
 	start := time.Now()
 	var resp *Resp
 	unexplained := recantpb.Code_CODE_UNAVAILABLE
-	err := s.letIn(ctx, c, r)
+	err := s.letIn(ctx, c, r, start)
 	if err == nil {
 		if r.changes {
 			unexplained = recantpb.Code_CODE_OUTCOME_UNKNOWN
@@ -125,15 +141,14 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 	return resp, nil
 }
 
-func (s *Service) letIn(ctx context.Context, c Caller, r rule) error {
-	// A node can answer for the past all alone, and must not go on doing so for a token that was revoked.
-	if !r.changes && !r.present && !r.unordered && s.deps.InTouch != nil {
-		if err := s.deps.InTouch(); err != nil {
+func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time) error {
+	if !r.unordered {
+		// A node that does not know the time cannot judge the expiry, and need not wait for the policy to say so.
+		if err := s.deps.Clock.Admit(ctx, 0); err != nil {
 			return err
 		}
 	}
-	// A stream's token was verified when it opened, which may be long ago.
-	if err := s.deps.Signer.Check(c.claims); err != nil {
+	if err := s.checkToken(ctx, c, r, arrived); err != nil {
 		return err
 	}
 	if len(r.anyOf) > 0 && !slices.ContainsFunc(r.anyOf, c.claims.Has) {
@@ -146,10 +161,26 @@ func (s *Service) letIn(ctx context.Context, c Caller, r rule) error {
 	if c.After.CheckUnit() != nil { // only a node that did not know the time gave such a token, and it orders nothing
 		c.After = 0
 	}
-	// Even without a causal token: a node that does not know the time cannot judge the expiry.
 	err := s.deps.Clock.Admit(ctx, c.After)
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID {
 		return about("the causal token", err)
+	}
+	return err
+}
+
+// checkToken judges the caller's token again, by a policy that is known to be new. It was verified by
+// whichever the node had, and a stream's when that opened, which may be long ago.
+func (s *Service) checkToken(ctx context.Context, c Caller, r rule, arrived time.Time) (err error) {
+	if r.cutOff != nil && r.cutOff(c.claims) {
+		err = s.deps.SignIn.TryConfirm(ctx, arrived)
+	} else {
+		err = s.deps.SignIn.Confirm(ctx, arrived)
+	}
+	if err != nil {
+		return err
+	}
+	if err = s.deps.Signer.Check(c.claims); err != nil && s.Renew(c).claims != c.claims {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the identity provider's settings have just changed; send the request again")
 	}
 	return err
 }

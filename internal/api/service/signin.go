@@ -162,7 +162,7 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 				}
 				value = written.Value
 			}
-			return s.adoptPolicy(result.Version, value)
+			return s.adoptPolicy(ctx, result.Version, value)
 		case recantpb.Code_CODE_EXISTS, recantpb.Code_CODE_VERSION_MISMATCH:
 		default:
 			return nil, result.Error
@@ -171,19 +171,24 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 	return nil, &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "others keep changing who may sign in", RetryAfterMs: 100}
 }
 
-func (s *Service) adoptPolicy(version uint64, value []byte) (*recantpb.SignInChange, error) {
+// adoptPolicy goes by a change, and returns once enough nodes have it that none can go on without it.
+func (s *Service) adoptPolicy(ctx context.Context, version uint64, value []byte) (*recantpb.SignInChange, error) {
 	p, err := s.deps.Signer.ParsePolicy(value)
 	if err != nil {
 		return nil, err
 	}
-	return &recantpb.SignInChange{Version: version, Generation: p.Signing.Generation}, s.deps.Signer.Adopt(hlc.Timestamp(version), value)
+	if err := s.deps.Signer.Adopt(hlc.Timestamp(version), value); err != nil {
+		return nil, err
+	}
+	return &recantpb.SignInChange{Version: version, Generation: p.Signing.Generation}, s.deps.SignIn.Spread(ctx)
 }
 
 // ensureKey gives this node a signing key of the newest generation.
 func (s *Service) ensureKey(ctx context.Context, c Caller) error {
 	signer := s.deps.Signer
-	// If the policy's shard is down, the generation last heard of will do.
-	_ = signer.Refresh()
+	if err := signer.Refresh(); err != nil {
+		return err
+	}
 	// A token that has just been revoked must not beget another.
 	if err := signer.Check(c.claims); err != nil || !signer.NeedsKey() {
 		return err

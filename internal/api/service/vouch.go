@@ -27,7 +27,7 @@ const (
 
 // Vouch lets the doubtful replicas of a node, or of every waiting node, stop waiting for members that do not answer.
 func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchRequest) (*recantpb.VouchResponse, error) {
-	return serve(ctx, s, c, rule{name: "vouch", anyOf: operators, changes: true}, func() (*recantpb.VouchResponse, error) {
+	return serve(ctx, s, c, rule{name: "vouch", anyOf: operators, changes: true, cutOff: anOperator}, func() (*recantpb.VouchResponse, error) {
 		if err := cmp.Or(c.checkUnlimited("vouching for a node"), checkReason(req.Reason)); err != nil {
 			return nil, err
 		}

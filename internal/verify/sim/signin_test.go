@@ -22,10 +22,12 @@ func TestACutOffNodeStopsAnsweringForThePast(t *testing.T) {
 			}
 		}
 		heal := s.isolate(leader)
-		time.Sleep(3 * time.Second)
+		time.Sleep(500 * time.Millisecond)
 		want(leader, recantpb.Code_CODE_UNSPECIFIED, "just after the cut")
-		time.Sleep(7 * time.Second)
-		want(leader, recantpb.Code_CODE_UNAVAILABLE, "10 s after the cut")
+		time.Sleep(1500 * time.Millisecond)
+		want(leader, recantpb.Code_CODE_UNAVAILABLE, "2 s after the cut")
+		time.Sleep(8 * time.Second)
+		want(leader, recantpb.Code_CODE_UNAVAILABLE, "over 10 s after the cut")
 		want(others[0], recantpb.Code_CODE_UNSPECIFIED, "with the majority")
 		leader.kill()
 		leader.start()

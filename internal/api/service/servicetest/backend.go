@@ -60,7 +60,7 @@ func New(answer Answer) *Backend {
 	})
 	p := parts{b}
 	b.Service = service.New(service.Deps{
-		Signer: b.Signer, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Registry: b.Registry,
+		Signer: b.Signer, SignIn: p, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Registry: b.Registry,
 	})
 	return b
 }
@@ -100,6 +100,10 @@ func call[Resp proto.Message](ctx context.Context, p parts, by records.Author, r
 	}
 	return plain, err
 }
+
+func (parts) Confirm(context.Context, time.Time) error    { return nil }
+func (parts) TryConfirm(context.Context, time.Time) error { return nil }
+func (parts) Spread(context.Context) error                { return nil }
 
 func (parts) Admit(_ context.Context, t hlc.Timestamp) error {
 	if t > Present {

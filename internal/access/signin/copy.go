@@ -1,0 +1,146 @@
+package signin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+)
+
+// File is where a node keeps the policy between runs.
+type File interface {
+	// Read fails with os.ErrNotExist if nothing has been saved.
+	Read() ([]byte, error)
+	Replace(text []byte) error
+}
+
+// unchecked is the version under which a file of format 1 is adopted. It has no checksum, so any answer replaces it.
+const unchecked hlc.Timestamp = 1
+
+// encode returns a line with the version and a checksum, and then the policy. Format 1 had the version alone on that line.
+func encode(version hlc.Timestamp, value []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(version.String())), crc32.IEEETable, value)
+	return fmt.Appendf(nil, "%s %08x\n%s", version, sum, value)
+}
+
+func decode(text []byte) (hlc.Timestamp, []byte, error) {
+	first, value, _ := bytes.Cut(text, []byte("\n"))
+	if bytes.Equal(text, encode(0, nil)) {
+		return 0, nil, nil
+	}
+	stamp, _, summed := bytes.Cut(first, []byte(" "))
+	version, err := hlc.Parse(string(stamp))
+	switch {
+	case err == nil && !summed && len(value) > 0:
+		return unchecked, value, nil
+	case err != nil || !bytes.Equal(text, encode(version, value)):
+		return 0, nil, errors.New("it does not match its checksum")
+	}
+	return version, value, nil
+}
+
+// savedCopy keeps the signer's policy on disk. It saves in a goroutine of its own, so that a disk that hangs stops no poll.
+type savedCopy struct {
+	signer *auth.Signer
+	file   File
+	log    *slog.Logger
+	// damaged says that the file could not be used at the start.
+	damaged bool
+	// whole says that the signer has every version that this node ever saved. Only then is the file written,
+	// so a node whose file is missing counts as a keeper again only once it has been sure.
+	whole atomic.Bool
+	saved atomic.Pointer[saving]
+	dirty chan struct{}
+}
+
+type saving struct {
+	onDisk   bool
+	version  hlc.Timestamp
+	replaced chan struct{}
+}
+
+func loadCopy(signer *auth.Signer, file File, log *slog.Logger) *savedCopy {
+	c := &savedCopy{signer: signer, file: file, log: log, dirty: make(chan struct{}, 1)}
+	version, err := c.load()
+	if c.damaged = err != nil && !errors.Is(err, os.ErrNotExist); c.damaged {
+		log.Warn("the saved sign-in policy is damaged, and will be fetched again", "error", err)
+	}
+	c.whole.Store(err == nil && version != unchecked)
+	c.saved.Store(&saving{c.whole.Load(), version, make(chan struct{})})
+	return c
+}
+
+func (c *savedCopy) load() (hlc.Timestamp, error) {
+	text, err := c.file.Read()
+	if err != nil {
+		return 0, err
+	}
+	version, value, err := decode(text)
+	if err != nil {
+		return 0, err
+	}
+	return version, c.signer.Adopt(version, value)
+}
+
+// lost reports whether the node has nothing in place of a damaged file.
+func (c *savedCopy) lost() bool { return c.damaged && !c.whole.Load() }
+
+func (c *savedCopy) adopt(version hlc.Timestamp, value []byte) error {
+	defer wait.Nudge(c.dirty)
+	return c.signer.Adopt(version, value)
+}
+
+func (c *savedCopy) noteWhole() {
+	if !c.whole.Swap(true) {
+		wait.Nudge(c.dirty)
+	}
+}
+
+func (c *savedCopy) awaitSaved(ctx context.Context, version hlc.Timestamp) error {
+	for s := c.saved.Load(); !s.onDisk || s.version < version; s = c.saved.Load() {
+		select {
+		case <-s.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// run saves until ctx ends, and once more then.
+func (c *savedCopy) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-c.dirty:
+		case <-ctx.Done():
+		}
+		if err := c.save(); err != nil {
+			c.log.Warn("could not save the sign-in policy", "error", err)
+			wait.Sleep(ctx, time.Second)
+			wait.Nudge(c.dirty)
+		}
+	}
+}
+
+func (c *savedCopy) save() error {
+	whole, last := c.whole.Load(), c.saved.Load()
+	version, value := c.signer.Adopted()
+	if !whole || last.onDisk && last.version == version {
+		return nil
+	}
+	if err := c.file.Replace(encode(version, value)); err != nil {
+		return err
+	}
+	c.saved.Store(&saving{true, version, make(chan struct{})})
+	close(last.replaced)
+	return nil
+}

@@ -1,0 +1,151 @@
+package signin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// maxKeepers keeps a large cluster's nodes from all calling each other.
+const maxKeepers = 15
+
+// keepersOf returns every member of a small cluster, and the longest serving of each zone in a large one.
+// A node that is taken for dead counts, since it may only be on the far side of a split.
+func keepersOf(layout *cluster.Layout) (ids []cluster.NodeID) {
+	inZone, rank := map[string]int{}, map[cluster.NodeID]int{}
+	for _, n := range layout.Members() {
+		ids, rank[n.ID] = append(ids, n.ID), inZone[n.Zone]
+		inZone[n.Zone]++
+	}
+	slices.SortStableFunc(ids, func(a, b cluster.NodeID) int { return cmp.Compare(rank[a], rank[b]) })
+	return ids[:min(len(ids), maxKeepers)]
+}
+
+func (f *Follower) call(ctx context.Context, to cluster.NodeID, call func(context.Context, wire.SignInClient) error) error {
+	if to == f.peers.Identity.Self {
+		return call(ctx, ownKeeper{keeper{follower: f}})
+	}
+	return f.peers.Call(ctx, to, func(ctx context.Context, conn *grpc.ClientConn) error { return call(ctx, wire.NewSignInClient(conn)) })
+}
+
+// askKeeper adopts what one keeper has, and works out what the answers so far prove.
+func (f *Follower) askKeeper(ctx context.Context, id cluster.NodeID) error {
+	began := time.Now()
+	known, _ := f.signer.Adopted()
+	var share *wire.PolicyShare
+	err := f.call(ctx, id, func(ctx context.Context, keeper wire.SignInClient) (err error) {
+		share, err = keeper.Share(ctx, &wire.PolicyCopy{Version: uint64(known)})
+		return err
+	})
+	if err == nil {
+		err = f.copy.adopt(hlc.Timestamp(share.Newer.GetVersion()), share.Newer.GetValue())
+	}
+	if err != nil {
+		return err
+	}
+	if share.AgeNs != nil && time.Duration(*share.AgeNs) < trustFor {
+		f.noteSure(began.Add(-time.Duration(*share.AgeNs)))
+	}
+	if share.Whole {
+		if at := f.heardFromMost(id, began); !at.IsZero() {
+			f.noteSure(at)
+		}
+	}
+	return nil
+}
+
+// heardFromMost notes an answer, and returns the moment since which more than half of the keepers have been asked and have answered.
+func (f *Follower) heardFromMost(id cluster.NodeID, asked time.Time) time.Time {
+	keepers := keepersOf(f.router.Layout())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heard[id] = asked
+	slices.SortFunc(keepers, func(a, b cluster.NodeID) int { return f.heard[b].Compare(f.heard[a]) })
+	return f.heard[keepers[len(keepers)/2]]
+}
+
+// Spread returns nil once at least half of the keepers have saved the signer's policy. Until then a
+// change of it must not be acknowledged, as the other nodes could go on without it.
+func (f *Follower) Spread(ctx context.Context) error {
+	version, value := f.signer.Adopted()
+	keepers := keepersOf(f.router.Layout())
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := wait.WithPatience(ctx, askLimit)
+	defer cancel()
+	keep := func(ctx context.Context, keeper wire.SignInClient) error {
+		_, err := keeper.Keep(ctx, &wire.PolicyCopy{Version: uint64(version), Value: value})
+		return err
+	}
+	kept := make(chan struct{}, len(keepers))
+	for _, id := range keepers {
+		calls.Go(func() {
+			for f.call(ctx, id, keep) != nil {
+				if !wait.Sleep(ctx, tick) {
+					return
+				}
+			}
+			kept <- struct{}{}
+		})
+	}
+	needed := (len(keepers) + 1) / 2
+	for have := range needed {
+		select {
+		case <-kept:
+		case <-ctx.Done():
+			return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+				"the change is recorded, but only %d of the %d nodes that must save it have, so nodes that are cut off may not go by it; "+
+					"bring nodes back or remove those that are gone, and ask again", have, needed)
+		}
+	}
+	return nil
+}
+
+// keeper answers the other nodes. Every node does, whether or not its own layout makes it a keeper.
+type keeper struct {
+	wire.UnimplementedSignInServer
+	follower *Follower
+}
+
+// Share implements wire.SignInServer.
+func (k keeper) Share(_ context.Context, known *wire.PolicyCopy) (*wire.PolicyShare, error) {
+	// The copy is read last, so that it is at least as new as is said of it.
+	share := &wire.PolicyShare{Whole: k.follower.copy.whole.Load()}
+	if s := k.follower.state.Load(); !s.sureAt.IsZero() {
+		share.AgeNs = new(int64(s.age(time.Now())))
+	}
+	if version, value := k.follower.signer.Adopted(); uint64(version) > max(known.Version, uint64(unchecked)) {
+		share.Newer = &wire.PolicyCopy{Version: uint64(version), Value: value}
+	}
+	return share, nil
+}
+
+// Keep implements wire.SignInServer.
+func (k keeper) Keep(ctx context.Context, policy *wire.PolicyCopy) (*wire.PolicyKept, error) {
+	version := hlc.Timestamp(policy.Version)
+	if err := k.follower.copy.adopt(version, policy.Value); err != nil {
+		return nil, err
+	}
+	return &wire.PolicyKept{}, k.follower.copy.awaitSaved(ctx, version)
+}
+
+// ownKeeper lets a node ask itself with no connection.
+type ownKeeper struct{ keeper keeper }
+
+func (k ownKeeper) Share(ctx context.Context, known *wire.PolicyCopy, _ ...grpc.CallOption) (*wire.PolicyShare, error) {
+	return k.keeper.Share(ctx, known)
+}
+
+func (k ownKeeper) Keep(ctx context.Context, policy *wire.PolicyCopy, _ ...grpc.CallOption) (*wire.PolicyKept, error) {
+	return k.keeper.Keep(ctx, policy)
+}

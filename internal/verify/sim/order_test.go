@@ -65,7 +65,7 @@ func create(via *machine, key string) (*recantpb.WriteResult, error) {
 // so only the wait keeps the order, however a caller learns of the first write. Later they serve without it.
 func TestOrderHoldsAcrossAPartitionWhileTheDoubtIsSmall(t *testing.T) {
 	nineQuickNodes(t, func(s *scenario) {
-		few, many := s.machines[3:6], s.except(s.machines[3:6]...)
+		few, many := s.policyHolders() // any other three could not tell which tokens have been revoked
 		mustCreate := func(via *machine, key string) uint64 {
 			result, err := create(via, key)
 			if err != nil || result.Error != nil {

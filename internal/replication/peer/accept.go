@@ -72,7 +72,7 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 	case state.NegotiatedProtocol == joinProtocol:
 		err = t.serveJoin(ctx, conn)
 	case state.NegotiatedProtocol == greetProtocol:
-		err = Greeting{Upgraded: true, LayoutVersion: t.View.Layout().Version}.send(conn)
+		err = t.serveGreeting(conn)
 	case linkProtocol.is(state.NegotiatedProtocol):
 		err = t.serveLink(ctx, conn)
 	}
@@ -98,12 +98,16 @@ func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn) error {
 	if node.State == cluster.Removed {
 		return errRemoved(node.Name)
 	}
-	if l := t.ensureLink(ctx, node); l.dials() {
+	l := t.ensureLink(ctx, node)
+	if l.dials() {
 		wait.Nudge(l.knocked)
-	} else {
-		l.carry(conn)
+		return nil
 	}
-	return nil
+	process, err := l.admit(conn)
+	if err == nil {
+		l.carry(conn, process)
+	}
+	return err
 }
 
 // namedConn passes the name in a caller's certificate through gRPC, as part of its address.

@@ -25,6 +25,11 @@ const (
 	PollAnswer
 	// WantLead asks a leader to hand groups back to their preferred leader.
 	WantLead
+	// Census asks where logs really end, on behalf of replicas that wait.
+	Census
+	CensusAnswer
+	// twin tells a process that another runs as its node.
+	twin
 )
 
 // A frame is its payload's length, its kind, the sender's hybrid clock and the payload.

@@ -19,6 +19,8 @@ type Greeting struct {
 	// Upgraded says that its folder has left format 1, or never was in it.
 	Upgraded      bool   `json:"upgraded"`
 	LayoutVersion uint64 `json:"layout_version"`
+	// Process is drawn at each start. It is zero while the node waits.
+	Process uint64 `json:"process,omitempty"`
 }
 
 const maxGreetingBytes = 4 << 10
@@ -27,7 +29,11 @@ const maxGreetingBytes = 4 << 10
 var ErrFormat1 = errors.New("it runs release 0.1.0")
 
 // AskGreeting returns another node's greeting.
-func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node) (g Greeting, err error) {
+func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node) (Greeting, error) {
+	return exchangeGreeting(ctx, dial, own, node, func(*tls.Conn, Greeting) error { return nil })
+}
+
+func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, reply func(*tls.Conn, Greeting) error) (g Greeting, err error) {
 	conn, err := dialNode(ctx, dial, own, node, []string{greetProtocol})
 	if refusedProtocols(err) {
 		return g, ErrFormat1
@@ -35,10 +41,14 @@ func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node clust
 		return g, err
 	}
 	defer conn.NetConn().Close()
-	if err := conn.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return g, err
 	}
-	return g, json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g)
+	if err := json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g); err != nil {
+		return Greeting{}, err
+	}
+	return g, reply(conn, g)
 }
 
 // ServeGreetings answers members with a greeting, and with nothing else, until ctx ends. It closes the listener.

@@ -52,6 +52,8 @@ type link struct {
 
 	// carrying is held for as long as a connection is in use.
 	carrying sync.Mutex
+	// holder is the process that dialled that connection, if it was the peer's.
+	holder atomic.Uint64
 
 	mu        sync.Mutex
 	out       *output // nil while frames are dropped
@@ -162,8 +164,8 @@ func (l *link) connect() {
 		return
 	}
 	defer conn.NetConn().Close()
-	if l.dials() {
-		l.carry(conn)
+	if l.dials() && l.transport.introduce(conn) == nil {
+		l.carry(conn, 0)
 	}
 }
 
@@ -177,12 +179,14 @@ func (l *link) current() (conn *tls.Conn, since time.Time) {
 }
 
 // carry uses a connection until it fails or the link ends. It first ends the one before, which the peer has given up.
-func (l *link) carry(conn *tls.Conn) {
+func (l *link) carry(conn *tls.Conn, holder uint64) {
 	if old, _ := l.current(); old != nil {
 		old.NetConn().Close()
 	}
 	l.carrying.Lock()
 	defer l.carrying.Unlock()
+	l.holder.Store(holder)
+	defer l.holder.Store(0)
 	t := l.transport
 	ctx, cancel := context.WithCancel(l.ctx)
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
@@ -229,9 +233,12 @@ func (l *link) receive(conn *tls.Conn) error {
 			return err
 		}
 		t.Clock.Observe(clock)
-		if kind == hello {
+		switch kind {
+		case hello:
 			err = t.receiveHello(l, payload)
-		} else {
+		case twin:
+			t.stop(ErrTwin)
+		default:
 			err = t.receiver.Receive(l.node.ID, kind, payload)
 		}
 		if err != nil {

@@ -27,6 +27,7 @@ func (s *slowReader) Receive(_ cluster.NodeID, _ Kind, payload []byte) error {
 }
 
 func (*slowReader) Silenced(cluster.NodeID) {}
+func (*slowReader) Fail(error)              {}
 
 func TestLargeFramesWaitUncopiedInOrderAndBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

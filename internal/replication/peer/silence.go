@@ -122,3 +122,6 @@ func (t *Transport) LongSilent(id cluster.NodeID) bool {
 	heard := l.heard.Load()
 	return heard == nil || t.awake.now()-*heard > silentAfter
 }
+
+// Running reports whether a node has a link to this one, and is not LongSilent on it.
+func (t *Transport) Running(id cluster.NodeID) bool { return t.linkTo(id) != nil && !t.LongSilent(id) }

@@ -6,7 +6,9 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -57,6 +59,8 @@ type Receiver interface {
 	Receive(from cluster.NodeID, kind Kind, payload []byte) error
 	// Silenced hints that a peer has gone: its connection has closed, or it has just become Silent.
 	Silenced(from cluster.NodeID)
+	// Fail says that the transport has stopped by itself, and that the node must.
+	Fail(err error)
 }
 
 // Transport is a node's end of all its peer connections.
@@ -70,6 +74,9 @@ type Transport struct {
 	receiver  Receiver
 	onJoin    JoinHandler
 	server    *grpc.Server
+	// process tells this start of the node from any other. stop ends Run.
+	process uint64
+	stop    context.CancelCauseFunc
 	// draining ends when Drain begins.
 	draining context.Context
 	drain    context.CancelFunc
@@ -93,7 +100,7 @@ func New(c Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}, dialing: make(chan struct{}, maxDialing)}
+	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}, dialing: make(chan struct{}, maxDialing), process: rand.Uint64() | 1}
 	t.draining, t.drain = context.WithCancel(context.Background())
 	t.server = grpc.NewServer(
 		grpc.ForceServerCodecV2(vtcodec.Codec{Strict: true}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),
@@ -115,13 +122,17 @@ func (t *Transport) Services() grpc.ServiceRegistrar { return t.server }
 // WallOffset returns this node's wall clock less the agreed time.
 func (t *Transport) WallOffset() time.Duration { return t.agreement.WallOffset() }
 
-// Run serves peers on the listener and keeps the links up, until ctx ends.
+// Run serves peers on the listener and keeps the links up, until ctx ends or the process proves to be a twin.
 func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Receiver) {
+	ctx, t.stop = context.WithCancelCause(ctx)
+	defer t.stop(nil)
 	t.receiver = receiver
 	var wg sync.WaitGroup
 	calls := newHandoverListener(listener.Addr())
 	wg.Go(func() { _ = t.server.Serve(calls) }) // it fails only once it is stopped
 	wg.Go(func() { t.accept(ctx, listener, calls) })
+	wg.Go(func() { t.seekStragglers(ctx) })
+	t.watchAddress(ctx)
 	t.greet(ctx)
 
 	listener.Close()
@@ -129,6 +140,9 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 	t.server.Stop()
 	wg.Wait()
 	t.running.Wait()
+	if err := context.Cause(ctx); errors.Is(err, ErrTwin) {
+		receiver.Fail(err)
+	}
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*tls.Conn, error) {

@@ -99,6 +99,7 @@ func (n *network) start(tr *Transport) (stop func()) {
 
 func (n *network) Receive(cluster.NodeID, Kind, []byte) error { n.frames.Add(1); return nil }
 func (n *network) Silenced(cluster.NodeID)                    { n.disconnects.Add(1) }
+func (n *network) Fail(err error)                             { n.t.Error(err) }
 
 func TestTwoPeersShareOneConnectionAndReportOnlyRealLosses(t *testing.T) {
 	for _, restarted := range []cluster.NodeID{1, 2} {

@@ -34,6 +34,10 @@ import (
 // another copy of its disk may yet say. Those who answer sync it first, and every message carries all
 // the incarnations that its sender knows. So any majority that would count an older incarnation has a
 // member that reveals the newer one. model_test.go checks these rules, and that each is needed.
+//
+// A replica can learn of a newer membership only from a member whose disk is sound. A sole voter has none to ask, and a group
+// whose disks are mostly empty may be the former members of one that has moved. Either waits for the cluster to
+// bring it a newer layout. The second also needs a vouch, unless one of its replicas is not doubtful.
 
 // A replica with no leader asks the others for news of the members every inquireTicks.
 const inquireTicks = 20
@@ -85,6 +89,11 @@ type doubt struct {
 	polls int
 	// rounds counts the times that every member has answered with an empty log.
 	rounds int
+	// empty says, for each node that has answered and for this one, whether it had no log and no floor.
+	empty map[cluster.NodeID]bool
+	// Until patientUntil, a tick, a newer layout may yet come. An operator's vouch ends that, and the need for sound disks.
+	patientUntil int
+	vouched      bool
 }
 
 func (r *Replica) belowFloor() bool { return r.log.end().before(r.voter.floor) }
@@ -102,13 +111,17 @@ func (r *Replica) distrust() {
 func (r *Replica) beginDoubt() {
 	self, known := r.host.Self, r.voter.incarnations
 	r.setIncarnations(known.with(self, known.of(self).next()))
-	r.doubt = &doubt{nonce: rand.Uint64() | 1, term: r.voter.term}
+	r.doubt, r.census = &doubt{nonce: rand.Uint64() | 1, term: r.voter.term, patientUntil: r.host.ticks + int(peer.FoundWithin/tickEvery)}, nil
+	if m := r.voter.known; known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil && len(m.Voters) == 1 { // a new cluster's first start
+		r.doubt.patientUntil = 0
+	}
 	r.restartPoll()
 }
 
 func (r *Replica) restartPoll() {
 	d := r.doubt
 	d.tally, d.end = newTally(r.host.Self), r.bestEnd()
+	d.empty = map[cluster.NodeID]bool{r.host.Self: d.end.index == 0}
 	if r.voter.known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		d.tally.require(r.host.Layout().Wanted(r.id))
 	}
@@ -162,6 +175,7 @@ func (r *Replica) discount(nodes []cluster.NodeID) {
 			delete(r.doubt.tally.answers, id)
 		}
 	}
+	r.census = nil
 	if l := r.lead.Load(); l != nil {
 		l.roster.Store(newRoster(r.members()))
 		r.host.wantProbe()
@@ -279,7 +293,7 @@ func (h *Host) takePollAnswer(from cluster.NodeID, answer *wire.Poll) {
 		if d == nil || !current || a.Dropped || a.Nonce != d.nonce || a.Known.GetVersion() != r.voter.known.GetVersion() || !d.tally.wants(from, a.Doubtful) {
 			continue
 		}
-		d.tally.answers[from] = a.Doubtful
+		d.tally.answers[from], d.empty[from] = a.Doubtful, a.EndIndex == 0
 		d.tally.requireOf(a.Pending...)
 		d.term, d.end = max(d.term, a.Term), laterOf(d.end, entryID{a.EndTerm, a.EndIndex})
 		if m := a.Matched; m != nil && a.Term == d.term && (m.Index == 0 || r.log.holds(entryID{m.Term, m.Index})) {
@@ -328,7 +342,7 @@ func (r *Replica) settleDoubt() {
 		}
 		clear(d.tally.answers) // it asks again until that is done
 		return
-	case !known.isVoter(self):
+	case !known.isVoter(self), r.mayBeFormer():
 		return
 	case d.leader != 0 && d.leaderTerm == d.term:
 		r.voter.term, r.voter.vote, r.voter.floor = d.term, uint64(d.leader), d.end
@@ -337,9 +351,27 @@ func (r *Replica) settleDoubt() {
 	default:
 		r.voter.term, r.voter.vote, r.voter.floor = d.term+1, 0, d.end
 	}
-	r.doubt, r.voter.doubtful = nil, false
+	r.doubt, r.census, r.voter.doubtful = nil, nil, false
 	r.persist(&wire.LogRecord{}, nil)
 	r.start()
+}
+
+// mayBeFormer reports whether enough answers still leave it open that the group has gone on elsewhere.
+func (r *Replica) mayBeFormer() bool {
+	d, layout := r.doubt, r.host.Layout()
+	switch {
+	case len(r.voter.known.voters()) == 1 && layout.Version >= r.voter.known.Plan && !slices.Contains(layout.Holders(r.id), r.host.Self):
+		return true
+	case d.vouched:
+		return false
+	case d.mostlyEmpty():
+		return !d.tally.anySound() || r.host.ticks < d.patientUntil
+	}
+	return len(d.tally.voters()) == 0 && r.host.ticks < d.patientUntil
+}
+
+func (d *doubt) mostlyEmpty() bool {
+	return d.tally.mostly(func(id cluster.NodeID) bool { return d.empty[id] })
 }
 
 func (r *Replica) mayYetAnswer(node cluster.NodeID) bool {

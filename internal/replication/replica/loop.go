@@ -73,6 +73,7 @@ func (h *Host) tick() {
 	}
 	if h.ticks%heartbeatTicks == 0 {
 		h.poll()
+		h.askCensus()
 		h.wantProbe() // makes up for a lost probe, and brings news of full disks
 	}
 	if h.ticks%balanceTicks == 0 {
@@ -93,6 +94,10 @@ func (h *Host) Receive(from cluster.NodeID, kind peer.Kind, payload []byte) erro
 		return deliver(from, payload, viaLoop(h, h.answerPoll))
 	case peer.PollAnswer:
 		return deliver(from, payload, viaLoop(h, h.takePollAnswer))
+	case peer.Census:
+		return deliver(from, payload, viaLoop(h, h.answerCensus))
+	case peer.CensusAnswer:
+		return deliver(from, payload, viaLoop(h, h.takeCensusAnswer))
 	case peer.WantLead:
 		return deliver(from, payload, viaLoop(h, h.yieldLeadership))
 	}
@@ -113,6 +118,11 @@ func deliver[T any, M interface {
 
 func viaLoop[M any](h *Host, take func(cluster.NodeID, M)) func(cluster.NodeID, M) {
 	return func(from cluster.NodeID, m M) { h.inbox.put(func() { take(from, m) }) }
+}
+
+// Fail implements peer.Receiver.
+func (h *Host) Fail(err error) {
+	h.inbox.put(func() { h.tasks.Go(func() error { return err }) })
 }
 
 // Silenced implements peer.Receiver.

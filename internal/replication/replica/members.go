@@ -203,7 +203,7 @@ func (r *Replica) remember(m members) bool {
 	if m.GetVersion() <= r.voter.known.GetVersion() {
 		return false
 	}
-	r.voter.known = m
+	r.voter.known, r.census = m, nil
 	r.persist(&wire.LogRecord{}, nil)
 	return true
 }

@@ -59,6 +59,7 @@ type Replica struct {
 	notices   map[uint64]commitNotice
 	unapplied unapplied
 	doubt     *doubt
+	census    *census
 	// former is the last leadership, while some of its proposals await their outcome.
 	former     *leadership
 	election   election

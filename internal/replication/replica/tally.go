@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -44,6 +45,18 @@ func (t *tally) requireOf(memberships ...*wire.Membership) {
 func (t *tally) wants(from cluster.NodeID, doubtful bool) bool {
 	wasDoubtful, answered := t.answers[from]
 	return slices.Contains(t.voters(), from) && (!answered || wasDoubtful && !doubtful)
+}
+
+// mostly reports whether something is true of half the voters, or more, in any of the memberships.
+func (t *tally) mostly(is func(cluster.NodeID) bool) bool {
+	return slices.ContainsFunc(t.memberships, func(voters []cluster.NodeID) bool {
+		return len(voters) > 0 && !isMajority(voters, func(id cluster.NodeID) bool { return !is(id) })
+	})
+}
+
+// anySound reports whether some node that is not doubtful has answered.
+func (t *tally) anySound() bool {
+	return slices.Contains(slices.Collect(maps.Values(t.answers)), false)
 }
 
 // voters returns the other voters of all the memberships.

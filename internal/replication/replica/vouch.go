@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 const (
@@ -14,6 +14,8 @@ const (
 	// A vouch skips vouchTerms, far more than the missing replicas can have used. If it was wrong,
 	// their entries then differ from the new ones in their terms, where keepsCommitted sees it.
 	vouchTerms = 1000
+	// A vouch waits for at most censusTicks to hear from the voters that are running. It knows which those are linkTicks after a start.
+	censusTicks, linkTicks = 40, 30
 )
 
 // NeedsVouch reports whether the replica's group has enough voters up to serve, and yet stays down
@@ -31,8 +33,10 @@ func (r *Replica) blocked() bool {
 	if r.voter.contradicted || !r.awaitsAnswers() && !r.stranded() {
 		return false
 	}
-	silent, known := r.host.Peers.Silent, r.voter.known
-	return known.hasQuorum(r.host.hears) && len(slices.DeleteFunc(r.waitingFor(), silent)) == 0
+	if r.doubt != nil && len(r.waitingFor()) == 0 && r.host.ticks < r.doubt.patientUntil {
+		return false
+	}
+	return r.voter.known.hasQuorum(r.host.hears) && !slices.ContainsFunc(r.waitingFor(), r.host.hears)
 }
 
 // awaitsAnswers reports whether the replica is a doubtful voter that knows of some log to go on from.
@@ -40,15 +44,27 @@ func (r *Replica) awaitsAnswers() bool {
 	return r.doubt != nil && r.doubt.end.index > 0 && r.voter.known.isVoter(r.host.Self)
 }
 
-// stranded reports whether the replica is below its floor, with no leader to bring it there.
+// stranded reports whether the replica is below its floor, with no leader or other running voter to bring it there.
 func (r *Replica) stranded() bool {
-	return r.raft != nil && r.belowFloor() && !r.Following() && r.log.end().index > 0
+	best, complete := r.bestRunning()
+	return r.leaderlessBelowFloor() && complete && best.index > 0 && best.before(r.voter.floor)
 }
 
-// Vouch has doubtful voters go on with the answers that they have, and drops any floor that a
-// leaderless replica cannot reach. It returns their groups. If this disk is old, a write that only the
-// missing members still hold is then lost.
+// awaitsCensus reports whether the replica waits, and some voter that is running may have yet to say what it holds.
+func (r *Replica) awaitsCensus() bool {
+	_, complete := r.bestRunning()
+	return r.waits() && (!complete || r.host.ticks < linkTicks)
+}
+
+// Vouch has voters that are doubtful, or leaderless below their floors, go on with what the running voters
+// hold. It returns their groups. If this disk is old, a write that only the missing members still hold is then
+// lost. To repeat it gives up nothing more.
 func (h *Host) Vouch(ctx context.Context) ([]cluster.GroupID, error) {
+	for range censusTicks {
+		if waiting, err := h.override(ctx, (*Replica).awaitsCensus); err != nil || len(waiting) == 0 || !wait.Sleep(ctx, tickEvery) {
+			break
+		}
+	}
 	return h.override(ctx, (*Replica).vouch)
 }
 
@@ -80,17 +96,15 @@ func (h *Host) override(ctx context.Context, act func(*Replica) bool) ([]cluster
 }
 
 func (r *Replica) vouch() bool {
-	switch {
-	case r.voter.contradicted:
+	switch best, complete := r.bestRunning(); {
+	case r.voter.contradicted || !complete:
 		return false
 	case r.awaitsAnswers():
-		r.doubt.tally = newTally(r.host.Self)
-		r.doubt.term += vouchTerms
+		d := r.doubt
+		d.tally, d.term, d.end, d.vouched = newTally(r.host.Self), d.term+vouchTerms, laterOf(d.end, best), true
 		r.settleDoubt()
 	case r.stranded():
-		r.voter.floor = entryID{}
-		r.persist(&wire.LogRecord{}, nil)
-		r.hurry()
+		r.lowerFloor(best)
 	default:
 		return false
 	}

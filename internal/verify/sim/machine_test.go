@@ -39,8 +39,6 @@ type machine struct {
 	process atomic.Pointer[process]
 	// vault is what it finds at any archive's location.
 	vault atomic.Pointer[archivetest.Memory]
-	// rebooted says that it has lost power at some time.
-	rebooted atomic.Bool
 }
 
 type process struct {
@@ -121,7 +119,6 @@ func (m *machine) kill() { m.end("killed", (*simnet.Stack).Kill, m.disk.Kill) }
 func (m *machine) killAtOnce() { m.end("killed at once", (*simnet.Stack).Kill, m.disk.KillAtOnce) }
 
 func (m *machine) losePower(keepPercent int) {
-	m.rebooted.Store(true)
 	m.end("power lost", (*simnet.Stack).PowerOff, func() { m.disk.LosePower(keepPercent) })
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -89,37 +88,6 @@ func (w *world) awaitHealth() {
 			}
 		}
 		return err
-	})
-}
-
-// vouchIfStranded does what an operator must in the one case that needs one. A rebooted replica's floor was
-// an entry that only a lost disk held. Nobody acknowledged it, but only the operator knows that the rebooted
-// disk is sound. It vouches for sound disks alone, so the checker must still find every acknowledged write.
-func (w *world) vouchIfStranded(sound []*machine) {
-	const patience = 3 * time.Second
-	began := time.Now()
-	w.await(func() error {
-		status, err := w.machines[0].status()
-		if err != nil || status.ShardsAvailable == status.Shards && status.Control.GetLeader() != "" {
-			return err
-		}
-		var vouches sync.WaitGroup
-		defer vouches.Wait()
-		for _, m := range sound {
-			if time.Since(began) > patience && (slices.ContainsFunc(status.Groups, m.isStrandedIn) || m.isStrandedIn(status.Control)) {
-				w.logf("vouching for %s", m)
-				vouches.Go(func() { // it acts even if it cannot be recorded until the next one has
-					_, _ = call(m, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: m.name, Reason: "it only rebooted"})
-				})
-			}
-		}
-		return fmt.Errorf("some group has no leader: %v, and the control group %v", status.Groups, status.Control)
-	})
-}
-
-func (m *machine) isStrandedIn(g *recantpb.GroupStatus) bool {
-	return g.Leader == "" && slices.ContainsFunc(g.Replicas, func(r *recantpb.ReplicaStatus) bool {
-		return r.Node == m.name && r.State == "catching_up"
 	})
 }
 

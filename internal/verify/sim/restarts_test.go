@@ -286,8 +286,9 @@ func TestARebootedNodeWaitsForADeadOneUntilItIsVouchedFor(t *testing.T) {
 	})
 }
 
-// The rebooted replica cannot know that it never acknowledged the entry, which has now gone with its only holder's disk.
-func TestAFloorThatNoDiskHoldsNeedsAVouch(t *testing.T) {
+// The rebooted replica was told of an entry that has now gone with its only holder's disk. Once all three have
+// answered, it knows that nobody acknowledged that.
+func TestAFloorThatNoDiskHoldsComesDownOnceAllHaveAnswered(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, others := s.roles()
 		rebooted, third := others[0], others[1]
@@ -300,10 +301,9 @@ func TestAFloorThatNoDiskHoldsNeedsAVouch(t *testing.T) {
 		rebooted.awaitState("doubtful", third)
 		leader.lose(dataDir)
 		third.start()
-		leader.start()
-		s.requireNoService(s.machines...)
+		s.requireNoService(others...)
 		rebooted.awaitState("catching_up")
-		s.vouchIfStranded(others)
+		leader.start()
 	})
 }
 
@@ -376,5 +376,8 @@ func TestEmptiedDisksAreNotANewCluster(t *testing.T) {
 		}
 		s.requireNoService(s.machines...)
 		s.machines[0].restore(backup)
+		s.requireNoService(s.machines...) // the only disk that is left may be old
+		s.requireAdviceToVouch(s.machines[1], true)
+		s.vouchFor(s.machines[0], s.machines[1])
 	})
 }

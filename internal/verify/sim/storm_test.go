@@ -21,8 +21,7 @@ type storm struct {
 	*world
 	// frail machines are the only ones whose disks lose synced data. They are a minority of any group,
 	// which is all that the promises cover.
-	frail    []*machine
-	lostData atomic.Bool
+	frail []*machine
 	// adrift is the machine whose clock goes wrong.
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
@@ -102,9 +101,6 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 	}
 	episodes.Wait()
 	w.logf("healed")
-	if s.lostData.Load() {
-		w.vouchIfStranded(slices.DeleteFunc(w.except(s.frail...), func(m *machine) bool { return !m.rebooted.Load() }))
-	}
 	return s.noTrueTime()
 }
 
@@ -330,7 +326,6 @@ func (e episode) failedWrite() {
 }
 
 func (e episode) victim() *machine {
-	e.lostData.Store(true)
 	return pick(e.Rand, e.frail...)
 }
 

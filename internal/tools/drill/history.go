@@ -206,10 +206,10 @@ func (p *past) edit(ctx context.Context, r *rand.Rand, by author, keys []check.K
 	for _, c := range []*client.Client{p.cluster.staff, p.cluster.jobs} {
 		c.Observe(client.Version(s.log.Acknowledged()))
 	}
-	if err := p.save(ctx, s, by, edits); err != nil {
+	if err := p.save(ctx, s, by, slices.Clone(edits)); err != nil {
 		return err
 	}
-	p.spread.saved(by.actor, keys...)
+	p.spread.saved(by.actor, edits...)
 	for _, k := range keys {
 		p.claimed[k].Store(false)
 	}

@@ -135,6 +135,11 @@ func (m *mix) taintedKey(r *rand.Rand) check.Key {
 // sources picks what else an edit of k is built on. The mix's own reads could take hours to spread
 // the damage wider than usual, so until it is that wide, an edit of a clean record is built on a tainted one.
 func (m *mix) sources(k check.Key, r *rand.Rand, pick func(*rand.Rand) check.Key) (keys []check.Key) {
+	if m.spread.keptForChains() && m.spread.wantsDerived(k) {
+		if source := m.spread.derivedFrom(k); source != k && m.spread.mayBuild(k, source) {
+			return []check.Key{source}
+		}
+	}
 	if m.Spread > derivedShare && m.badDone.Load() > 0 && m.spread.wantsDerived(k) {
 		if source := m.taintedKey(r); source != k && m.spread.mayBuild(k, source) {
 			return []check.Key{source}
@@ -212,7 +217,7 @@ func (m *mix) visit(ctx context.Context, due time.Time) error {
 	}
 	m.meters.staffSaves.add(saveDue)
 	m.meters.ownSaves.add(sent)
-	m.spread.saved(by.actor, target)
+	m.spread.saved(by.actor, e)
 	if !saved {
 		return nil
 	}
@@ -329,11 +334,11 @@ func (m *mix) chunk(ctx context.Context, r *rand.Rand) error {
 			m.buildOn(&edits[i], otherRefs[at])
 		}
 	}
-	saved, err := m.saveChunk(ctx, by, edits)
+	saved, err := m.saveChunk(ctx, by, slices.Clone(edits))
 	if err != nil {
 		return err
 	}
-	m.spread.saved(by.actor, keys...)
+	m.spread.saved(by.actor, edits...)
 	m.meters.saved.Add(int64(saved))
 	m.meters.offered.Add(int64(saved - chunkRecords)) // a chunk may be short
 	if by.actor == badJob {

@@ -22,6 +22,14 @@ func newTestMix(records, bad int) *mix {
 	return newMix(&Options{Seed: 1, Part: 1, Parts: 1, Records: records, BadChanges: bad, Spread: DefaultSpread})
 }
 
+func editOf(k check.Key, sources ...check.Key) edit {
+	e := edit{base: check.Ref{Key: k}}
+	for _, source := range sources {
+		e.reads = append(e.reads, check.Ref{Key: source})
+	}
+	return e
+}
+
 func TestHotKeysGetHalfOfTheStaffsTraffic(t *testing.T) {
 	const records, picks = 10_000, 400_000
 	m := newTestMix(records, 0)
@@ -49,6 +57,7 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 	var changes, recordReads, tableReads float64
 	for range chunks {
 		by, keys := m.nextChunk(r)
+		var edits []edit
 		for _, k := range keys {
 			changes++
 			if by.actor == badJob {
@@ -56,7 +65,9 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 			} else if _, isBad := rewritten[k]; isBad {
 				rewritten[k] = true
 			}
-			for _, source := range m.sources(k, r, m.anyKey) {
+			sources := m.sources(k, r, m.anyKey)
+			edits = append(edits, editOf(k, sources...))
+			for _, source := range sources {
 				if source >= records {
 					tableReads++
 					continue
@@ -67,7 +78,7 @@ func TestSpreadHoldsTheSharesWithoutLighteningTheMix(t *testing.T) {
 				}
 			}
 		}
-		m.spread.saved(by.actor, keys...)
+		m.spread.saved(by.actor, edits...)
 	}
 	var conflicts float64
 	for _, again := range rewritten {
@@ -88,25 +99,54 @@ func TestSpreadIsChargedOnlyForDamageThatIsSure(t *testing.T) {
 	s := newSpread(4, damage{jobs: 2, staff: 0.2, derived: 1})
 	s.jobs.limit.Store(1)
 	s.mark(bad, markDoomed|markBad|markBadUnsaved)
-	s.saved(firstJob, bad) // an edit that was sent before the bad one
+	s.saved(firstJob, editOf(bad)) // an edit that was sent before the bad one
 	if s.mayWrite(bad, &s.jobs) || s.mayBuild(derived, bad) {
 		t.Fatal("damage was built on a bad write that is not saved")
 	}
-	s.saved(badJob, bad)
+	s.saved(badJob, editOf(bad))
 	if !s.mayBuild(derived, bad) || !s.mayWrite(bad, &s.jobs) {
 		t.Fatal("no damage may be built on a saved bad write")
 	}
-	s.saved(firstJob, bad)
+	s.saved(firstJob, editOf(bad))
 	if s.reached() {
 		t.Error("the shares are reached before the derived record is saved")
 	}
 	s.allow(2)
+	s.saved(firstJob, editOf(derived)) // another job's, which read nothing bad
 	if s.mayBuild(chained, derived) {
 		t.Error("a chain was built on an edit that is not saved")
 	}
-	s.saved(firstJob, derived)
+	s.saved(firstJob, editOf(derived, bad))
 	if s.allow(0); !s.reached() || s.derivedFrom(chained) != derived {
 		t.Errorf("%d edits are unsaved, and record %d is derived", s.unsaved.Load(), s.derivedFrom(chained))
+	}
+}
+
+// On a slow cluster, all but the last derived records may be chosen before the first is saved.
+func TestSomeDamageSpreadsByAChainHoweverSlowTheSaves(t *testing.T) {
+	const records, bad = 12_000, 4000
+	m := newTestMix(records, bad)
+	m.doom(keyRange(0, bad))
+	for _, k := range m.badKeys {
+		m.spread.mark(k, markBad)
+	}
+	r, chained := m.random(), 0
+	for range 2 {
+		var edits []edit
+		for k := check.Key(bad); k < records; k++ {
+			if m.spread.marks[k].Load() != 0 {
+				continue
+			}
+			sources := m.sources(k, r, m.anyKey)
+			if len(sources) == 1 && m.spread.marks[sources[0]].Load() == markDerived && m.spread.marks[k].Load() != 0 {
+				chained++
+			}
+			edits = append(edits, editOf(k, sources...))
+		}
+		m.spread.saved(firstJob, edits...)
+	}
+	if chained == 0 || !m.spread.derived.spent() {
+		t.Errorf("of %d derived records, %d are built on another", m.spread.derived.used.Load(), chained)
 	}
 }
 
@@ -124,10 +164,11 @@ func TestTheDamageSpreadsWhereFewRecordsAreBad(t *testing.T) {
 		if by.actor == badJob {
 			m.badDone.Add(int64(len(keys)))
 		}
+		var edits []edit
 		for _, k := range keys {
-			m.sources(k, r, m.anyKey)
+			edits = append(edits, editOf(k, m.sources(k, r, m.anyKey)...))
 		}
-		m.spread.saved(by.actor, keys...)
+		m.spread.saved(by.actor, edits...)
 	}
 	near(t, "bad records rewritten", float64(m.spread.jobs.used.Load()), jobsShare*bad, 0)
 	near(t, "derived records", float64(m.spread.derived.used.Load()), derivedShare*bad, 0)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/tools/drill/check"
@@ -11,6 +12,8 @@ const (
 	jobsShare    = 0.20 // rewritten by other jobs
 	staffShare   = 0.02 // rewritten by staff
 	derivedShare = 0.10 // other records built on them, unless Options.Spread says otherwise
+	// A twentieth of the derived records, and at most leastChains, are sure to be built on another derived one.
+	leastChains = 5
 )
 
 // damage is a number of records for each quota.
@@ -50,6 +53,7 @@ type spread struct {
 	marks                []atomic.Uint32
 	jobs, staff, derived quota
 	unsaved              atomic.Int64 // the records with markChargedUnsaved
+	chains               atomic.Int64 // the records that were charged for as built on a derived one
 }
 
 type quota struct{ used, limit atomic.Int64 }
@@ -89,6 +93,12 @@ func (s *spread) wantsDerived(k check.Key) bool {
 	return !s.derived.spent() && s.derived.used.Load() < int64(s.full.derived) && s.marks[k].Load() == 0
 }
 
+// keptForChains reports whether what is left of the derived records' share must go to chains.
+func (s *spread) keptForChains() bool {
+	owed := min(leastChains, int64(s.full.derived)/20) - s.chains.Load()
+	return owed > 0 && s.derived.used.Load()+owed >= int64(s.full.derived)
+}
+
 func (s *spread) mark(k check.Key, mark uint32) { s.marks[k].Or(mark) }
 
 // charge marks k for an edit that is yet to be saved, if q has room.
@@ -102,14 +112,19 @@ func (s *spread) charge(k check.Key, mark uint32, q *quota) bool {
 	return true
 }
 
-// saved notes that an actor's edits of keys are saved.
-func (s *spread) saved(by check.Actor, keys ...check.Key) {
+// saved notes that an actor's edits are saved.
+func (s *spread) saved(by check.Actor, edits ...edit) {
 	mark := markChargedUnsaved
 	if by == badJob {
 		mark = markBadUnsaved
 	}
-	for _, k := range keys {
-		if s.marks[k].And(^mark)&mark == markChargedUnsaved {
+	tainted := func(source check.Ref) bool { return s.marks[source.Key].Load()&mayBeTainted != 0 }
+	for _, e := range edits {
+		marks := &s.marks[e.base.Key]
+		if marks.Load()&mayBeTainted == markDerived && !slices.ContainsFunc(e.reads, tainted) {
+			continue // it overtook the edit that was charged for
+		}
+		if marks.And(^mark)&mark == markChargedUnsaved {
 			s.unsaved.Add(-1)
 		}
 	}
@@ -131,7 +146,14 @@ func (s *spread) mayBuild(k, source check.Key) bool {
 		return true
 	}
 	// The share is of other records than the bad ones.
-	return marks&markDoomed == 0 && sourceMarks&(markBadUnsaved|markChargedUnsaved) == 0 && s.charge(k, markDerived, &s.derived)
+	direct := sourceMarks&markBad != 0
+	if marks&markDoomed != 0 || sourceMarks&(markBadUnsaved|markChargedUnsaved) != 0 || direct && s.keptForChains() || !s.charge(k, markDerived, &s.derived) {
+		return false
+	}
+	if !direct {
+		s.chains.Add(1)
+	}
+	return true
 }
 
 // derivedFrom returns the first derived record at or after k, going round, or k if there is none.

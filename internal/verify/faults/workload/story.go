@@ -80,7 +80,7 @@ func (c *caller) badJobRequest(story int) *pb.CreateRollbackRequest {
 		{Run: runName},
 		{Actors: bad, Run: runName},
 		{Actors: bad, AllTime: true},
-		{Actors: bad, Prefix: c.storyPrefix(story), From: max(c.past(time.Second), 1)},
+		{Actors: bad, Prefix: c.storyPrefix(story), From: max(c.past(time.Second), 2)},
 		{Run: runName, Keys: append(some[:min(len(some), pb.MaxBatchItems-1)], c.storyKey(story, c.Mix.StoryKeys))},
 	})
 	return &pb.CreateRollbackRequest{Select: s, SuspendActor: len(s.Actors) > 0 && c.chance(40)}

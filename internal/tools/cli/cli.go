@@ -141,7 +141,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 		SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			// Cobra makes these checks only after this hook.
-			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseSlips(cmd.Flags(), a.args))
+			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseSlips(cmd, a.args))
 			if err == nil {
 				err = a.settleFlags(cmd.Flags())
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -12,22 +13,22 @@ import (
 var (
 	// mayBeEmpty names the flags for which "" plainly means none.
 	mayBeEmpty = []string{"reason", "cursor"}
-	// lastCounts names the flags that choose no data, and that a wrapper may set for its caller to override.
-	lastCounts = []string{"retry-for", "format", "cache", "cores", "clock-offset", "mark-dir"}
+	// lastCounts names the flags, and the whole commands, that select no data. A wrapper may set those for its caller to override.
+	lastCounts = []string{"--retry-for", "--format", "recant node", "recant drill"}
 )
 
 // refuseSlips refuses two uses of flags that would pass in silence: the empty value that an unset shell
 // variable gives, and a second value that would take the place of the first.
-func refuseSlips(flags *pflag.FlagSet, args []string) error {
+func refuseSlips(cmd *cobra.Command, args []string) error {
 	again, given := pflag.NewFlagSet("", pflag.ContinueOnError), map[string]string{}
-	again.AddFlagSet(flags)
+	again.AddFlagSet(cmd.Flags())
 	var slip error
 	_ = again.ParseAll(args, func(flag *pflag.Flag, value string) error { // they have been parsed once
 		first, repeated := given[flag.Name]
 		switch given[flag.Name] = value; {
 		case value == "" && !slices.Contains(mayBeEmpty, flag.Name):
 			slip = recantpb.Invalidf("--%s: it is empty; leave the flag out if it should not apply", flag.Name)
-		case repeated && value != first && !addsUp(flag) && !slices.Contains(lastCounts, flag.Name):
+		case repeated && value != first && !addsUp(flag) && !slices.Contains(lastCounts, "--"+flag.Name) && !slices.Contains(lastCounts, cmd.CommandPath()):
 			slip = recantpb.Invalidf("--%s is given twice, as %.40q and %.40q, and takes only one value", flag.Name, first, value)
 		}
 		return nil

@@ -164,12 +164,12 @@ func TestEveryCallAgainstEveryKindOfToken(t *testing.T) {
 	}
 
 	authors := func(prefix string) (actors []string) {
-		for _, change := range l.mustHTTP(l.Token, `POST /v1/audit {"prefix":%q,"limit":10000}`, prefix).Changes {
+		for _, change := range l.mustHTTP(l.Token, `POST /v1/audit {"prefix":%s,"limit":10000}`, prefix).Changes {
 			actors = append(actors, change.Actor)
 		}
 		return slices.Compact(slices.Sorted(slices.Values(actors)))
 	}
-	wantEqual(t, authors(""), []string{"admin", "inside", "job", "staff", "writer"})
-	wantEqual(t, authors("_token/"), []string{"admin", "inside", "operator"})
-	wantEqual(t, authors("_vouch/"), []string{"admin", "operator"})
+	wantEqual(t, authors("null"), []string{"admin", "inside", "job", "staff", "writer"})
+	wantEqual(t, authors(`"_token/"`), []string{"admin", "inside", "operator"})
+	wantEqual(t, authors(`"_vouch/"`), []string{"admin", "operator"})
 }

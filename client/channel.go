@@ -174,6 +174,9 @@ func (l *channel) failure(sent bool) *Error {
 	if l.node.client.ctx.Err() != nil {
 		cause = errClosed
 	}
+	if !sent && CodeOf(cause) == CodeOverloaded { // the node refused the stream, and may have said how long to wait
+		return recantpb.AsError(cause, CodeOverloaded)
+	}
 	return recantpb.Errorf(lostCode(sent), "%s: %s", l.node.addr, status.Convert(cause).Message())
 }
 

@@ -53,7 +53,7 @@ type Config struct {
 type Client struct {
 	config  Config
 	service recantpb.RecantClient
-	after   atomic.Uint64
+	after   causalToken
 	routes  atomic.Pointer[routes]
 	calls   atomic.Uint32 // spreads the calls that any node can answer
 	stale   chan *node    // a node to ask for newer routes
@@ -118,21 +118,9 @@ func (c *Client) spawn(fn func()) bool {
 }
 
 // Service returns the whole gRPC service. Its calls go to any live node with the token, the causal
-// token and an idempotency key, and are retried like the client's own. A stream is not retried.
+// token and an idempotency key, and are retried like the client's own, also if only some items of a
+// Get or a Write fail. A stream is not retried.
 func (c *Client) Service() recantpb.RecantClient { return c.service }
-
-// After returns the causal token: the highest version that the client has seen.
-func (c *Client) After() Version { return Version(c.after.Load()) }
-
-// Observe orders the client's later calls after v, such as another client's [Client.After].
-func (c *Client) Observe(v Version) {
-	for {
-		seen := c.after.Load()
-		if uint64(v) <= seen || c.after.CompareAndSwap(seen, uint64(v)) {
-			return
-		}
-	}
-}
 
 type actorKey struct{}
 

@@ -82,6 +82,9 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	if err == nil {
 		e.read.base[key] = version
 	}
+	if raced(err) { // The function has learned something of the record, and may build on that.
+		e.read.addRecords([]Record{{Key: key, Version: Version(recantpb.AsError(err, 0).Version)}}, false)
+	}
 	e.saves.note(key, version, err)
 	if known && raced(err) {
 		e.outrunOn = cmp.Or(e.outrunOn, key)

@@ -45,6 +45,8 @@ type fakeCluster struct {
 	delay func(req *recantpb.StreamRequest) time.Duration
 	// hangUp, if set, ends the stream that next brings a request, which is not started.
 	hangUp error
+	// current has streams name the protocol, as nodes after release 0.1.0 do.
+	current bool
 	// lostOffer, if set, is what the next read for an update gets. It was never committed.
 	lostOffer *recantpb.Record
 }
@@ -240,7 +242,13 @@ func (n *fakeNode) Resolve(ctx context.Context, req *recantpb.ResolveRequest) (*
 }
 
 func (n *fakeNode) Stream(wire recantpb.Recant_StreamServer) error {
-	if err := wire.SendHeader(nil); err != nil {
+	header := metadata.MD{}
+	n.cluster.with(func() {
+		if n.cluster.current {
+			header.Set(recantpb.ProtocolHeader, recantpb.Protocol)
+		}
+	})
+	if err := wire.SendHeader(header); err != nil {
 		return err
 	}
 	var replying sync.WaitGroup

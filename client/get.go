@@ -44,7 +44,7 @@ func (c *Client) GetAsOf(ctx context.Context, key string, asOf Version) (Record,
 	case len(reply.Records) != 1:
 		return Record{}, recantpb.Errorf(CodeUnavailable, "the reply has %d records for one key", len(reply.Records))
 	case reply.Records[0].Error != nil:
-		return Record{}, reply.Records[0].Error
+		return Record{}, readError(ctx, reply.Records[0].Error)
 	}
 	return present(recordOf(reply.Records[0]))
 }

@@ -57,6 +57,8 @@ type answer struct {
 	records []*recantpb.Record
 	results []*recantpb.WriteResult
 	err     *Error
+	// current says that the node speaks this client's protocol.
+	current bool
 }
 
 // queue holds the parts that wait to be sent.
@@ -71,13 +73,14 @@ type request struct {
 	parts []*part
 	from  *queue
 	sent  time.Time
+	after uint64 // its causal token
 }
 
 // stream carries a channel's gets and writes. Every part that it accepts gets exactly one answer.
 type stream struct {
 	channel *channel
 	wake    chan struct{}
-	// current says that the node speaks this client's protocol. Only the sender uses it.
+	// current says that the node speaks this client's protocol. It is set before any request is sent.
 	current bool
 
 	// encoding is held while callers' buffers are read, so that a caller who gives up can know that
@@ -210,7 +213,7 @@ func (s *stream) maxHold() time.Duration {
 func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, err error) {
 	s.encoding.Lock()
 	defer s.encoding.Unlock()
-	id, parts, held := s.take(overdue)
+	id, after, parts, held := s.take(overdue)
 	if parts == nil {
 		return nil, held, nil
 	}
@@ -218,7 +221,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 	for _, p := range parts[1:] {
 		keys, writes = append(keys, p.keys...), append(writes, p.writes...)
 	}
-	req := &recantpb.StreamRequest{Id: id, After: s.channel.node.client.after.Load(), Bulk: parts[0].bulk}
+	req := &recantpb.StreamRequest{Id: id, After: after, Bulk: parts[0].bulk}
 	if keys != nil {
 		req.Call = &recantpb.StreamRequest_Get{Get: getRequest(keys, parts, s.current)}
 	} else {
@@ -229,7 +232,7 @@ func (s *stream) encodeNext(overdue bool) (message mem.BufferSlice, held bool, e
 }
 
 // take moves one request's parts from a queue to pending.
-func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
+func (s *stream) take(overdue bool) (id, after uint64, parts []*part, held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, q := range s.queues() {
@@ -256,11 +259,12 @@ func (s *stream) take(overdue bool) (id uint64, parts []*part, held bool) {
 		if parts != nil {
 			q.inFlight++
 			s.lastID++
-			s.pending[s.lastID] = request{parts: parts, from: q, sent: time.Now()}
-			return s.lastID, parts, false
+			after = s.channel.node.client.after.get()
+			s.pending[s.lastID] = request{parts: parts, from: q, sent: time.Now(), after: after}
+			return s.lastID, after, parts, false
 		}
 	}
-	return 0, nil, held
+	return 0, 0, nil, held
 }
 
 func (s *stream) receive(wire recantpb.Recant_StreamClient) {
@@ -269,16 +273,15 @@ func (s *stream) receive(wire recantpb.Recant_StreamClient) {
 		reply, err := wire.Recv()
 		if err != nil {
 			// A node that drains has answered every request that it started, and a node checks the
-			// token before it reads. So after either error, what has no reply was not applied.
+			// token and the caller's share before it reads. So after such an error, what has no reply was not applied.
 			var refusal *Error
-			if code := CodeOf(err); code == CodeUnavailable || code == CodeUnauthenticated && first {
+			if code := CodeOf(err); code == CodeUnavailable || first && (code == CodeUnauthenticated || code == CodeOverloaded) {
 				refusal = recantpb.AsError(err, code)
 			}
 			s.end(err, refusal)
 			return
 		}
 		l.heard()
-		c.Observe(Version(reply.After))
 		if reply.RoutesEpoch != l.node.epoch.Load() {
 			c.askForRoutes(l.node)
 		}
@@ -286,8 +289,9 @@ func (s *stream) receive(wire recantpb.Recant_StreamClient) {
 			l.node.takesWitnesses.Store(get.TakesWitnesses)
 		}
 		parts := s.finish(reply)
+		c.after.heard(reply.After)
 		l.owed.Add(-int64(len(parts)))
-		deliver(parts, reply)
+		s.deliver(parts, reply)
 	}
 }
 
@@ -300,6 +304,7 @@ func (s *stream) finish(reply *recantpb.StreamResponse) []*part {
 		return nil
 	}
 	delete(s.pending, reply.Id)
+	s.channel.node.client.after.dropIfRefused(req.after, reply.GetError())
 	req.from.inFlight--
 	if s.followsCrowding(req.from) {
 		s.crowding.note(reply, time.Since(req.sent))
@@ -310,10 +315,10 @@ func (s *stream) finish(reply *recantpb.StreamResponse) []*part {
 	return req.parts
 }
 
-func deliver(parts []*part, reply *recantpb.StreamResponse) {
+func (s *stream) deliver(parts []*part, reply *recantpb.StreamResponse) {
 	records, results := reply.GetGet().GetRecords(), reply.GetWrite().GetResults()
 	for _, p := range parts {
-		a := answer{part: p, reply: reply, err: reply.GetError()}
+		a := answer{part: p, reply: reply, err: reply.GetError(), current: s.current}
 		switch {
 		case a.err != nil:
 		case len(records) < len(p.keys) || len(results) < len(p.writes):

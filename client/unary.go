@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -57,7 +58,9 @@ type anyNode struct{ client *Client }
 
 func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	c := a.client
-	ctx = c.withHeaders(ctx)
+	if size := proto.Size(req.(proto.Message)); size > recantpb.MaxMessageBytes {
+		return recantpb.Errorf(CodeTooLarge, "the request has %d bytes; the most is %d", size, recantpb.MaxMessageBytes)
+	}
 	if mutating[method] {
 		key, _ := ctx.Value(idempotencyKey{}).(string)
 		if key == "" {
@@ -66,21 +69,34 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		ctx = withText(withActorHeader(ctx), idempotencyHeader, key)
 	}
 	retry, unsure := c.newRetrier(), false
+	written, isWrite := reply.(*recantpb.WriteResponse)
+	var attempts writeAttempts
 	for {
+		// An attempt can fail after its reply was decoded, and the codec merges into what is there.
+		proto.Reset(reply.(proto.Message))
 		n := c.anyNode()
 		e := n.invoke(ctx, method, req, reply, opts)
-		if e == nil {
-			return nil
+		if isWrite {
+			attempts.note(written, e)
 		}
-		// A call can fail after its reply was decoded, and the codec merges into what is there.
-		proto.Reset(reply.(proto.Message))
-		unsure = unsure || e.Code == CodeOutcomeUnknown
-		if unanswered(e) && ctx.Err() == nil && !n.down.Load() {
+		unsure = unsure || e.GetCode() == CodeOutcomeUnknown
+		failures := []*Error{e}
+		if e == nil {
+			failures = transientItems(reply)
+		}
+		if slices.ContainsFunc(failures, unanswered) && ctx.Err() == nil && !n.down.Load() {
 			c.avoid(c.routes.Load().all, n)
 		}
-		retry.note(e)
+		for _, failure := range failures {
+			retry.note(failure)
+		}
 		switch {
-		case transient(e) && retry.wait(ctx):
+		case slices.ContainsFunc(failures, transient) && retry.wait(ctx):
+		case attempts.results != nil:
+			written.Results = attempts.final(req.(*recantpb.WriteRequest).GetWrites(), unsure)
+			return nil
+		case e == nil:
+			return nil
 		case !mutating[method]:
 			return readError(ctx, e)
 		// A resolve that was applied gets its first result, and a wrong if_version stays wrong.
@@ -97,12 +113,12 @@ func (a anyNode) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	if err != nil {
 		return nil, err
 	}
-	return l.conn.NewStream(withActorHeader(a.client.withHeaders(ctx)), desc, method, opts...)
+	return l.conn.NewStream(withActorHeader(a.client.withHeaders(ctx, a.client.After())), desc, method, opts...)
 }
 
-func (c *Client) withHeaders(ctx context.Context) context.Context {
+func (c *Client) withHeaders(ctx context.Context, after Version) context.Context {
 	ctx = c.authorized(ctx)
-	if after := c.After(); after != 0 {
+	if after != 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, afterHeader, after.String())
 	}
 	return ctx
@@ -133,22 +149,26 @@ func (n *node) invoke(ctx context.Context, method string, req, reply any, opts [
 	if !l.expect() {
 		return l.failure(false)
 	}
-	ctx, delivery := trackDelivery(ctx)
+	token := n.client.After()
+	ctx, delivery := trackDelivery(n.client.withHeaders(ctx, token))
 	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header)}, opts...)...)
 	l.owed.Add(-1)
+	refusal := recantpb.AsError(err, CodeUnavailable)
+	n.client.after.dropIfRefused(uint64(token), refusal)
 	for _, text := range header.Get(afterHeader) {
 		if after, err := ParseVersion(text); err == nil {
-			n.client.Observe(after)
+			n.client.after.heard(uint64(after))
 		}
 	}
 	sent, failure := delivery.possible(), status.Convert(err)
 	switch {
 	case isReply(err):
 		l.heard()
-		return recantpb.AsError(err, CodeUnavailable)
+		return refusal
 	case l.ctx.Err() != nil:
 		return l.failure(sent)
-	case failure.Code() == codes.ResourceExhausted: // gRPC's own limit on a message's size
+	// gRPC's own limit on a message's size, or a proxy's. It may be the reply that was too large.
+	case failure.Code() == codes.ResourceExhausted && (!sent || !mutating[method]):
 		return recantpb.Errorf(CodeTooLarge, "%s", failure.Message())
 	case failure.Code() == codes.Internal && !sent: // gRPC refused to send it, as with a token that is not ASCII
 		return recantpb.Invalidf("%s", failure.Message())

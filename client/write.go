@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -120,6 +121,8 @@ type batch struct {
 	retry   retrier
 	// unsureKeys have a write that may yet be applied, which a later one must not overtake.
 	unsureKeys map[string]bool
+	// givenUp has the last error of the keys with a write that ran out of time. Their later writes would only wait as long.
+	givenUp map[string]*Error
 	// A write that travels behind another to its key has if_previous. Otherwise, if the reply were lost
 	// with only the second applied, the retry would put the first after it. If the first is not known
 	// to be applied, the second is held until the first has its result.
@@ -186,6 +189,9 @@ func (b *batch) refuse(i int) *Error {
 	if b.chained && i > 0 && b.results[i-1].Err != nil {
 		return errChainBroken
 	}
+	if last := b.givenUp[it.message.Key]; last != nil {
+		return &Error{Code: last.Code, RetryAfterMs: last.RetryAfterMs, Message: fmt.Sprintf("not sent, as an earlier write to %q failed: %s", it.message.Key, last.Message)}
+	}
 	return nil
 }
 
@@ -193,7 +199,11 @@ func (b *batch) refuse(i int) *Error {
 func (b *batch) apply(ctx context.Context, todo []int) bool {
 	for len(todo) > 0 {
 		if todo = b.attempt(ctx, todo); len(todo) > 0 && !b.retry.wait(ctx) {
+			if b.givenUp == nil {
+				b.givenUp = map[string]*Error{}
+			}
 			for _, i := range todo {
+				b.givenUp[b.items[i].message.Key] = b.items[i].last
 				b.fail(ctx, i, b.items[i].last)
 			}
 			return false
@@ -235,6 +245,9 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 				continue
 			}
 			if !transient(it.last) {
+				if a.current && remembered(it.last) {
+					it.unsure = false
+				}
 				b.fail(ctx, i, it.last)
 				continue
 			}
@@ -246,11 +259,16 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 	return again
 }
 
+// remembered reports whether a rejection is one that a leader gives to every attempt at a write.
+func remembered(e *Error) bool {
+	return e.Code == CodeExists || e.Code == CodeNotFound || e.Code == CodeUnchanged || e.Code == CodeActorSuspended
+}
+
 func (b *batch) fail(ctx context.Context, i int, e *Error) {
 	it := &b.items[i]
 	// A node looks for a repeat before it compares versions, and a key never returns to a version.
-	// So a mismatch shows that no attempt was or will be applied. Other refusals do not: the token
-	// may have expired in between, or a delayed attempt may find the key deleted or the actor resumed.
+	// So a mismatch shows that no attempt was or will be applied. Other refusals need not: the token
+	// may have expired in between, or a node of release 0.1.0 may judge a delayed attempt afresh.
 	if it.unsure && e.Code != CodeVersionMismatch {
 		e = stillUnknown(e)
 		if b.unsureKeys == nil {

@@ -968,6 +968,7 @@ components:
         code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, too_large, overloaded, unavailable, outcome_unknown]}
         message: {type: string}
         retry_after_ms: {type: integer, format: int64}
+        version: {$ref: "#/components/schemas/Version"}
     Failure:
       type: object
       description: The version is that of the deletion, when a record is not found because it was deleted.

@@ -6,9 +6,11 @@ idempotency key, and, inside Client.edit, declares what was read on what is save
 
 from __future__ import annotations
 
+import copyreg
 import http.client
 import ipaddress
 import json
+import os
 import random
 import re
 import selectors
@@ -27,6 +29,8 @@ __all__ = ["Client", "Editor", "Error", "PartlyApplied", "RawNumber", "Record", 
 T = TypeVar("T")
 
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
+_CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspended", "not_found", "exists", "unchanged",
+                       "version_mismatch", "too_large"}
 _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
@@ -34,6 +38,8 @@ _CONNECT_TIMEOUT_S = 2
 _PAGE_ROWS = 1000
 _FEED_WAIT_MS = 2000
 _NAMED_SAVES = 10
+_MOST_OBSERVED = 1024
+_VERSION = re.compile("[0-9a-f]{16}")
 # How long after a lost race, or a save in turn, edits take turns at a key; and the shortest turn that they ask for.
 _BUSY_S, _LEAST_TURN_S = 2, 0.05
 # The caller's own context may turn a number that does not fit into NaN.
@@ -46,19 +52,26 @@ class Error(Exception):
     def __init__(self, code: str, message: str, version: str | None = None, retry_after_s: float = 0):
         super().__init__(f"{code}: {message}")
         self.code, self.message, self.retry_after_s = code, message, retry_after_s
-        #: The deletion's version, when a record is not found because it was deleted.
+        #: The deletion's version, when a record is not found because it was deleted, or the one that a failed condition found.
         self.version = version
         #: As in Record, for a deleted one.
         self.open_conflicts: tuple[str, ...] = ()
         #: As in Record, when a record is not found.
         self.read_set: str | None = None
 
+    def __reduce__(self) -> tuple:
+        """Let it pass between processes. Exception's own way would call __init__ with the joined message."""
+        return copyreg.__newobj__, (type(self), *self.args), self.__dict__
+
     @classmethod
     def _of(cls, reply: dict) -> Error:
         error = reply["error"]
-        made = cls(error["code"], error["message"], reply.get("version"), error.get("retry_after_ms", 0) / 1000)
+        made = cls(error["code"], error["message"], reply.get("version", error.get("version")), error.get("retry_after_ms", 0) / 1000)
         made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
         return made
+
+    def _as_reply(self) -> dict:
+        return {"error": {"code": self.code, "message": self.message, "retry_after_ms": round(1000 * self.retry_after_s)}}
 
     def _after_doubt(self) -> Error:
         """Return what this refusal means when an earlier attempt may have been applied."""
@@ -224,8 +237,31 @@ class _Retry:
         return True
 
 
+def _from_node(response: http.client.HTTPResponse, reply: Any) -> bool:
+    """Tell a node's reply from a proxy's, which says nothing of what the node did."""
+    if not _VERSION.fullmatch(response.getheader("Recant-After", "")) or not isinstance(reply, dict):
+        return False
+    if "error" not in reply:
+        return response.status == 200
+    error = reply["error"]
+    return isinstance(error, dict) and isinstance(error.get("code"), str) and error["code"] in _CODES and "message" in error
+
+
+class _Process:
+    """What a child must not inherit: it would read its parent's replies, or wait for a lock that nobody will release."""
+
+    def __init__(self, nodes: int):
+        self.id, self.lock = os.getpid(), threading.Lock()
+        self.idle: list[list[http.client.HTTPConnection]] = [[] for _ in range(nodes)]
+
+    def close(self) -> None:
+        for connections in self.idle:
+            while connections:
+                connections.pop().close()  # in a child this closes its own descriptor, and sends nothing
+
+
 class Client:
-    """A connection to a cluster through any of its nodes. Threads may share one.
+    """A connection to a cluster through any of its nodes. Threads, and processes that are forked, may share one.
 
     ca is the path of the cluster's ca.pem. actor is whom a delegate acts for. A call is retried for
     retry_for seconds, and a node that is silent for timeout seconds is given up.
@@ -241,18 +277,26 @@ class Client:
         if actor is not None:
             self._headers["Recant-Actor"] = actor.encode()
         self._retry_for, self._timeout = retry_for, timeout
-        self._lock = threading.Lock()
-        self._after = ""
+        self._process = _Process(len(self._urls))
+        # An observed token may be anything, so each is kept apart until a reply passes it, and a bad one is dropped alone.
+        self._replied = ""
+        self._observed: list[str] = []  # ascending, and replaced, never changed
         self._busy: dict[str, float] = {}  # until when
         self._node = random.randrange(len(self._urls))
-        self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
+
+    @property
+    def _own(self) -> _Process:
+        process = self._process
+        if process.id != os.getpid():
+            inherited, process = process, _Process(len(self._urls))
+            self._process = process
+            inherited.close()
+        return process
 
     def close(self) -> None:
         """Close the connections that are not in use."""
-        with self._lock:
-            for connections in self._idle:
-                while connections:
-                    connections.pop().close()
+        with self._own.lock:
+            self._own.close()
 
     def __enter__(self) -> Client:
         return self
@@ -263,12 +307,26 @@ class Client:
     @property
     def after(self) -> str:
         """The causal token. Pass it to another client's observe, to order its calls after this one's."""
-        return self._after
+        return max([self._replied, *self._observed[-1:]])
 
     def observe(self, version: str) -> None:
-        """Order every later call after a version or a causal token."""
-        with self._lock:
-            self._after = max(self._after, version)
+        """Order every later call after a version or a causal token.
+
+        If a node finds it to be in the future, the calls that carried it fail as "invalid", and the client forgets it.
+        """
+        if not isinstance(version, str) or version and not _VERSION.fullmatch(version):
+            raise Error("invalid", f"{version!r:.60} is not a version")
+        with self._own.lock:
+            self._observed = sorted(v for v in {version, *self._observed} if v > self._replied)[-_MOST_OBSERVED:]
+
+    def _note_token(self, sent: str, replied: str, error: dict) -> None:
+        with self._own.lock:
+            # Even a node's own token can be refused, after a restore or once clocks that ran ahead are put right.
+            if error.get("code") == "invalid" and error["message"].startswith("the causal token"):
+                self._observed = [v for v in self._observed if v < sent]
+                if self._replied >= sent:
+                    self._replied = ""
+            self._replied = max(self._replied, replied)
 
     def get(self, key: str, *, as_of: str | None = None) -> Record:
         """Return a record, or raise an Error with the code "not_found"."""
@@ -296,23 +354,11 @@ class Client:
     def write(self, writes: Iterable[dict]) -> list[str | Error]:
         """Apply up to 10,000 items of POST /v1/write, each on its own. Return each one's version or Error."""
         items = list(writes)
-        body, headers = _encode({"writes": items}).encode(), {"Idempotency-Key": uuid.uuid4().hex}
-        results: list[Any] = [None] * len(items)
-        retry, doubted = _Retry(self._retry_for), set()
-        while True:  # the whole batch goes again, so that items for one key keep their order
-            try:
-                rows = self._attempt("POST", "/v1/write", body, headers)["results"]
-                latest = [Error._of(row) if "error" in row else row["version"] for row in rows]
-            except Error as error:
-                latest = [error] * len(items)
-            for i, result in enumerate(latest):
-                if not isinstance(results[i], str):
-                    results[i] = result
-                if isinstance(result, Error) and result.code == "outcome_unknown":
-                    doubted.add(i)
-            pauses = [r.retry_after_s for r in results if isinstance(r, Error) and r.code in _TRANSIENT]
-            if not pauses or not retry.wait(max(pauses)):
-                return [r._after_doubt() if i in doubted and isinstance(r, Error) else r for i, r in enumerate(results)]
+        try:
+            rows = self.call("POST", "/v1/write", {"writes": items})["results"]
+        except Error as error:
+            return [error] * len(items)
+        return [Error._of(row) if "error" in row else row["version"] for row in rows]
 
     def scan(self, prefix: str = "", *, as_of: str | None = None) -> Scan:
         """Iterate over the records under a prefix, in key order, from one snapshot."""
@@ -379,7 +425,7 @@ class Client:
 
     def _note_busy(self, key: str) -> None:
         now = time.monotonic()
-        with self._lock:
+        with self._own.lock:
             self._busy = {other: until for other, until in self._busy.items() if until > now} | {key: now + _BUSY_S}
 
     def _get_in_turn(self, key: str, turn_s: float) -> Record:
@@ -402,7 +448,9 @@ class Client:
         retry, doubted = _Retry(self._retry_for), False
         while True:
             try:
-                return self._attempt(method, path, data, headers)
+                node = self._node
+                reply = self._attempt(method, path, data, headers)
+                return self._settle_items(node, reply, data, headers, retry, doubted) if path == "/v1/write" else reply
             except Error as error:
                 doubted = doubted or error.code == "outcome_unknown"
                 if error.code in _TRANSIENT and retry.wait(error.retry_after_s):
@@ -413,6 +461,34 @@ class Client:
                     raise error._after_doubt() from None
                 raise
 
+    def _settle_items(self, node: int, reply: dict, body: bytes | None, headers: dict, retry: _Retry, doubted: bool) -> dict:
+        """Go on with a batch, which succeeds as a call even if its items fail."""
+        def code(row: dict) -> str | None:
+            return row["error"]["code"] if "error" in row else None
+
+        rows = reply["results"]
+        unsure = [doubted or code(row) == "outcome_unknown" for row in rows]
+        while failed := [Error._of(row) for row in rows if code(row) in _TRANSIENT]:
+            if any(error.code != "overloaded" for error in failed):
+                self._leave(node)
+            if not retry.wait(max(error.retry_after_s for error in failed)):
+                break
+            node, lost = self._node, False
+            try:  # the whole batch goes again, so that items for one key keep their order
+                latest = self._attempt("POST", "/v1/write", body, headers)["results"]
+            except Error as error:
+                latest = [{**row, **error._as_reply()} if code(row) in _TRANSIENT else row for row in rows]
+                lost = error.code == "outcome_unknown"
+            rows = [new if "error" in old else old for old, new in zip(rows, latest)]
+            unsure = [was or lost or code(row) == "outcome_unknown" for was, row in zip(unsure, rows)]
+        for row, was in zip(rows, unsure):
+            if was and code(row) not in (None, "version_mismatch"):
+                row.update(Error._of(row)._after_doubt()._as_reply())
+        return {**reply, "results": rows}
+
+    def _leave(self, node: int) -> None:
+        self._node = (node + 1) % len(self._urls)
+
     def _attempt(self, method: str, path: str, body: bytes | None, headers: dict) -> dict:
         node = self._node
         try:
@@ -422,33 +498,39 @@ class Client:
             return reply
         except Error as error:
             if error.code in ("unavailable", "outcome_unknown"):
-                self._node = (node + 1) % len(self._urls)
+                self._leave(node)
             raise
 
     def _exchange(self, node: int, method: str, path: str, body: bytes | None, headers: dict) -> dict:
         connection, headers = self._connection(node), {**self._headers, **headers}
-        if self._after:
-            headers["Recant-After"] = self._after
+        if after := self.after:
+            headers["Recant-After"] = after
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
-            reply = json.loads(response.read(), parse_float=_decimal, parse_int=_integer)
-        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+            text = response.read()
+        except (OSError, http.client.HTTPException) as error:
             connection.close()
             self.close()  # the idle ones have most likely gone the same way
             raise Error("outcome_unknown", f"{self._urls[node].netloc} gave no reply: {error!r}") from error
-        self.observe(response.getheader("Recant-After", ""))
+        try:
+            reply = json.loads(text, parse_float=_decimal, parse_int=_integer)
+        except (ValueError, RecursionError):
+            reply = None
+        if not _from_node(response, reply):
+            connection.close()
+            raise Error("outcome_unknown", f"{self._urls[node].netloc} gave a reply that is not a node's: {response.status} {text[:200]!r}")
+        self._note_token(after, response.headers["Recant-After"], reply.get("error", {}))
         if not response.will_close:
-            with self._lock:
-                self._idle[node].append(connection)
-        if response.status != 200 and "error" not in reply:
-            raise Error("outcome_unknown", f"{self._urls[node].netloc} gave the status {response.status}")
+            with self._own.lock:
+                self._own.idle[node].append(connection)
         return reply
 
     def _connection(self, node: int) -> http.client.HTTPConnection:
-        with self._lock:
-            while self._idle[node]:
-                connection = self._idle[node].pop()
+        own = self._own
+        with own.lock:
+            while own.idle[node]:
+                connection = own.idle[node].pop()
                 # A write sent down a connection that the node has closed would be left in doubt for nothing.
                 if not _readable(connection):
                     return connection
@@ -590,8 +672,10 @@ class Editor:
         except Error as error:
             if error.code == "outcome_unknown":
                 self._unknown.append(key)
-            elif known and error.code in _RACED:
-                self._outrun = key
+            elif error.code in _RACED:
+                self._note(key, error.version, present=False)  # the function has learned of it, and may build on that
+                if known:
+                    self._outrun = key
             raise
         self._base[key] = version
         self._applied.append((key, version))

@@ -1,12 +1,22 @@
 """These tests need a cluster. `go test ./python` starts one and runs them."""
 
+import contextlib
+import http.server
+import json
+import multiprocessing
 import os
+import pickle
 import socket
 import threading
 import time
 import unittest
+import unittest.mock
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from typing import Any
 
 import recant
 
@@ -26,6 +36,52 @@ class Forgetful(recant.Client):
             self.lose -= 1
             raise recant.Error("outcome_unknown", "the reply was lost")
         return reply
+
+
+Reply = tuple[int, dict[str, str], bytes]
+
+
+@contextlib.contextmanager
+def proxy(answer: Callable[[Callable[[], Reply]], Reply]) -> Iterator[str]:
+    """Yield the URL of a server that leaves each request to answer, which may call its argument to pass it on to a node."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def handle_any(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+
+            def forward() -> Reply:
+                url = os.environ["RECANT_ADDR"].split(",")[0] + self.path
+                try:
+                    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                        urllib.request.Request(url, body, dict(self.headers), method=self.command))
+                except urllib.error.HTTPError as error:
+                    response = error
+                with response:
+                    return response.status, {"Recant-After": response.headers["Recant-After"]}, response.read()
+
+            status, headers, text = answer(forward)
+            self.send_response(status)
+            for name, value in {**headers, "Content-Length": str(len(text))}.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(text)
+
+        do_PUT = do_POST = handle_any
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def cut_off(_: Callable[[], Reply]) -> Reply:
+    """Answer a batch of one write as a node does that cannot reach its peers."""
+    results = [{"key": "k", "error": {"code": "unavailable", "message": "no leader with a majority was found"}}]
+    return 200, {"Recant-After": "0000000000000001"}, json.dumps({"results": results}).encode()
 
 
 class WithClient(unittest.TestCase):
@@ -135,6 +191,70 @@ class Calm(WithClient):
         self.assertGreaterEqual(self.client.after, version)
         self.client.observe("7000000000000000")
         self.assert_fails("invalid", self.client.get, "cause")  # the node saw a token from the future
+
+    def test_a_bad_causal_token_fails_one_call(self):
+        with connect() as other:
+            good = other.put("token", 1)
+        self.assert_fails("invalid", self.client.observe, "undefined")
+        self.client.observe("7000000000000000")
+        self.client.observe(good)
+        self.assert_fails("invalid", self.client.get, "token")
+        self.assertTrue(good <= self.client.after < "7000000000000000")
+        self.assertEqual(self.client.get("token").version, good)
+
+    def test_a_child_has_connections_of_its_own(self):
+        keys = [f"fork/{n}" for n in range(4)]
+        for key in keys:
+            self.client.put(key, key)
+        self.client.get(keys[0])
+
+        def read(key):
+            assert all(self.client.get(key).value == key for _ in range(100))
+
+        children = [multiprocessing.get_context("fork").Process(target=read, args=(key,), daemon=True) for key in keys]
+        for child in children:
+            child.start()
+        read(keys[0])
+        for child in children:
+            child.join()
+        self.assertEqual([child.exitcode for child in children], [0] * len(keys))
+
+    def test_an_error_passes_between_processes(self):
+        for error in recant.Error("overloaded", "wait", "0000000000000001", 2), recant.PartlyApplied([("k", "1")], ["j"], "why"):
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual((type(copy), str(copy), vars(copy)), (type(error), str(error), vars(error)))
+
+    def test_a_proxys_page_leaves_the_outcome_unknown(self):
+        pages = [(504, b'{"error":{"code":"GatewayTimeout","message":"late"}}'), (504, b'{"status":504,"error":"Gateway Timeout"}'),
+                 (503, b'{"error":{"code":"unavailable","message":"upstream"}}'), (504, b"d\xe9lai"), (200, b'{"ok":true}'), (502, b"[]")]
+        for n, (status, page) in enumerate(pages):
+            with self.subTest(page), proxy(lambda forward: (forward(), (status, {}, page))[1]) as url:
+                client = recant.Client(url, os.environ["RECANT_TOKEN"], retry_for=0)
+                self.assert_fails("outcome_unknown", client.put, f"gateway/{n}", 1)
+                self.assertEqual(client.write([{"op": "put", "key": f"gateway/batch/{n}", "value": 1}])[0].code, "outcome_unknown")
+
+    def test_a_batch_leaves_a_node_that_is_cut_off(self):
+        with proxy(cut_off) as url, recant.Client([url, os.environ["RECANT_ADDR"].split(",")[0]], os.environ["RECANT_TOKEN"]) as client:
+            client._node = 0
+            self.assertEqual(client.write([{"op": "put", "key": "cut", "value": 1}]), [self.client.get("cut").version])
+
+    def test_a_batch_through_call_does_not_hide_a_lost_attempt(self):
+        with proxy(cut_off) as url, Forgetful(url, "token", retry_for=60) as client:
+            client.lose = 1
+            waits = iter([True])
+            with unittest.mock.patch.object(recant._Retry, "wait", lambda *_: next(waits, False)):
+                reply = client.call("POST", "/v1/write", {"writes": [{"op": "put", "key": "k", "value": 1}]})
+        self.assertEqual(reply["results"][0]["error"]["code"], "outcome_unknown")
+
+    def test_an_edit_declares_what_a_failed_condition_told_it(self):
+        self.client.put("told/payout", 0, run="bad-told")
+
+        def settle(edit):
+            self.assert_fails("exists", edit.put, "told/payout", 500)
+            edit.put("told/claim", "already paid")
+
+        self.client.edit(settle)
+        self.assertEqual(self.undo("bad-told"), {"told/claim": "told/payout"})
 
     def test_a_rollback_follows_an_edits_reads(self):
         self.client.put("tax/rate", Decimal("0.5"), run="bad-rate")

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -49,8 +50,8 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, tooLarge()
 	}
-	if err != nil {
-		return nil, err
+	if err != nil { // with no code, it is the connection's: nothing says that the request is malformed
+		return nil, recantpb.AsError(fmt.Errorf("the body did not arrive whole: %w", err), recantpb.Code_CODE_UNAVAILABLE)
 	}
 	// Left in place, the deadline would cancel a call that is still running.
 	_ = conn.SetReadDeadline(time.Time{})

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
@@ -208,6 +209,13 @@ func (s *spaces) Read(p []byte) (int, error) {
 	}
 	s.read += len(p)
 	return len(p), nil
+}
+
+func TestABodyThatIsCutShortIsNotCalledInvalid(t *testing.T) {
+	body := io.MultiReader(strings.NewReader(`{"value":`), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if w := newAPI(t, nil).send(t, httptest.NewRequest(http.MethodPut, "/v1/records/k", body)); !strings.Contains(w.Body.String(), `"unavailable"`) {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
 }
 
 func TestALargeBodyIsNotReadToItsEnd(t *testing.T) {

@@ -50,10 +50,11 @@ type Results struct {
 
 func errorForm(e *recantpb.Error) any {
 	return struct {
-		Code         string `json:"code"`
-		Message      string `json:"message"`
-		RetryAfterMs uint32 `json:"retry_after_ms,omitzero"`
-	}{e.Code.Name(), e.Message, e.RetryAfterMs}
+		Code         string  `json:"code"`
+		Message      string  `json:"message"`
+		RetryAfterMs uint32  `json:"retry_after_ms,omitzero"`
+		Version      version `json:"version,omitzero"`
+	}{e.Code.Name(), e.Message, e.RetryAfterMs, version(e.Version)}
 }
 
 type ref struct {

@@ -118,17 +118,18 @@ func (s *Resolver) moveResolution(ctx context.Context, j resolution, state recan
 // CreateResolution records a job that resolves every conflict that was open, and passed a filter, at
 // one moment. The request has been validated. The work goes on after the call returns.
 func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (*recantpb.Resolution, error) {
-	j, err := s.newResolution(ctx, by, req)
+	j, err := newResolution(by, req)
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
-	state := record.Running
-	if j.DryRun {
-		state = record.Planning
+	if by.IdempotencyKey != "" {
+		if first, err := s.firstResolution(ctx, by, j); err == nil {
+			return s.statusOfSame(ctx, first, j)
+		} else if recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
+			return nil, system.BeforeWriting(err)
+		}
 	}
-	by.After = max(by.After, j.asOf)
-	j.Created = max(by.After, s.rt.Clock().Now()).String()
-	stored, err := s.moveResolution(ctx, j, state, system.AuthorOf(by))
+	stored, err := s.startResolution(ctx, by, j)
 	if err == nil {
 		return s.describeResolution(stored, settledTotals{}, 0), nil
 	}
@@ -138,28 +139,17 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 	if stored, err = s.loadResolution(ctx, j.Rollback, j.ID); err != nil {
 		return nil, system.Unfinished(err, "resolution "+j.ID+" is recorded")
 	}
-	if stored.Request != j.Request {
-		return nil, recantpb.Invalidf("this idempotency key was used for a different request, which created resolution %s", j.ID)
-	}
-	return s.resolutionStatusAfter(ctx, stored)
+	return s.statusOfSame(ctx, stored, j)
 }
 
-func (s *Resolver) newResolution(ctx context.Context, by records.Author, req *recantpb.CreateResolutionRequest) (j resolution, err error) {
-	rec, err := s.rollbacks.LoadEnded(ctx, req.GetId(), hlc.Timestamp(req.GetAsOf()))
-	if err != nil {
-		return j, err
-	}
-	if !req.GetDryRun() {
-		if err := s.suspensions.CheckNotSuspended(ctx, by); err != nil {
-			return j, err
-		}
-	}
+// newResolution returns a job as it was asked for.
+func newResolution(by records.Author, req *recantpb.CreateResolutionRequest) (j resolution, err error) {
 	author := system.AuthorOf(by)
 	j = resolution{
 		filter: cmp.Or(req.GetFilter(), &recantpb.ConflictFilter{}), action: req.GetAction(), asOf: hlc.Timestamp(req.GetAsOf()),
 		resolutionDocument: resolutionDocument{
-			ID:       "rs-" + system.Digest("%q %q %q %q", rec.ID, by.Subject, by.Actor, cmp.Or(by.IdempotencyKey, rand.Text())),
-			Rollback: rec.ID, DryRun: req.GetDryRun(), StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(),
+			ID:       resolutionID(req.GetId(), by.Subject, "", cmp.Or(by.IdempotencyKey, rand.Text())),
+			Rollback: req.GetId(), DryRun: req.GetDryRun(), StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(),
 		},
 	}
 	if j.Filter, err = apijson.Marshal(j.filter); err != nil {
@@ -169,11 +159,62 @@ func (s *Resolver) newResolution(ctx context.Context, by records.Author, req *re
 		return j, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the filter takes %d bytes and the limit is %d", len(j.Filter), system.MaxPartBytes)
 	}
 	j.Request = system.Digest("%s %d %d %t %q", j.Filter, j.action, j.asOf, j.DryRun, j.Reason)
-	if j.asOf != 0 {
-		return j, s.rt.Clock().Admit(ctx, j.asOf)
+	return j, nil
+}
+
+// resolutionID takes an actor only to find a job of release 0.1.0, which had that in the ID.
+func resolutionID(rollback, subject, actor, idempotencyKey string) string {
+	return "rs-" + system.Digest("%q %q %q %q", rollback, subject, actor, idempotencyKey)
+}
+
+// firstResolution returns the job that the caller's idempotency key has created.
+func (s *Resolver) firstResolution(ctx context.Context, by records.Author, j resolution) (*resolution, error) {
+	first, err := s.loadResolution(ctx, j.Rollback, j.ID)
+	if by.Actor == "" || recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
+		return first, err
 	}
-	j.asOf, err = s.system.Now(ctx, max(by.After, rec.Version))
-	return j, err
+	return s.loadResolution(ctx, j.Rollback, resolutionID(j.Rollback, by.Subject, by.Actor, by.IdempotencyKey))
+}
+
+// statusOfSame refuses if the first job was created by another request.
+func (s *Resolver) statusOfSame(ctx context.Context, first *resolution, wanted resolution) (*recantpb.Resolution, error) {
+	if first.Request != wanted.Request || first.StartedBy != wanted.StartedBy {
+		return nil, recantpb.Invalidf("this idempotency key was used for a different request, which created resolution %s", first.ID)
+	}
+	return s.resolutionStatusAfter(ctx, first)
+}
+
+// startResolution records a job or, for good, its refusal. It returns system.ErrRaced if another attempt has recorded it.
+func (s *Resolver) startResolution(ctx context.Context, by records.Author, j resolution) (_ *resolution, err error) {
+	if j.asOf, err = s.momentOf(ctx, by, j); err != nil && by.IdempotencyKey == "" {
+		return nil, system.BeforeWriting(err)
+	} else if err != nil {
+		return nil, s.system.Refuse(ctx, j.key(), system.BeforeWriting(err))
+	}
+	state := record.Running
+	if j.DryRun {
+		state = record.Planning
+	}
+	by.After = max(by.After, j.asOf)
+	j.Created = max(by.After, s.rt.Clock().Now()).String()
+	return s.moveResolution(ctx, j, state, system.AuthorOf(by))
+}
+
+// momentOf checks that a job may start, and returns the moment whose conflicts it resolves.
+func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution) (hlc.Timestamp, error) {
+	rec, err := s.rollbacks.LoadEnded(ctx, j.Rollback, j.asOf)
+	if err != nil {
+		return 0, err
+	}
+	if !j.DryRun {
+		if err := s.suspensions.CheckNotSuspended(ctx, by); err != nil {
+			return 0, err
+		}
+	}
+	if j.asOf != 0 {
+		return j.asOf, s.rt.Clock().Admit(ctx, j.asOf)
+	}
+	return s.system.Now(ctx, max(by.After, rec.Version))
 }
 
 // GetResolution returns a job's status.

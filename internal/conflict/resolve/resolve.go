@@ -39,14 +39,18 @@ const (
 // Resolve settles one open conflict, if the key is still at the version that the caller looked at.
 // The request has been validated, and its value compacted.
 func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
+	// Without a key of the caller's, one is still needed to repeat the call through a failover.
+	id := max(1, xxhash.Sum64(fmt.Appendf(nil, "resolve %q %q", by.Subject, cmp.Or(by.IdempotencyKey, rand.Text()))))
 	detail, err := s.lookUp(ctx, by, req)
+	if by.IdempotencyKey != "" && records.FinalRefusal(err) != nil {
+		err = s.system.RefuseRequest(ctx, req.GetKey(), outcomeID(id), err)
+	}
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
 	resp, err := s.resolve.CallFor(ctx, req.GetKey(), &pb.ResolveOneRequest{
 		Resolve: req, Detail: detail, Author: system.AuthorOf(by),
-		// Without a key of the caller's, one is still needed to repeat the call through a failover.
-		RequestId: max(1, xxhash.Sum64(fmt.Appendf(nil, "resolve %q %q", by.Subject, cmp.Or(by.IdempotencyKey, rand.Text())))),
+		RequestId: id,
 	})
 	if err != nil {
 		return nil, err
@@ -54,6 +58,8 @@ func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb
 	s.rt.Clock().Observe(hlc.Timestamp(resp.GetStamp()))
 	return &recantpb.Ref{Key: req.GetKey(), Version: resp.GetStamp()}, nil
 }
+
+func outcomeID(requestID uint64) uint64 { return requestID | 1 }
 
 // lookUp returns the key's entry in the conflict list as of now.
 func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*pb.DetailRequest, error) {
@@ -87,7 +93,7 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 	request := change.Digest{ID: req.GetRequestId(), Body: uint32(xxhash.Sum64(fmt.Appendf(nil, "%q %d %q %s", asked.GetId(), asked.GetAction(), by.GetActor(), asked.GetValue())))}
 	var version hlc.Timestamp
 	// A refusal too waits for the commit, since what it was judged against might not have survived.
-	write := func(w *store.Writer) error {
+	judge := func(w *store.Writer) error {
 		first, moved, err := checkUnmoved(w, asked, request)
 		if err != nil {
 			return err
@@ -107,6 +113,22 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 		version, err = planned.write(w, change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
 		return err
 	}
+	body := request.Body ^ uint32(xxhash.Sum64(fmt.Append(nil, asked.GetIfVersion())))
+	write := func(w *store.Writer) error {
+		outcomes := s.system.Outcomes(r, w)
+		first, err := outcomes.Find(asked.GetKey(), outcomeID(request.ID))
+		if err != nil {
+			return err
+		}
+		if first != nil {
+			version, refusal = first.Version, repeatOf(first, body, asked.GetKey())
+			return nil
+		}
+		if err := judge(w); err != nil || refusal != nil && records.FinalRefusal(refusal) == nil {
+			return err
+		}
+		return outcomes.Add(asked.GetKey(), outcomeID(request.ID), records.Outcome{Version: version, Refusal: records.FinalRefusal(refusal), Body: body})
+	}
 	err = store.Fetching(ctx, func() error { return r.Update(ctx, replica.Foreground, write) })
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
@@ -115,8 +137,23 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 	return &pb.Stamp{Stamp: uint64(version)}, nil
 }
 
-// checkUnmoved returns the version that an earlier attempt at the request made, or else a refusal if
-// the key is not at the version that the request names.
+// repeatOf returns the refusal, if any, of a resolve whose idempotency key has had an outcome.
+func repeatOf(first *records.Outcome, body uint32, key string) error {
+	switch {
+	case first.Refusal != nil:
+		return records.RefusedBefore(first.Refusal)
+	case first.Body != body:
+		return errReused(key, first.Version)
+	}
+	return nil
+}
+
+func errReused(key string, version hlc.Timestamp) error {
+	return recantpb.Invalidf("this idempotency key was already used for a different resolve of %.40q, at version %s", key, version)
+}
+
+// checkUnmoved returns the version that an earlier attempt at the request made, if that has no row, as those of
+// release 0.1.0 have not. Otherwise it returns a refusal if the key is not at the version that the request names.
 func checkUnmoved(w *store.Writer, asked *recantpb.ResolveRequest, request change.Digest) (first hlc.Timestamp, refusal, err error) {
 	key, want := asked.GetKey(), hlc.Timestamp(asked.GetIfVersion())
 	head, err := w.VersionAt(key, hlc.Max)
@@ -133,7 +170,7 @@ func checkUnmoved(w *store.Writer, asked *recantpb.ResolveRequest, request chang
 	case err != nil || c.Request.ID != request.ID || c.Prev != want:
 		return 0, refusal, err
 	case c.Request.Body != request.Body:
-		return 0, recantpb.Invalidf("this idempotency key was already used for a different resolve of %.40q, at version %s", key, next), nil
+		return 0, errReused(key, next), nil
 	}
 	return next, nil, nil
 }

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,5 +124,33 @@ func TestARefusedChangeOfANodeIsNotGrantedLater(t *testing.T) {
 		refused(added.name, recantpb.Code_CODE_NOT_FOUND)
 		s.requireNodeState(s.machines[2], "active")
 		s.requireNodeState(added, "active")
+	})
+}
+
+// The outage comes a little later in each round, and so meets the call at each of its steps.
+func TestARollbackThatHasSuspendedAnActorIsNotCalledUnapplied(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		for round := range 30 {
+			s.awaitHealth()
+			_, others := s.roles()
+			via, prefix := others[0], fmt.Sprint("job-", round, "-")
+			req := &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{AllTime: true}, SuspendActor: true}
+			for i := range 50 {
+				req.Select.Actors = append(req.Select.Actors, fmt.Sprint(prefix, i))
+			}
+			healed := make(chan func(), 1)
+			time.AfterFunc(50*time.Millisecond+time.Duration(round)*time.Millisecond*2/5, func() { healed <- s.isolate(via) })
+			_, err := call(via, recantpb.RecantClient.CreateRollback, req)
+			(<-healed)()
+			var listed *recantpb.ListSuspensionsResponse
+			s.await(func() (err error) {
+				listed, err = call(via, recantpb.RecantClient.ListSuspensions, &recantpb.ListSuspensionsRequest{})
+				return err
+			})
+			suspended := slices.ContainsFunc(listed.Suspensions, func(one *recantpb.Suspension) bool { return strings.HasPrefix(one.Actor, prefix) })
+			if suspended && err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_OUTCOME_UNKNOWN {
+				t.Fatalf("some actors are suspended, and the call gave %v", err)
+			}
+		}
 	})
 }

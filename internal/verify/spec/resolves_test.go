@@ -50,6 +50,7 @@ func testRandomResolves(c caller) {
 func testResolves(c caller) {
 	c.runAll(map[string]func(caller){
 		"conditions":    testResolveConditions,
+		"keys":          testResolutionKeys,
 		"racing":        testRacingResolves,
 		"merge":         testMergeKeepsText,
 		"filters":       testConflictFilters,
@@ -127,6 +128,32 @@ func testMatchOnlyNeedsAName(c caller) {
 	c.undo(c.everythingBy("bot"))
 	same(c.T, "the open keys", c.conflictKeys(id, 10, "state", "open"), []string{c.name("k")})
 	same(c.T, "those that only ann edited", c.conflictKeys(id, 10, "actor", c.name("ann"), "match", "only"), nil)
+}
+
+func testResolutionKeys(c caller) {
+	key := c.name("k")
+	seen := c.spoilPremium(key, "ann", `{"tax":1}`)
+	plan := c.await(c.createRollback(object{"select": c.everythingBy("job"), "dry_run": true}).ID, "planned").ID
+	eve, suspension := c.actingFor("eve"), "/v1/suspensions/"+url.PathEscape(c.name("eve"))
+	refused := func(idempotencyKey, code string) {
+		c.Helper()
+		eve.once(idempotencyKey).call("POST", rollbackPath(plan)+"/resolve", object{"key": key, "action": "restore", "if_version": seen}).fails(code)
+		eve.once(idempotencyKey).call("POST", rollbackPath(plan)+"/resolutions", object{"action": "restore"}).fails(code)
+	}
+	refused("early", "invalid")
+	c.control(plan, "start").ok()
+	c.await(plan, "complete")
+	c.call("PUT", suspension, nil).ok()
+	refused("suspended", "actor_suspended")
+	c.call("DELETE", suspension, nil).ok()
+	refused("early", "invalid")
+	refused("suspended", "actor_suspended")
+
+	j := eve.once("job").finishJob(plan, object{"action": "keep"})
+	same(c.T, "what the job resolved", j.Counts["resolved"], 1)
+	c.actingFor("bob").once("job").call("POST", rollbackPath(plan)+"/resolutions", object{"action": "keep"}).fails("invalid")
+	c.call("PUT", suspension, nil).ok()
+	same(c.T, "a repeat while suspended", eve.once("job").finishJob(plan, object{"action": "keep"}), j)
 }
 
 // Jobs and single resolves that all reviewed the same moment write to each key once between them.

@@ -193,7 +193,7 @@ func (u *undo) drewOnLine(e *entry, line []*entry) bool {
 
 func (c *checker) checkReplies(u *undo, r *history.Resolve) {
 	req, head := r.Request, c.find(r.Request.Key, r.Request.IfVersion)
-	s, acked := u.standing(head), false
+	s, acked, refused := u.standing(head), false, false
 	for _, a := range r.Attempts {
 		var right bool
 		switch a.Err.GetCode() {
@@ -209,7 +209,9 @@ func (c *checker) checkReplies(u *undo, r *history.Resolve) {
 			e := c.find(req.Key, a.Version)
 			right, acked = a.Err != nil || e != nil && e.Reason == req.Reason, acked || a.Err == nil
 		}
-		if !c.holds(right) {
+		code := a.Err.GetCode()
+		refused = refused || history.FailedCondition(code) || code == pb.Code_CODE_INVALID
+		if !c.holds(right && (!refused || a.Err != nil)) { // a refusal is final
 			c.failf("the resolve {%v} (%v) got %v, %v; the conflict was %v, open: %t", req, a.Call, version(a.Version), a.Err, s.kind, s.mayBeOpen)
 		}
 	}

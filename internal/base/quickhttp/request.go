@@ -17,6 +17,8 @@ type verdict uint8
 const (
 	whole verdict = iota
 	partial
+	// headed is a plain request that lacks only some of its body.
+	headed
 	// unusual is anything but a plain request, whether it is sound or not. That is for net/http to say.
 	unusual
 )
@@ -53,7 +55,7 @@ func (p *parsed) parse(input []byte, prefix string) (size int, _ verdict) {
 	case size > maxRequestBytes:
 		return 0, unusual
 	case size > len(input):
-		return 0, partial
+		return 0, headed
 	}
 	p.body.Reset(input[start:size])
 	p.request.URL, p.request.Header, p.request.Body = &p.url, p.header, &p.body

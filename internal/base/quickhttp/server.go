@@ -7,6 +7,7 @@ package quickhttp
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"strings"
@@ -15,8 +16,12 @@ import (
 	"time"
 )
 
-// maxRequestBytes bounds a plain request, with its body.
-const maxRequestBytes = 8 << 10
+const (
+	// maxRequestBytes bounds a plain request, with its body.
+	maxRequestBytes = 8 << 10
+	// bodyWait is how long a plain request's body may trail its headers. A slower one is for net/http and the handler to limit.
+	bodyWait = time.Second
+)
 
 // Server is an http.Server with a quicker way for the paths under one prefix. Their handler must set Content-Length,
 // keep no part of a request but its strings, and return soon: its context does not end when the client goes.
@@ -149,7 +154,7 @@ type conn struct {
 	// input has been read and not yet served. The request in progress is its first used bytes.
 	input []byte
 	used  int
-	// unusual says that input begins with a request that is not plain.
+	// unusual says that input begins with a request that is not plain, or whose body is slow.
 	unusual bool
 	parsed
 	reply reply
@@ -167,21 +172,28 @@ func (c *conn) answer(r *http.Request) bool {
 // next returns the next request if it is plain, and otherwise nil.
 func (c *conn) next() *http.Request {
 	// A stop that this misses sets its deadline later than ours.
-	for hurried := false; !c.server.stopping.Load(); {
-		switch size, verdict := c.parse(c.input, c.server.prefix); {
+	for timed := whole; !c.server.stopping.Load(); {
+		size, verdict := c.parse(c.input, c.server.prefix)
+		switch {
 		case verdict == whole:
 			c.used = size
 			return &c.request
 		case verdict == unusual || len(c.input) == cap(c.input):
 			c.unusual = true
 			return nil
-		case len(c.input) > 0 && !hurried:
-			_ = c.socket.SetReadDeadline(time.Now().Add(c.server.general.ReadHeaderTimeout))
-			hurried = true
+		case len(c.input) > 0 && verdict != timed:
+			wait := c.server.general.ReadHeaderTimeout
+			if verdict == headed {
+				wait = bodyWait
+			}
+			_ = c.socket.SetReadDeadline(time.Now().Add(wait))
+			timed = verdict
 			continue
 		}
 		n, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
 		if c.input = c.input[:len(c.input)+n]; n == 0 && err != nil {
+			failure, ok := errors.AsType[net.Error](err)
+			c.unusual = verdict == headed && ok && failure.Timeout() && !c.server.stopping.Load()
 			return nil
 		}
 	}

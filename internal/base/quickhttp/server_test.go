@@ -38,10 +38,29 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// exactDeadlines gives the server the end of a net.Pipe. In bufconn, a deadline in the past can still
+// strike after it has been replaced, and net/http sets one to end each request.
+type exactDeadlines struct{ net.Listener }
+
+func (l exactDeadlines) Accept() (net.Conn, error) {
+	buffered, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	server, bridge := net.Pipe()
+	for _, ends := range [][2]net.Conn{{bridge, buffered}, {buffered, bridge}} {
+		go func() {
+			_, _ = io.Copy(ends[0], ends[1])
+			_ = ends[0].Close()
+		}()
+	}
+	return server, nil
+}
+
 func start(t *testing.T) (*Server, func() (net.Conn, *bufio.Reader)) {
 	l := bufconn.Listen(1 << 20)
 	s := New(&http.Server{Handler: http.HandlerFunc(echo), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}, "/r/")
-	go func() { _ = s.Serve(l) }()
+	go func() { _ = s.Serve(exactDeadlines{l}) }()
 	t.Cleanup(func() { _ = s.Close() })
 	return s, func() (net.Conn, *bufio.Reader) {
 		conn, err := l.Dial()
@@ -128,6 +147,22 @@ func TestAConnectionThatIsIdleOrSlowIsClosed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowBodyGetsTheTimeThatNetHTTPGivesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const put = "PUT /r/a HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nslow"
+		_, dial := start(t)
+		conn, replies := dial()
+		for _, late := range []int{4, 1} {
+			_, _ = io.WriteString(conn, plainGet)
+			wantReply(t, replies, plainGet)
+			_, _ = io.WriteString(conn, put[:len(put)-late])
+			time.Sleep(50 * time.Second)
+			_, _ = io.WriteString(conn, put[len(put)-late:])
+			wantReply(t, replies, put)
+		}
+	})
 }
 
 func TestShutdownAnswersWhatHasStartedAndWaitsForNothingElse(t *testing.T) {

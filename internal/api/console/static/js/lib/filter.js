@@ -47,6 +47,15 @@ export function filterBody(filter) {
   };
 }
 
+/** The part of a filter's period that lies between two times. A bound that stays is kept as it was typed. */
+export function within(filter, from, to) {
+  const nanos = (text) => nanosOf(instant(text));
+  return {
+    from: instant(filter.from) && nanos(filter.from) > nanos(from) ? filter.from : from,
+    to: instant(filter.to) && nanos(filter.to) < nanos(to) ? filter.to : to,
+  };
+}
+
 /** Ends a body that was answered as of a version at that version, so that it matches the same changes ever after. */
 export function upTo(body, asOf) {
   const [from, end] = [body.from ? nanosOf(body.from) : 0n, nanosOf(asOf) + 1n];

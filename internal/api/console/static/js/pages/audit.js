@@ -2,7 +2,7 @@
 
 import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
-import { filterAt, filterBody, keysOf, upTo } from '../lib/filter.js';
+import { filterAt, filterBody, keysOf, upTo, within } from '../lib/filter.js';
 import { count, fieldLabel, plural } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
@@ -81,7 +81,7 @@ function summary(filter) {
     const { total, as_of: asOf, by } = await search(filter, (body) => summarize(body, ['actor', 'run', 'hour'], HOURS_SHOWN));
     if (!total) return h('section.card', nothing());
     return [
-      card([plural(total, 'change'), ' by hour'], hours(by.hour, narrowed), h('span.muted', 'As of ', time(asOf), ' UTC')),
+      card([plural(total, 'change'), ' by hour'], hours(by.hour, (from, to) => narrowed(within(filter, from, to))), h('span.muted', 'As of ', time(asOf), ' UTC')),
       h('div.columns',
         card('By actor', breakdown(by.actor, (actor) => h('a', { href: narrowed({ actor }), 'data-row': true }, actor))),
         card('By run', breakdown(by.run, (run) => (run ? h('a', { href: narrowed({ run }), 'data-row': true }, run) : h('span.muted', 'No run')))),
@@ -108,7 +108,7 @@ function breakdown({ counts, others_at_most: others }, label) {
 }
 
 /** A column for each hour. Quiet hours get an empty one, unless that would take too many. */
-function hours({ counts, others_at_most: others }, narrowed) {
+function hours({ counts, others_at_most: others }, linkTo) {
   const changesAt = new Map(counts.map(({ name, changes }) => [Date.parse(name), changes]));
   const busy = [...changesAt.keys()];
   const span = Math.max((busy.at(-1) - busy[0]) / HOUR_MS + 1, 24);
@@ -119,7 +119,7 @@ function hours({ counts, others_at_most: others }, narrowed) {
   const column = (ms) => {
     if (!changesAt.has(ms)) return h('span');
     const title = `${label(ms)}: ${plural(changesAt.get(ms), 'change')}`;
-    return h('a', { href: narrowed({ from: label(ms), to: label(ms + HOUR_MS) }), title, 'aria-label': title, '--fraction': changesAt.get(ms) / most });
+    return h('a', { href: linkTo(label(ms), label(ms + HOUR_MS)), title, 'aria-label': title, '--fraction': changesAt.get(ms) / most });
   };
   return [
     h('div.hours', shown.map(column)),

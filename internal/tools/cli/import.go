@@ -38,10 +38,10 @@ func (a *app) importCommand() *cobra.Command {
 With --key, each row is stored whole under a key built from its fields. Without it, a row has a
 "key": a record as "recant scan" prints it, or a write with an "op", as in POST /v1/write.
 
-Records are only created, unless --overwrite is given. A row that "recant scan" printed replaces only
-the version that it was printed from. A row that fails is reported with its line, and the rest go on.
-A row that its record already matches is left alone, so after an interruption or a correction, run
-the same command again.`,
+Records are only created, unless --overwrite is given, and deleted ones stay deleted. A row that
+"recant scan" printed replaces only the version that it was printed from. A row that fails is reported
+with its line, and the rest go on. A row that its record already matches is left alone, so after an
+interruption or a correction, run the same command again.`,
 		Example: `  recant import policies.csv --key 'policy/{id}' --type zip=text --dry-run
   recant import policies.jsonl --run load-2027-03
   recant rollback start --run load-2027-03 --reason "wrong file"`,
@@ -54,8 +54,9 @@ the same command again.`,
 	flags.StringVar(&form.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
 	flags.BoolVar(&form.Defaults.Overwrite, "overwrite", false, "let records replace those that exist")
 	flags.BoolVar(&form.IgnoreVersions, "ignore-versions", false, "with --overwrite, replace even records that have changed since the file was exported")
+	flags.BoolVar(&how.Recreate, "recreate", false, "create records again that were deleted")
 	flags.BoolVar(&how.Replay, "replay", false, "send every row in order, even several for one key; not safe to repeat")
-	flags.BoolVar(&how.DryRun, "dry-run", false, "check the file's rows, and write nothing")
+	flags.BoolVar(&how.DryRun, "dry-run", false, "check the rows against their records, and write nothing")
 	annotationFlags(cmd, &form.Defaults)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if form.IgnoreVersions && !form.Defaults.Overwrite {
@@ -72,7 +73,7 @@ the same command again.`,
 				run.size = info.Size()
 			}
 		}
-		form.Note = run.note
+		form.Note, form.Defaults.Actor = run.note, a.target.actor
 		return run.finish(how, importer.Run(ctx, c, intake.Records(run, form), how, run.count))
 	})
 }
@@ -104,7 +105,7 @@ func (a *app) open(name string) (io.ReadCloser, error) {
 }
 
 type importReport struct {
-	// Written counts, in a dry run, the rows that would be sent.
+	// Written counts, in a dry run, the rows that would be.
 	Written   int           `json:"written"`
 	Unchanged int           `json:"unchanged"`
 	Failed    int           `json:"failed"`
@@ -137,6 +138,16 @@ func (r *importRun) Read(p []byte) (int, error) {
 	n, err := r.input.Read(p)
 	r.read.Add(int64(n))
 	return n, err
+}
+
+// Seek lets a table in a regular file be read twice without a copy.
+func (r *importRun) Seek(offset int64, whence int) (int64, error) {
+	if r.size == 0 {
+		return 0, errors.ErrUnsupported
+	}
+	place, err := r.input.(io.Seeker).Seek(offset, whence)
+	r.read.Store(place)
+	return place, err
 }
 
 func (r *importRun) note(format string, args ...any) {
@@ -185,6 +196,9 @@ func (r *importRun) count(rows []importer.Outcome) {
 func (r *importRun) explain(row importer.Outcome) *recantpb.Error {
 	failure, key := recantpb.AsError(row.Err, client.CodeInvalid), row.Write.Key
 	switch {
+	case row.Deleted:
+	case failure.Code == client.CodeExists && row.Item != nil:
+		return recantpb.Errorf(failure.Code, `%.100q exists with another value; to replace it, give the row "overwrite":true`, key)
 	case failure.Code == client.CodeExists && r.overwrite:
 		return recantpb.Errorf(failure.Code, "%.100q exists with another value, and the row has no version of it; export it again", key)
 	case failure.Code == client.CodeExists:
@@ -200,7 +214,7 @@ func (r *importRun) finish(how importer.Options, err error) error {
 	r.printNotes()
 	tally := fmt.Sprintf("%s written, %d unchanged, %d failed", counted(r.report.Written, "row"), r.report.Unchanged, r.report.Failed)
 	if how.DryRun {
-		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(r.report.Written, "row"), r.report.Failed)
+		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(r.report.Written+r.report.Unchanged, "row"), r.report.Failed)
 	}
 	if err != nil {
 		if r.lastLine > 0 {

@@ -1,10 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -19,54 +23,114 @@ func pick(batch []Outcome, wanted func(*Outcome) bool) (rows []*Outcome) {
 
 func (o *Outcome) pending() bool { return o.Err == nil && !o.Unchanged }
 
-func checkOnly(_ context.Context, _ *client.Client, batch []Outcome) {
-	for _, row := range pick(batch, (*Outcome).pending) {
-		if n := len(row.Write.Key); n == 0 || n > recantpb.MaxKeyBytes {
-			row.Err = recantpb.Invalidf("a key has from 1 to %d bytes, and this has %d", recantpb.MaxKeyBytes, n)
-		} else if row.Write.Op != client.OpDelete {
-			_, row.Err = jsondoc.Compact(row.Write.Value)
-		}
+func (o *Outcome) createsOnly() bool {
+	return o.Write.Op == client.OpPut && o.Write.IfVersion == 0 && !o.Write.Overwrite
+}
+
+// settle takes a leader's answer, or the one that it would give.
+func (o *Outcome) settle(err error) {
+	o.Err = err
+	if client.CodeOf(err) == client.CodeUnchanged {
+		o.Unchanged, o.Err = true, nil
 	}
 }
 
-func writeAll(ctx context.Context, c *client.Client, batch []Outcome) {
-	declareSources(ctx, c, pick(batch, func(o *Outcome) bool { return o.pending() && o.Source != 0 }))
-	write(ctx, c, pick(batch, (*Outcome).pending))
+// apply gives each row of a batch its outcome.
+func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
+	for _, row := range pick(batch, (*Outcome).pending) {
+		row.Write.IfChanged = row.Write.IfChanged || !o.Replay
+		if o.DryRun {
+			_, row.Err = row.checked()
+		}
+	}
+	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
+	looked := pick(batch, func(row *Outcome) bool {
+		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly()))
+	})
+	look(ctx, c, looked)
+	var deleted []*Outcome
+	for _, row := range looked {
+		if row.pending() {
+			row.declareSource()
+		}
+		switch {
+		case !row.pending() || o.Replay:
+		case row.createsOnly() && row.found.Value == nil && row.found.Version != 0:
+			deleted = append(deleted, row)
+		// A creation that was sent to a live record would go through if someone deleted that first.
+		case o.DryRun, row.createsOnly() && row.found.Value != nil:
+			row.settle(row.foresee())
+		}
+		row.found.Value = nil
+	}
+	o.keepDeleted(ctx, c, deleted)
+	if !o.DryRun {
+		write(ctx, c, pick(batch, (*Outcome).pending))
+	}
+	if !o.DryRun && !o.Replay {
+		// A rejection that follows a lost reply comes as an unknown outcome.
+		write(ctx, c, pick(batch, func(o *Outcome) bool { return client.CodeOf(o.Err) == client.CodeOutcomeUnknown }))
+	}
 }
 
-// declareSources makes the rows that a scan printed declare their versions as read, so that a bad value which
-// comes back by way of a file is traced. A key that this cluster never had came from another, and is just created.
-func declareSources(ctx context.Context, c *client.Client, rows []*Outcome) {
+func keysOf(rows []*Outcome) []string {
 	keys := make([]string, len(rows))
 	for i, row := range rows {
 		keys[i] = row.Write.Key
 	}
-	records, err := c.GetMany(ctx, keys)
+	return keys
+}
+
+// look finds each row's record.
+func look(ctx context.Context, c *client.Client, rows []*Outcome) {
+	found, err := c.GetMany(ctx, keysOf(rows))
 	if err != nil && !stopsAll(err) && len(rows) > 1 { // one bad key must not speak for the rest
-		declareSources(ctx, c, rows[:len(rows)/2])
-		declareSources(ctx, c, rows[len(rows)/2:])
+		look(ctx, c, rows[:len(rows)/2])
+		look(ctx, c, rows[len(rows)/2:])
 		return
 	}
 	for i, row := range rows {
-		switch {
-		case err != nil:
-			row.Err = err
-		case records[i].Version == 0:
-			row.Write.IfVersion = 0
-		case row.Source <= records[i].Version:
-			row.Write.Reads = []client.Ref{{Key: row.Write.Key, Version: row.Source}}
+		if err == nil {
+			row.found = found[i]
+		} else {
+			_, invalid := row.checked() // it says more than a refusal to read
+			row.Err = cmp.Or(invalid, err)
 		}
 	}
 }
 
-// writeChanges writes the rows that change something.
-func writeChanges(ctx context.Context, c *client.Client, batch []Outcome) {
-	for i := range batch {
-		batch[i].Write.IfChanged = true
+// declareSource makes a row that a scan printed declare its version as read, so that a bad value which comes
+// back by way of a file is traced. A key that this cluster never had came from another, and is just created.
+func (o *Outcome) declareSource() {
+	switch {
+	case o.Source == 0:
+	case o.found.Version == 0:
+		o.Write.IfVersion = 0
+	case o.Source <= o.found.Version:
+		o.Write.Reads = []client.Ref{{Key: o.Write.Key, Version: o.Source}}
 	}
-	writeAll(ctx, c, batch)
-	// A rejection that follows a lost reply comes as an unknown outcome. These writes are safe to ask again.
-	write(ctx, c, pick(batch, func(o *Outcome) bool { return client.CodeOf(o.Err) == client.CodeOutcomeUnknown }))
+}
+
+// checked returns the row's write as a node would pass it to a leader, or why it would not.
+func (o *Outcome) checked() (*recantpb.Write, error) {
+	w, m := &o.Write, cmp.Or(o.Item, new(recantpb.Write))
+	m.Op, m.Key, m.Value, m.Actor, m.Run, m.Reason = w.Op, w.Key, w.Value, w.Actor, w.Run, w.Reason
+	m.IfVersion, m.Overwrite, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.IfChanged
+	err := service.CheckWrite(m)
+	w.Value = m.Value
+	return m, err
+}
+
+// foresee returns why the row would be refused, if its record stays as it was found.
+func (o *Outcome) foresee() error {
+	m, err := o.checked()
+	if err != nil {
+		return err
+	}
+	if rejection := records.Foresee(m, store.Record{Version: hlc.Timestamp(o.found.Version), Value: o.found.Value}); rejection != nil {
+		return rejection
+	}
+	return nil
 }
 
 func write(ctx context.Context, c *client.Client, rows []*Outcome) {
@@ -75,8 +139,6 @@ func write(ctx context.Context, c *client.Client, rows []*Outcome) {
 		writes[i] = row.Write
 	}
 	for i, result := range c.Write(ctx, writes) {
-		if rows[i].Err = result.Err; client.CodeOf(result.Err) == client.CodeUnchanged {
-			rows[i].Unchanged, rows[i].Err = true, nil
-		}
+		rows[i].settle(result.Err)
 	}
 }

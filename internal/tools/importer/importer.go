@@ -1,6 +1,6 @@
 // Package importer writes a file's rows to a cluster so that running it again adds no versions.
 //
-// It keeps no record of its progress. A key's leader skips a row that would leave the key
+// It keeps no record of its progress. A row is skipped if it would leave its key
 // as it is, so the cluster is the record, whenever and wherever the import is run again. That
 // needs each key to come only once, so a second row for a key is refused.
 package importer
@@ -27,14 +27,20 @@ const (
 type Options struct {
 	// Replay sends every row as it is, in order, even several for one key. It is not safe to repeat.
 	Replay bool
-	// DryRun checks the rows, and neither reads nor writes a record.
+	// DryRun checks the rows against their records, and writes nothing.
 	DryRun bool
+	// Recreate lets a row that only creates bring back a record that was deleted.
+	Recreate bool
 }
 
 // Outcome is what became of a row. If it has no Err and is not Unchanged, it was written.
 type Outcome struct {
 	intake.Row
 	Unchanged bool
+	// Deleted says that the row failed because its record was deleted.
+	Deleted bool
+	// found is the row's record, if that was read.
+	found client.Record
 }
 
 // Run writes the rows, and reports their outcomes in the file's order, a batch at a time. It stops at
@@ -42,11 +48,9 @@ type Outcome struct {
 func Run(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], o Options, report func([]Outcome)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	inFlight, apply := batchesInFlight, writeChanges
-	if o.DryRun {
-		apply = checkOnly
-	} else if o.Replay {
-		inFlight, apply = 1, writeAll
+	inFlight := batchesInFlight
+	if o.Replay && !o.DryRun {
+		inFlight = 1
 	}
 	// The reader is not waited for, since nothing can interrupt a read from a pipe.
 	started, readErr := make(chan chan []Outcome, inFlight-1), error(nil)
@@ -57,7 +61,7 @@ func Run(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error
 			select {
 			case started <- done:
 				go func() {
-					apply(ctx, c, batch)
+					o.apply(ctx, c, batch)
 					done <- batch
 				}()
 				return true

@@ -108,12 +108,6 @@ func TestDoubtfulNumbersAreNotGuessed(t *testing.T) {
 		{"key,n\na,\"$1,200.50\"\nb,-$5\nc,($ 7)\nd,8\ne,€9\nf,1$2\n", number,
 			[]string{`2 a {"n":1200.50}`, `3 b {"n":-5}`, `4 c {"n":-7}`, `5 d {"n":8}`, "6 invalid", "7 invalid"}},
 	})
-	for _, late := range []string{"250.000", "12E3", "1,200"} {
-		got := describe(strings.NewReader("key\tn\n"+strings.Repeat("k\t1\n", chunkRows+1)+"a\t"+late), Options{})
-		if !strings.Contains(got, `5003 invalid: the column "n" has the type number`) {
-			t.Errorf("beyond the sample, %s gave %s", late, got[len(got)-100:])
-		}
-	}
 }
 
 func TestAReportsHeadingsAndFootersAreNotRecords(t *testing.T) {

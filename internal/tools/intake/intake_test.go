@@ -116,15 +116,6 @@ func TestRecords(t *testing.T) {
 	}
 }
 
-func TestACellBeyondTheSampleCannotChangeItsColumnsType(t *testing.T) {
-	got := describe(strings.NewReader("key,n,late\n"+strings.Repeat("k,1,\n", chunkRows+1)+"a,01234,\nb,2,3\nc,2,x\n"), Options{})
-	for _, want := range []string{`5003 invalid: the column "n" has the type number`, `5004 invalid: the column "late" was empty`, `5005 c {"n":2,"late":"x"}`} {
-		if !strings.Contains(got, want) {
-			t.Errorf("no %s in %s", want, got[len(got)-400:])
-		}
-	}
-}
-
 type endless struct{}
 
 func (endless) Read(p []byte) (int, error) {

@@ -17,7 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A file is decoded a chunk at a time. A table's first chunk also settles its columns' types.
+// A file is decoded a chunk at a time. A table's first chunk is also the sample by which its footers are told.
 const (
 	chunkRows  = 5000
 	chunkBytes = 8 << 20
@@ -38,7 +38,7 @@ type Options struct {
 	IgnoreVersions bool
 	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
 	Encoding string
-	// Defaults gives each record its Overwrite, Run and Reason.
+	// Defaults gives each record its Overwrite, Actor, Run and Reason.
 	Defaults client.Write
 	// Note is told what was made of a table, before its first row is yielded.
 	Note func(format string, args ...any)
@@ -51,6 +51,8 @@ type Row struct {
 	Err   error
 	// Source is the version that a scan printed the row from, in this cluster or another, or zero.
 	Source client.Version
+	// Item is the row as it was given, if that is an item of a batch, which has its own conditions.
+	Item *recantpb.Write
 }
 
 // copiedFrom takes the version that a scan printed beside the row's value. An overwrite replaces only that
@@ -114,10 +116,7 @@ func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
 		case !utf8.Valid(doc.text):
 			row.Err = t.badBytes
 		case o.Key == "":
-			var version *string
-			if row.Write, version, row.Err = decodeWrite(doc.text, o.Defaults); version != nil {
-				row.copiedFrom(*version, o)
-			}
+			row.Err = row.decodeWrite(doc.text, o)
 		default:
 			row.Write.Value = doc.text
 			row.Write.Key, row.Err = key.fromObject(doc.text)
@@ -162,7 +161,7 @@ func yieldDecoded[Raw any](chunk []Raw, decode func(Raw) Row, yield func(Row, er
 }
 
 // decodeWrite reads a record, with its version if it has one, or an item of a batch.
-func decodeWrite(text []byte, defaults client.Write) (_ client.Write, version *string, _ error) {
+func (r *Row) decodeWrite(text []byte, o Options) error {
 	var record struct {
 		Key     string         `json:"key"`
 		Value   jsontext.Value `json:"value"`
@@ -173,27 +172,45 @@ func decodeWrite(text []byte, defaults client.Write) (_ client.Write, version *s
 		ReadSet string `json:"read_set"`
 	}
 	err := apijson.Decode(text, &record)
+	r.Write.Key = record.Key
 	if err == nil {
-		defaults.Key, defaults.Value = record.Key, record.Value
-		return defaults, record.Version, nil
+		r.Write.Value = record.Value
+		if record.Version != nil {
+			r.copiedFrom(*record.Version, o)
+		}
+		return r.Err
 	}
 	var kind struct{ Op, Value jsontext.Value }
 	switch {
 	case json.Unmarshal(text, &kind, json.MatchCaseInsensitiveNames(true)) != nil, kind.Op == nil && kind.Value != nil:
-		return client.Write{Key: record.Key}, nil, err
+		return err
 	case kind.Op == nil:
-		return client.Write{Key: record.Key}, nil, recantpb.Invalidf(
+		return recantpb.Invalidf(
 			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
 	}
 	item := apijson.DecodeItem(text)
+	r.Write.Key = item.Key
 	if item.Err != nil {
-		return client.Write{Key: item.Key}, nil, item.Err
+		return item.Err
 	}
-	w := item.Write
+	r.Item, r.Write = item.Write, writeOf(item.Write, o.Defaults)
+	return cmp.Or(checkSame("run", r.Write.Run, "--run", o.Defaults.Run), checkSame("actor", r.Write.Actor, "--as", o.Defaults.Actor))
+}
+
+// checkSame refuses a row that a rollback of the import's run or actor would miss.
+func checkSame(field, own, flag, given string) error {
+	if given == "" || own == given {
+		return nil
+	}
+	return recantpb.Invalidf("the row has the %s %.40q, so undoing the import by its %[1]s %.40[3]q would miss it; remove the row's %[1]q, or leave out %[4]s",
+		field, own, given, flag)
+}
+
+func writeOf(w *recantpb.Write, defaults client.Write) client.Write {
 	write := client.Write{
 		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
-		Unconditional: w.Unconditional, IfChanged: w.IfChanged, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
-		Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
+		Unconditional: w.Unconditional, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey),
+		Actor: cmp.Or(w.Actor, defaults.Actor), Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
 	}
 	for _, read := range w.Reads {
 		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
@@ -204,5 +221,5 @@ func decodeWrite(text []byte, defaults client.Write) (_ client.Write, version *s
 	for _, set := range w.ReadSets {
 		write.ReadSets = append(write.ReadSets, client.ReadSet(set))
 	}
-	return write, nil, nil
+	return write
 }

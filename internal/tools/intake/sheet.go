@@ -45,43 +45,57 @@ func (t text) tableRecords(h header, key template, o Options) (iter.Seq2[Row, er
 		return nil, err
 	}
 	return func(yield func(Row, error) bool) {
-		var held []tableRow // the latest row is always held back, since it may be the last
-		size, typed := 0, false
-		release := func(n int) bool {
-			if !typed {
-				if err := s.settleTypes(held); err != nil {
-					yield(Row{}, err)
-					return false
-				}
-				typed = true
-			}
-			goOn := yieldDecoded(held[:n], s.record, yield)
-			held, size = slices.Delete(held, 0, n), 0
-			return goOn
+		// A column's type rests on all its cells, so no row is yielded until each has been seen.
+		first, again, done := t.twice()
+		defer done()
+		err := s.survey(first)
+		if err == nil {
+			t, err = again()
 		}
-		for row, err := range t.rows(h) {
-			if err != nil {
-				if !typed || release(len(held)) {
-					yield(Row{}, err)
-				}
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		for chunk, err := range s.chunks(t) {
+			if !yieldDecoded(chunk, s.record, yield) {
 				return
 			}
-			if row.err = cmp.Or(row.err, h.fits(row.cells)); row.err == nil {
+			if err != nil {
+				yield(Row{}, err)
+			}
+		}
+	}, nil
+}
+
+// chunks yields the table's rows, each with its fault if it has one. A chunk is valid until the next, and an error follows its chunk's rows.
+func (s *sheet) chunks(t text) iter.Seq2[[]tableRow, error] {
+	return func(yield func([]tableRow, error) bool) {
+		var held []tableRow // the latest row is always held back, since it may be the last
+		size := 0
+		for row, err := range t.rows(s.header) {
+			if err != nil {
+				yield(held, err)
+				return
+			}
+			if row.err = cmp.Or(row.err, s.fits(row.cells)); row.err == nil {
 				_, row.err = s.key.read(row)
 			}
 			held = append(held, row)
 			for _, cell := range row.cells {
 				size += len(cell.text) + 24
 			}
-			if (len(held) > chunkRows || size > chunkBytes) && !release(len(held)-1) {
-				return
+			if len(held) > chunkRows || size > chunkBytes && len(held) > 1 {
+				if !yield(held[:len(held)-1], nil) {
+					return
+				}
+				held, size = append(held[:0], row), 0
 			}
 		}
 		if len(held) > 0 {
 			held[len(held)-1].last = true
+			yield(held, nil)
 		}
-		release(len(held))
-	}, nil
+	}
 }
 
 func (s *sheet) chooseColumns() error {
@@ -125,12 +139,32 @@ func (s *sheet) chooseColumns() error {
 	return nil
 }
 
-func (s *sheet) settleTypes(sample []tableRow) error {
-	s.footers = newFooters(sample, s.header, s.key.columns, s.options.Key != "")
-	sample = slices.DeleteFunc(slices.Clone(sample), func(row tableRow) bool { return s.check(row) != nil })
+// survey shows each column all its cells, and so settles its type. The first chunk also tells what a record looks like.
+func (s *sheet) survey(t text) error {
+	first := true
+	for chunk, err := range s.chunks(t) {
+		if err != nil {
+			return err
+		}
+		if first {
+			s.footers, first = newFooters(chunk, s.header, s.key.columns, s.options.Key != ""), false
+		}
+		for _, row := range chunk {
+			if s.check(row) != nil {
+				continue
+			}
+			for _, c := range s.columns {
+				c.observe(row)
+			}
+		}
+	}
+	return s.settleTypes()
+}
+
+func (s *sheet) settleTypes() error {
 	var chosen []string
 	for _, c := range s.columns {
-		if err := cmp.Or(c.settle(sample), s.checkIDs(c, sample)); err != nil {
+		if err := cmp.Or(c.infer(), s.checkIDs(c)); err != nil {
 			return err
 		}
 		chosen = append(chosen, oneLine(c.name)+"="+cmp.Or(c.kind, "empty"))
@@ -145,13 +179,12 @@ func (s *sheet) settleTypes(sample []tableRow) error {
 }
 
 // checkIDs refuses a key's column in which every ID is like 1001.0, as a tool leaves them that took them for amounts.
-func (s *sheet) checkIDs(c *column, sample []tableRow) error {
-	if c.declared || len(sample) == 0 || !slices.Contains(s.key.columns, c.index) ||
-		slices.ContainsFunc(sample, func(row tableRow) bool { return !zeroFraction.MatchString(row.cells[c.index].text) }) {
+func (s *sheet) checkIDs(c *column) error {
+	if c.declared || c.seen.cells == 0 || c.seen.plainID || !slices.Contains(s.key.columns, c.index) {
 		return nil
 	}
-	return atLine(sample[0].line, recantpb.Invalidf("every ID in the column %.40q has a fraction of zero, as %.40q does; "+
-		"export the column as text, or keep them so with %s", c.name, sample[0].cells[c.index].text, c.typeFlag(typeText)))
+	return atLine(c.seen.first.line, recantpb.Invalidf("every ID in the column %.40q has a fraction of zero, as %.40q does; "+
+		"export the column as text, or keep them so with %s", c.name, c.seen.first.text, c.typeFlag(typeText)))
 }
 
 // check returns why a row is not a record. A scan prints nothing else.

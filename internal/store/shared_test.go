@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func (d dice) reads(count int) (reads []change.Ref) {
@@ -56,6 +57,25 @@ func TestABatchStoresItsSharedReadsOnce(t *testing.T) {
 		same(t, "the column is small", g.columns[metaColumn].StoredBytes() < most, true)
 		sameChanges(t, must(collectChanges(g.Changes(Range{UpTo: hlc.Max})))(t), written)
 	}
+}
+
+// Only then can a restored cluster make a lost bundle again.
+func TestARestoreStoresChangeRecordsAsTheyWere(t *testing.T) {
+	d, s := newDice(1), openStore(t, newDisk(t), Options{CacheBytes: 1 << 20})
+	g, restored := s.Group(testGroups[0]), s.Group(testGroups[1])
+	w, shared := g.NewWriter(), d.reads(1000)
+	for range 2 {
+		w.Begin(2e12)
+		d.appendBatch(t, w, shared, 10)
+		flush(t, w)
+	}
+	changes, stamp, err := Unpack(wholeHistory(t, g), 0)
+	check(t, errors.Join(err, restored.Load(Pack(changes, stamp))))
+	var broken error
+	if was, is := g.columns[metaColumn].StoredBytes(), restored.columns[metaColumn].StoredBytes(); was != is {
+		broken = fmt.Errorf("the change records took %d bytes, and take %d once restored", was, is)
+	}
+	knownbug.Shows(t, "bundle-not-remade-from-backup", broken)
 }
 
 func TestSharedReadsComeBackAsTheyWereDeclared(t *testing.T) {

@@ -144,18 +144,24 @@ func (e badError) Unwrap() []error { return []error{e.public, ErrBad} }
 
 var errUnknown = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned where the archive is")
 
-// anywhere tries each location. A bundle is called bad only if every location has answered.
-func (a *Archive) anywhere(b Bundle, try func(location string) error) (failed error) {
+// anywhere tries each location. It is the present one's word that makes a bundle bad, since an earlier
+// one may have been retired, and never answer again.
+func (a *Archive) anywhere(b Bundle, try func(location string) error) error {
+	var present, earlier error
 	for _, location := range a.opts.Settings().Locations {
-		err := try(location)
-		if err == nil {
+		switch err := try(location); {
+		case err == nil:
 			return nil
-		}
-		if failed == nil || errors.Is(failed, ErrBad) && !errors.Is(err, ErrBad) {
-			failed = failure(location, b, err)
+		case present == nil:
+			present = failure(location, b, err)
+		case !errors.Is(err, ErrBad):
+			earlier = failure(location, b, err)
 		}
 	}
-	return cmp.Or[error](failed, errUnknown)
+	if bad, ok := errors.AsType[badError](present); ok && earlier != nil {
+		return badError{recantpb.Errorf(bad.public.Code, "%s; and %s", bad.public.Message, recantpb.AsError(earlier, bad.public.Code).Message)}
+	}
+	return cmp.Or[error](present, errUnknown)
 }
 
 // Job is the pace of work on whole bundles.

@@ -515,6 +515,7 @@ paths:
       operationId: beginBackup
       tags: [backups]
       summary: Fix a backup's cut
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/BeginBackup"}}}}
       responses:
         "200":
           description: Done
@@ -1422,6 +1423,10 @@ components:
         lines: {type: string}
         cursor: {$ref: "#/components/schemas/Cursor"}
         manifest: {$ref: "#/components/schemas/Signed"}
+    BeginBackup:
+      type: object
+      properties:
+        sign_rows: {type: boolean}
     BackupCut:
       type: object
       required: [checkpoint, row_cursors]
@@ -1443,12 +1448,14 @@ components:
       required: [cursor]
       properties:
         cursor: {$ref: "#/components/schemas/Cursor"}
+        renew: {type: boolean}
     BackupRows:
       type: object
       required: [data]
       properties:
         data: {type: string, contentEncoding: base64}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        signed: {$ref: "#/components/schemas/Signed"}
     ReadBackupHistory:
       type: object
       required: [up_to]

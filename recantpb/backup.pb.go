@@ -22,7 +22,9 @@ const (
 )
 
 type BeginBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller will keep each group's `signed`, and the checkpoint is to say that a restore needs them.
+	SignRows      bool `protobuf:"varint,1,opt,name=sign_rows,json=signRows,proto3" json:"sign_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -55,6 +57,13 @@ func (x *BeginBackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BeginBackupRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackupRequest) Descriptor() ([]byte, []int) {
 	return file_recantpb_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *BeginBackupRequest) GetSignRows() bool {
+	if x != nil {
+		return x.SignRows
+	}
+	return false
 }
 
 type BackupCut struct {
@@ -112,8 +121,10 @@ func (x *BackupCut) GetRowCursors() []string {
 }
 
 type ReadBackupRowsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Read nothing, and only have the rows held for longer.
+	Renew         bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,11 +166,20 @@ func (x *ReadBackupRowsRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ReadBackupRowsRequest) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
 type BackupRows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// Empty after the last page.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With the last page, the cluster's signed hash of all the group's pages.
+	Signed        []byte `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,11 +228,19 @@ func (x *BackupRows) GetCursor() string {
 	return ""
 }
 
+func (x *BackupRows) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 type ReadBackupHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	After         uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its number in the checkpoint's ranges or, if there are none, its position.
+	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	After         uint64 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo          uint64 `protobuf:"fixed64,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,20 +442,23 @@ var File_recantpb_backup_proto protoreflect.FileDescriptor
 
 const file_recantpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15recantpb/backup.proto\x12\trecant.v1\"\x14\n" +
-	"\x12BeginBackupRequest\"L\n" +
+	"\x15recantpb/backup.proto\x12\trecant.v1\"1\n" +
+	"\x12BeginBackupRequest\x12\x1b\n" +
+	"\tsign_rows\x18\x01 \x01(\bR\bsignRows\"L\n" +
 	"\tBackupCut\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12\x1f\n" +
 	"\vrow_cursors\x18\x02 \x03(\tR\n" +
-	"rowCursors\"/\n" +
+	"rowCursors\"E\n" +
 	"\x15ReadBackupRowsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"8\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05renew\x18\x02 \x01(\bR\x05renew\"P\n" +
 	"\n" +
 	"BackupRows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"[\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed\"[\n" +
 	"\x18ReadBackupHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x13\n" +

@@ -9,6 +9,7 @@ package backupsource
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"math"
@@ -64,11 +65,15 @@ func New(rt *route.Router, host *replica.Host, notary *evidence.Notary) *Source 
 func (s *Source) Close() { s.held.close() }
 
 // BeginBackup has every group hold its rows at one cut, and signs their chains there.
-func (s *Source) BeginBackup(ctx context.Context, by records.Author) (*recantpb.BackupCut, error) {
-	return route.Replan(func() (*recantpb.BackupCut, error) { return s.begin(ctx, s.router.Layout(), by) })
+func (s *Source) BeginBackup(ctx context.Context, by records.Author, req *recantpb.BeginBackupRequest) (*recantpb.BackupCut, error) {
+	return route.Replan(func() (*recantpb.BackupCut, error) { return s.begin(ctx, s.router.Layout(), by, req.SignRows) })
 }
 
-func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author) (*recantpb.BackupCut, error) {
+func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author, signRows bool) (*recantpb.BackupCut, error) {
+	var backup *evidence.Backup
+	if signRows {
+		backup = &evidence.Backup{Replicas: layout.Replicas()}
+	}
 	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
 		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
 		if err != nil {
@@ -81,7 +86,7 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 		} else if err != nil {
 			return nil, err
 		}
-		checkpoint, err := s.notary.SignCut(ctx, layout, cut)
+		checkpoint, err := s.notary.SignCut(ctx, layout, cut, backup)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
 	}
 	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
@@ -96,11 +101,15 @@ func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.T
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range groups {
+	for i, g := range groups {
 		if pinned[g].Node == 0 {
 			return nil, store.ErrMissed
 		}
-		cursors = append(cursors, encodeCursor(pinned[g]))
+		cursor, err := s.cursor(&evidence.Rows{Cut: evidence.Stamp(cut), Group: i}, pinned[g])
+		if err != nil {
+			return nil, err
+		}
+		cursors = append(cursors, cursor)
 	}
 	return cursors, nil
 }
@@ -122,40 +131,51 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self)}, nil
 }
 
-// pass returns once the replica has applied a stamp above the cut. It waits for the cut's time to come,
-// as a barrier before then would move the clocks.
+// pass returns once the replica has applied a stamp above the cut. It waits out the notice, as a barrier
+// before then would move the clocks. It does not wait for the clock to pass the cut: while versions
+// are ahead of the time, that stands still.
 func (s *Source) pass(ctx context.Context, r *replica.Replica, cut hlc.Timestamp) error {
-	for now := s.router.Clock().Now(); now <= cut; now = s.router.Clock().Now() {
-		if !wait.Sleep(ctx, time.Duration(cut+1-now)) {
-			return ctx.Err()
-		}
+	if now := s.router.Clock().Now(); now <= cut && !wait.Sleep(ctx, time.Duration(cut+1-now)) {
+		return ctx.Err()
 	}
 	return s.router.Reach(ctx, r, cut+1)
 }
 
-func encodeCursor(at *sourcepb.Position) string {
-	encoded, _ := at.MarshalVT() // it has no field that can fail
-	return base64.RawURLEncoding.EncodeToString(encoded)
+// cursor signs the hash of the pages so far, so that a caller can neither alter it nor skip a page.
+func (s *Source) cursor(sent *evidence.Rows, next *sourcepb.Position) (string, error) {
+	sent.Next, _ = next.MarshalVT() // it has no field that can fail
+	signed, err := s.notary.SignRows(sent)
+	return base64.RawURLEncoding.EncodeToString(signed), err
 }
 
 // ReadBackupRows returns a page of a group's rows from the node that holds them.
 func (s *Source) ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRowsRequest) (*recantpb.BackupRows, error) {
 	at, layout := &sourcepb.Position{}, s.router.Layout()
-	encoded, err := base64.RawURLEncoding.DecodeString(req.Cursor)
-	if err != nil || strict.Unmarshal(encoded, at) != nil || at.Node == 0 || int(at.Node) > len(layout.Nodes) || !hasShards(layout, at.Group) {
+	signed, _ := base64.RawURLEncoding.DecodeString(req.Cursor) // a part of one does not open
+	sent, err := s.notary.OpenOwnRows(signed)
+	if err != nil || strict.Unmarshal(sent.Next, at) != nil || !layout.Has(cluster.NodeID(at.Node)) || !hasShards(layout, at.Group) {
 		return nil, recantpb.Invalidf("the cursor is not one from a backup of this cluster")
 	}
+	at.Renew = req.Renew
 	rows, err := s.rows.CallOn(ctx, cluster.NodeID(at.Node), cluster.GroupID(at.Group), at)
 	if errors.Is(err, route.ErrDivided) {
 		return nil, errNotHeld(layout.Describe(cluster.GroupID(at.Group)))
 	} else if err != nil {
 		return nil, err
 	}
-	page := &recantpb.BackupRows{Data: rows.Data}
-	if at.From = rows.Next; len(at.From) > 0 {
-		page.Cursor = encodeCursor(at)
+	if req.Renew {
+		return &recantpb.BackupRows{Cursor: req.Cursor}, nil
 	}
-	return page, nil
+	page := &recantpb.BackupRows{Data: rows.Data}
+	if len(rows.Data) > 0 {
+		sent.Add(sha256.Sum256(rows.Data))
+	}
+	if at.From, sent.Next = rows.Next, nil; len(at.From) > 0 {
+		page.Cursor, err = s.cursor(sent, at)
+	} else {
+		page.Signed, err = s.notary.SignRows(sent)
+	}
+	return page, err
 }
 
 func hasShards(layout *cluster.Layout, group uint32) bool {
@@ -171,6 +191,8 @@ func (s *Source) serveRows(ctx context.Context, r *replica.Replica, at *sourcepb
 	pin := s.held.renew(r.ID(), hlc.Timestamp(at.Cut), holdFor)
 	if pin == nil {
 		return nil, errNotHeld(r.String())
+	} else if at.Renew {
+		return &sourcepb.Rows{}, nil
 	}
 	job := s.host.Budget.Start(budget.Export, budgetCaller)
 	defer job.Pause()

@@ -32,6 +32,7 @@ type Checkpoint struct {
 	Groups  []Chain   `json:"groups"`
 	// Ranges has each group's shards. It is left out if they are those of a new cluster.
 	Ranges cluster.Ranges `json:"ranges,omitzero"`
+	Backup *Backup        `json:"backup,omitzero"`
 }
 
 // GroupRanges returns the range of each of Groups.
@@ -140,7 +141,7 @@ func (n *Notary) createCheckpoint(ctx context.Context, by records.Author, req *r
 	if err != nil {
 		return nil, err
 	}
-	document, err := n.signChains(ctx, layout, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+	document, err := n.signChains(ctx, layout, cut, nil, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		chain, err := n.extendToKept(ctx, by.Subject, g, slices.Clone(previous[g]), cut)
 		if len(req.Previous) == 0 && len(previous[g]) > 0 && recantpb.CodeOf(err) == recantpb.Code_CODE_VERSION_MISMATCH {
 			n.watch.host.Log.Error("the history does not grow from the last signed checkpoint, and is hashed anew; run recant verify with that one", "shards", layout.Describe(g))
@@ -190,15 +191,15 @@ func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.Grou
 
 // SignCut signs a checkpoint of the chains that the replicas keep at a cut, without reading history.
 // It shows any later alteration, but cannot say where in a group that is.
-func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp) ([]byte, error) {
-	return n.signChains(ctx, layout, cut, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, backup *Backup) ([]byte, error) {
+	return n.signChains(ctx, layout, cut, backup, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err
 	})
 }
 
-func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
-	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Ranges))}
+func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, backup *Backup, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
+	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Ranges)), Backup: backup}
 	if !layout.Ranges.Even() {
 		c.Ranges = layout.Ranges
 	}

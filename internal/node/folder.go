@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,8 @@ type InitOptions struct {
 	Shards, Replicas, Groups int
 	// Ranges, if a restore gives them, has one for each group, in the order of their numbers.
 	Ranges cluster.Ranges
+	// Cut is a restored backup's. The token is dated no earlier, or a revocation in the backup could cover it.
+	Cut time.Time
 }
 
 // InitFunc is Init, or something that stands in for it, as a restore does.
@@ -87,8 +90,9 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if err := durable.Replace(fs, fs.PathJoin(o.Dir, authorityFile), []byte(identities[0].Authority)); err != nil {
 		return nil, "", err
 	}
+	issued := slices.MaxFunc([]time.Time{time.Now(), o.Cut}, time.Time.Compare)
 	token, _, err = auth.NewSigner(identities[0].TokenKey, layout.ID, time.Now).
-		Issue(auth.Grant{Subject: "admin", Roles: auth.AllRoles, TTL: adminTokenLife})
+		Issue(auth.Grant{Subject: "admin", Roles: auth.AllRoles, TTL: adminTokenLife, Issued: issued})
 	return layout, token, err
 }
 

@@ -46,7 +46,7 @@ func (h *handler) calls() []route {
 		bind(h, post, "/v1/checkpoints", fromBody(service.MaxCheckpointBytes, apijson.DecodeCreateCheckpoint), s.CreateCheckpoint),
 		bind(h, post, "/v1/verify", fromBody(service.MaxCheckpointBytes, apijson.DecodeVerify), s.Verify),
 		bind(h, post, "/v1/export", fromBody(maxBodyBytes, apijson.DecodeExport), s.Export),
-		bind(h, post, "/v1/backups", noInput[recantpb.BeginBackupRequest], s.BeginBackup),
+		bind(h, post, "/v1/backups", fromBody(maxBodyBytes, apijson.DecodeBeginBackup), s.BeginBackup),
 		bind(h, post, "/v1/backups/rows", fromBody(maxBodyBytes, apijson.DecodeBackupRows), s.ReadBackupRows),
 		bind(h, post, "/v1/backups/history", fromBody(maxBodyBytes, apijson.DecodeBackupHistory), s.ReadBackupHistory),
 		bind(h, post, "/v1/backups/finish", fromBody(maxBodyBytes, apijson.DecodeFinishBackup), s.FinishBackup),

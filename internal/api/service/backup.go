@@ -9,7 +9,7 @@ import (
 
 // Backups hands out the whole cluster as it was at one cut.
 type Backups interface {
-	BeginBackup(ctx context.Context, by records.Author) (*recantpb.BackupCut, error)
+	BeginBackup(ctx context.Context, by records.Author, req *recantpb.BeginBackupRequest) (*recantpb.BackupCut, error)
 	ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRowsRequest) (*recantpb.BackupRows, error)
 	ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error)
 	FinishBackup(ctx context.Context, req *recantpb.FinishBackupRequest) (*recantpb.FinishedBackup, error)
@@ -29,9 +29,9 @@ func serveBackup[Resp any](ctx context.Context, s *Service, c Caller, name strin
 }
 
 // BeginBackup fixes a backup's cut.
-func (s *Service) BeginBackup(ctx context.Context, c Caller, _ *recantpb.BeginBackupRequest) (*recantpb.BackupCut, error) {
+func (s *Service) BeginBackup(ctx context.Context, c Caller, req *recantpb.BeginBackupRequest) (*recantpb.BackupCut, error) {
 	return serveBackup(ctx, s, c, "begin_backup", func() (*recantpb.BackupCut, error) {
-		return s.deps.Backups.BeginBackup(ctx, c.author())
+		return s.deps.Backups.BeginBackup(ctx, c.author(), req)
 	})
 }
 

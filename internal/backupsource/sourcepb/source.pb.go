@@ -21,14 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Position is a place in the rows that one node holds for a cut. It is also a caller's cursor.
+// Position is a place in the rows that one node holds for a cut. A caller's cursor carries one.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cut   uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Zero in the answer of a replica that missed the cut.
-	Node          uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
-	From          []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Node uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// Only hold the rows for longer.
+	Renew         bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *Position) GetFrom() []byte {
 	return nil
 }
 
+func (x *Position) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -147,12 +156,13 @@ var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
-	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"Z\n" +
+	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"p\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\fR\x04from\".\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
+	"\x05renew\x18\x05 \x01(\bR\x05renew\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"

@@ -6,13 +6,23 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// DecodeBeginBackup decodes a request for a backup's cut.
+func DecodeBeginBackup(body []byte) (*recantpb.BeginBackupRequest, error) {
+	var form struct {
+		SignRows bool `json:"sign_rows"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.BeginBackupRequest{SignRows: form.SignRows}, err
+}
+
 // DecodeBackupRows decodes a request for a page of a backup's rows.
 func DecodeBackupRows(body []byte) (*recantpb.ReadBackupRowsRequest, error) {
 	var form struct {
 		Cursor string `json:"cursor"`
+		Renew  bool   `json:"renew"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.ReadBackupRowsRequest{Cursor: form.Cursor}, err
+	return &recantpb.ReadBackupRowsRequest{Cursor: form.Cursor, Renew: form.Renew}, err
 }
 
 // DecodeBackupHistory decodes a request for a page of a backup's history.
@@ -35,9 +45,10 @@ func backupCutForm(c *recantpb.BackupCut) any {
 
 func backupRowsForm(r *recantpb.BackupRows) any {
 	return struct {
-		Data   []byte `json:"data"`
-		Cursor string `json:"cursor,omitzero"`
-	}{r.Data, r.Cursor}
+		Data   []byte         `json:"data"`
+		Cursor string         `json:"cursor,omitzero"`
+		Signed jsontext.Value `json:"signed,omitzero"`
+	}{r.Data, r.Cursor, r.Signed}
 }
 
 func backupHistoryForm(h *recantpb.BackupHistory) any {

@@ -90,6 +90,10 @@ func (c watchedConn) Write(p []byte) (int, error) {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
+	// Some servers tidy an object's path and not a listing's prefix, so it would be stored in another place.
+	if !fs.ValidPath(b.prefix+name) || strings.Contains(b.prefix, `\`) {
+		return recantpb.Invalidf(`the prefix %q has "//", ".", ".." or a backslash, which S3 servers read differently; write to one without`, b.prefix)
+	}
 	// In one part, an interrupted upload leaves nothing behind. Buckets with object lock require the MD5.
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})

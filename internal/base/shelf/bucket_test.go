@@ -73,3 +73,14 @@ func TestAnUploadThatStallsIsRepeated(t *testing.T) {
 		t.Errorf("%d of %d bytes arrived: %v", received.Load(), size, err)
 	}
 }
+
+func TestNothingIsWrittenUnderAPrefixThatServersTidy(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("%s was sent", r.URL) }))
+	defer server.Close()
+	for _, prefix := range []string{"prod//harbor", "./dot", "x/../y", `back\slash`} {
+		b := testBucket(t, server.URL)
+		if b.prefix = prefix + "/"; b.Put(t.Context(), "pieces/1", nil) == nil {
+			t.Errorf("%s took an object", prefix)
+		}
+	}
+}

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -205,15 +203,8 @@ func TestBadRequestsForABackupAreRefused(t *testing.T) {
 }
 
 func TestALongHistoryIsCutIntoPieces(t *testing.T) {
-	original, dice := start(t, 1), rand.NewChaCha8([32]byte{})
-	noise := make([]byte, 700<<10)
-	for i, written := 0, 0; written < 45; i++ {
-		if original.Layout.GroupOf(policy(i)) == 0 {
-			must(dice.Read(noise))
-			must(original.Put(t.Context(), client.Write{Key: policy(i), Value: must(json.Marshal(noise))}))
-			written++
-		}
-	}
+	original := start(t, 1)
+	original.putNoise(45)
 	b, _ := original.take(folderShelf(t.TempDir()))
 	if runs := b.Groups[0].History; len(runs) != 2 {
 		t.Errorf("41 MiB of history are in %d pieces", len(runs))

@@ -26,35 +26,47 @@ func (b *Backup) Check(ctx context.Context, progress *Progress) error {
 // readHistory visits a group's runs that end above a stamp. Each leads to the chain that the manifest
 // lists for it, and the last of those is the signed one.
 func (b *Backup) readHistory(ctx context.Context, g int, after hlc.Timestamp, progress *Progress, visit func(changes []*store.Packed, upTo hlc.Timestamp) error) error {
-	astray := fmt.Errorf("the history of group %d does not lead to the hash chain that the cluster signed; %w", g, errAltered)
 	if end := b.Groups[g].end(); end.Chain != b.Checkpoint.Groups[g].End().Chain || end.Stamp > b.Cut() {
-		return astray
+		return astray(g)
 	}
 	var at store.Place
 	for _, r := range b.Groups[g].History {
 		start := at
 		if at = r.end(); at.Stamp <= start.Stamp {
-			return astray
+			return astray(g)
 		} else if at.Stamp <= after {
 			continue
 		}
-		fragments, err := b.read(ctx, r.Piece)
+		changes, err := b.readRun(ctx, g, start, r)
 		if err != nil {
 			return err
 		}
-		changes, reached, err := store.Unpack(fragments, start.Stamp)
-		if err != nil {
-			return fmt.Errorf("%s: %w", r.Piece.name(), err)
-		}
-		if reached != at.Stamp || start.Chain.Extend(changes, nil) != at.Chain {
-			return astray
-		}
-		if err := visit(changes, reached); err != nil {
+		if err := visit(changes, at.Stamp); err != nil {
 			return err
 		}
 		progress.Changes.Add(r.Changes)
 	}
 	return nil
+}
+
+// readRun returns a run's changes, if they lead from start to its end.
+func (b *Backup) readRun(ctx context.Context, g int, start store.Place, r run) ([]*store.Packed, error) {
+	fragments, err := b.read(ctx, r.Piece)
+	if err != nil {
+		return nil, err
+	}
+	changes, reached, err := store.Unpack(fragments, start.Stamp)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", r.Piece.name(), err)
+	}
+	if (store.Place{Stamp: reached, Chain: start.Chain.Extend(changes, nil)}) != r.end() {
+		return nil, astray(g)
+	}
+	return changes, nil
+}
+
+func astray(g int) error {
+	return fmt.Errorf("the history of group %d does not lead to the hash chain that the cluster signed; %w", g, errAltered)
 }
 
 // readRows visits a group's pages of rows, in order.

@@ -1,8 +1,11 @@
 package backup_test
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,19 +27,20 @@ type site struct {
 	*client.Client
 }
 
-func start(t *testing.T, nodes int) *site {
-	c := nodetest.Start(t, nodes)
+func start(t *testing.T, nodes int) *site { return startWith(t, nodes, node.Init) }
+
+func startWith(t *testing.T, nodes int, create node.InitFunc, tune ...func(*node.Options)) *site {
+	c := nodetest.StartWith(t, nodes, create, tune...)
 	return &site{t, c, c.Dial()}
 }
 
 func restore(t *testing.T, b *backup.Backup, nodes int) *site { return regroup(t, b, nodes, 0) }
 
 func regroup(t *testing.T, b *backup.Backup, nodes, groups int) *site {
-	c := nodetest.StartWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+	return startWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Groups = groups
 		return b.Restore(t.Context(), o, &backup.Progress{})
 	})
-	return &site{t, c, c.Dial()}
 }
 
 func must[T any](value T, err error) T {
@@ -74,6 +78,29 @@ func (s *site) put(actor string, end int) {
 			must(result.Version, result.Err)
 		}
 	}
+}
+
+// putNoise gives the first group so many records of 0.9 MiB that do not compress.
+func (s *site) putNoise(records int) {
+	noise, dice := make([]byte, 700<<10), rand.NewChaCha8([32]byte{})
+	for i := 0; records > 0; i++ {
+		if s.Layout.GroupOf(policy(i)) == 0 {
+			must(dice.Read(noise))
+			must(s.Put(s.t.Context(), client.Write{Key: policy(i), Value: must(json.Marshal(noise))}))
+			records--
+		}
+	}
+}
+
+// interposed is a shelf that calls a function before each read.
+type interposed struct {
+	shelf.Shelf
+	beforeGet func()
+}
+
+func (s *interposed) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	s.beforeGet()
+	return s.Shelf.Get(ctx, name, limit)
 }
 
 // history returns the changes to records up to a cut, or with none, all of them.

@@ -8,6 +8,8 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,7 +31,7 @@ const (
 	formatVersion   = cluster.FirstRolling
 	manifestSection = "backups"
 	manifestSuffix  = ".json"
-	// maxManifestBytes lists about four million pieces.
+	// maxManifestBytes is ten times what 512 groups' runs can take.
 	maxManifestBytes = 1 << 30
 	// parallelGroups is how many groups are copied at once, each with a piece in memory.
 	parallelGroups = 4
@@ -40,7 +42,11 @@ type Backup struct {
 	Format cluster.Format `json:"format"`
 	// Signed is the cluster's checkpoint at the cut.
 	Signed jsontext.Value `json:"checkpoint"`
+	// Series is the ID of the backup that began this one's series. Release 0.1.0 wrote neither it nor Checksum.
+	Series evidence.Stamp `json:"series,omitzero"`
 	Groups []group        `json:"groups"`
+	// Checksum covers all the rest, against damage. Only what the cluster signed stands against a forger.
+	Checksum evidence.Hash `json:"checksum,omitzero"`
 
 	// Checkpoint is what Signed states.
 	Checkpoint *evidence.Checkpoint `json:"-"`
@@ -49,8 +55,12 @@ type Backup struct {
 }
 
 type group struct {
+	// Older has lists of the runs before History. It is empty but in the stored form.
+	Older   []piece `json:"older,omitempty"`
 	History []run   `json:"history"`
 	Rows    []piece `json:"rows"`
+	// SignedRows is the cluster's hash of Rows.
+	SignedRows jsontext.Value `json:"signed_rows,omitzero"`
 }
 
 // run is a piece with the changes above the run before, up to UpTo, and the hash chain after them. The heirs of
@@ -130,7 +140,10 @@ func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Ba
 		return nil, err
 	}
 	b := &Backup{shelf: s, decoder: newDecoder()}
-	if err := b.decode(text, id, key); err != nil {
+	if err = b.decode(text, id, key); err == nil {
+		err = b.readLists(ctx)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %s", manifestName(id), recantpb.AsError(err, recantpb.Code_CODE_INVALID).Message)
 	}
 	return b, nil
@@ -152,13 +165,51 @@ func (b *Backup) decode(text []byte, id hlc.Timestamp, key string) (err error) {
 	if b.Cut() != id || len(b.Groups) != len(b.Checkpoint.Groups) {
 		return fmt.Errorf("its checkpoint is of %d groups at %s", len(b.Checkpoint.Groups), b.Cut())
 	}
+	if b.Checkpoint.Backup == nil {
+		return nil
+	}
+	if sum, err := b.sum(); err != nil || sum != b.Checksum {
+		return errors.New("it does not match its checksum")
+	}
+	return b.checkRows()
+}
+
+func (b Backup) sum() (evidence.Hash, error) {
+	b.Checksum = evidence.Hash{}
+	text, err := json.Marshal(b)
+	if err == nil {
+		err = (*jsontext.Value)(&text).Canonicalize()
+	}
+	return sha256.Sum256(text), err
+}
+
+// checkRows holds each group's list of rows against what the cluster signed as it handed them out.
+func (b *Backup) checkRows() error {
+	for i, g := range b.Groups {
+		listed := evidence.Rows{Cut: b.Checkpoint.Cut, Group: i}
+		for _, p := range g.Rows {
+			listed.Add(p.SHA256)
+		}
+		signed, err := evidence.OpenRows(g.SignedRows, b.Key())
+		if err != nil || len(signed.Next) > 0 || signed.Cut != listed.Cut || signed.Group != i || signed.Hash != listed.Hash {
+			return fmt.Errorf("the rows of group %d are not those that the cluster signed; %w", i, errAltered)
+		}
+	}
 	return nil
 }
 
-func (b *Backup) save(ctx context.Context) error {
+// save stores the manifest with the groups in their stored form.
+func (b Backup) save(ctx context.Context, groups []group) (err error) {
+	b.Groups = groups
+	if b.Checksum, err = b.sum(); err != nil {
+		return err
+	}
 	text, err := json.Marshal(b)
 	if err != nil {
 		return err
+	}
+	if len(text) >= maxManifestBytes {
+		return fmt.Errorf("the manifest would have %d bytes, and none over %d can be read", len(text), maxManifestBytes)
 	}
 	return b.shelf.Put(ctx, manifestName(b.Cut()), append(text, '\n'))
 }

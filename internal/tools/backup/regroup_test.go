@@ -238,7 +238,6 @@ func TestARestoreThatDoesNotFitIsRefused(t *testing.T) {
 	older, _ := original.take(to)
 	original.put("job", 500)
 	b, _ := original.take(to)
-	recut := must(backup.Take(ctx, original.Backups(), to, true, &backup.Progress{}))
 	foreign, _ := start(t, 1).take(folderShelf(t.TempDir()))
 	dir := t.TempDir()
 	into := func(name string, groups int) node.InitOptions {
@@ -259,7 +258,6 @@ func TestARestoreThatDoesNotFitIsRefused(t *testing.T) {
 	wantRefusal(b, into("n1", 12), "other nodes, replicas or groups")
 	wantRefusal(b, into("n2", 8), "other nodes, replicas or groups")
 	wantRefusal(older, into("n1", 8), "does not add")
-	wantRefusal(recut, into("n1", 8), "does not add")
 	wantRefusal(foreign, into("n1", 8), "it is of cluster")
 
 	// A kill could leave a finished store where the prepared one was, or none.

@@ -28,59 +28,92 @@ const (
 // shards, on any nodes, and new keys. It has the backup's groups too, unless o asks for more.
 //
 // It goes on from the history that Prepare, or a Restore that failed, has loaded in the same folder from
-// this backup or an earlier one. If it fails, it leaves no node's folder.
+// this backup or an earlier one. It shows no node's folder until all are whole.
 func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Progress) (_ *cluster.Layout, token string, err error) {
-	r, err := b.restore(ctx, o, progress, func(r *restoration) error { return r.finish(ctx) })
+	var made *outcome
+	err = exclusively(o.Dir, func() (err error) {
+		if made, err = b.finishedIn(o.Dir); err == nil && made == nil {
+			made, err = b.restore(ctx, o, progress, true)
+		}
+		if err != nil {
+			return err
+		}
+		return made.moveIntoPlace(o.Dir)
+	})
 	if err != nil {
 		return nil, "", err
 	}
-	return r.layout, r.token, nil
+	return made.Layout, made.Token, nil
 }
 
 // Prepare is the long part of Restore: it loads the history into PreparedDir.
 func (b *Backup) Prepare(ctx context.Context, o node.InitOptions, progress *Progress) error {
-	_, err := b.restore(ctx, o, progress, func(*restoration) error { return nil })
-	return err
+	return exclusively(o.Dir, func() error {
+		_, err := b.restore(ctx, o, progress, false)
+		return err
+	})
 }
 
-// restoration is one run of Restore or Prepare.
-type restoration struct {
-	loader
-	dir, staging, prepared string
-	token                  string
-	// made names what staging holds of the new cluster.
-	made []fs.DirEntry
+// exclusively runs work while dir has a staging folder, which no other restore can then make.
+func exclusively(dir string, work func() error) error {
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
+		return err
+	}
+	staging := filepath.Join(dir, stagingDir)
+	if err := os.Mkdir(staging, 0o700); err != nil {
+		return fmt.Errorf("%w; if no other restore is running, delete it", err)
+	}
+	return errors.Join(work(), os.RemoveAll(staging))
 }
 
-func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, afterHistory func(*restoration) error) (_ *restoration, err error) {
-	r := &restoration{loader: loader{Backup: b}, dir: o.Dir, staging: filepath.Join(o.Dir, stagingDir), prepared: filepath.Join(o.Dir, PreparedDir)}
-	o.Dir, o.Shards, o.Groups = r.staging, int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups))
-	if o.Ranges, r.heirs, err = b.heirsIn(o.Groups); err != nil {
+// restore loads the history and, to finish, the rows.
+func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, finish bool) (_ *outcome, err error) {
+	l, dir := &loader{Backup: b}, o.Dir
+	draft, prepared := filepath.Join(dir, stagingDir, finishedDir), filepath.Join(dir, PreparedDir)
+	o.Dir, o.Shards, o.Groups, o.Cut = draft, int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
+	if o.Ranges, l.heirs, err = b.heirsIn(o.Groups); err != nil {
 		return nil, err
 	}
-	if err := durable.MakeDir(vfs.Default, r.dir); err != nil {
-		return nil, err
-	}
-	if err := os.Mkdir(r.staging, 0o700); err != nil {
-		return nil, fmt.Errorf("%w; if no other restore is running, delete it", err)
-	}
-	defer func() {
-		if err = errors.Join(err, r.close(), os.RemoveAll(r.staging)); errors.Is(err, errAltered) {
-			err = errors.Join(err, os.RemoveAll(r.prepared))
+	if had := b.Replicas(); o.Replicas == 0 && had > cluster.DefaultReplicas {
+		if o.Replicas = had; len(o.Nodes) < had {
+			return nil, recantpb.Invalidf("the backup's cluster kept %d replicas of each shard; give at least so many nodes, or say --replicas to keep fewer", had)
 		}
-	}()
-	if err := r.initialize(o); err != nil {
+	}
+	made, err := b.initialize(o, dir)
+	if err != nil {
 		return nil, err
 	}
-	if err := r.openPrepared(r.prepared, r.staging); err != nil {
+	l.layout = made.Layout
+	err = l.load(ctx, prepared, draft, progress, finish)
+	if err = errors.Join(err, l.close()); errors.Is(err, errAltered) {
+		err = errors.Join(err, os.RemoveAll(prepared))
+	}
+	if err != nil || !finish {
 		return nil, err
 	}
-	if err := r.loadHistory(ctx, progress); ctx.Err() != nil {
-		return nil, fmt.Errorf("the restore was interrupted (%w); run it again to go on from %s", cmp.Or(err, ctx.Err()), r.prepared)
-	} else if err != nil {
-		return nil, err
+	return made, made.commit(draft, dir)
+}
+
+func (l *loader) load(ctx context.Context, prepared, draft string, progress *Progress, finish bool) error {
+	err := l.openPrepared(ctx, prepared, draft, finish)
+	if err == nil {
+		err = l.loadHistory(ctx, progress)
 	}
-	return r, afterHistory(r)
+	switch {
+	case ctx.Err() != nil:
+		return fmt.Errorf("the restore was interrupted (%w); run it again to go on from %s", cmp.Or(err, ctx.Err()), prepared)
+	case err != nil || !finish:
+		return err
+	}
+	return l.loadRows(ctx)
+}
+
+// Replicas returns how many replicas of each shard the cluster kept, or 0 if the backup does not say.
+func (b *Backup) Replicas() int {
+	if b.Checkpoint.Backup == nil {
+		return 0
+	}
+	return b.Checkpoint.Backup.Replicas
 }
 
 // heirsIn returns the ranges of a cluster with so many groups, and what each of the backup's groups becomes there.
@@ -104,38 +137,23 @@ func (b *Backup) heirsIn(groups int) (cluster.Ranges, [][]cluster.GroupID, error
 		groups, len(b.Groups), b.Checkpoint.Shards)
 }
 
-// initialize makes an empty cluster in staging, and checks that it can be moved out.
-func (r *restoration) initialize(o node.InitOptions) (err error) {
-	if r.layout, r.token, err = node.Init(vfs.Default, o); err != nil {
-		return err
+// initialize makes an empty cluster, and checks that it can be moved to dir.
+func (b *Backup) initialize(o node.InitOptions, dir string) (_ *outcome, err error) {
+	made := &outcome{Backup: b.Checkpoint.Cut}
+	if made.Layout, made.Token, err = node.Init(vfs.Default, o); err != nil {
+		return nil, err
 	}
-	if err := durable.ReplacePrivate(filepath.Join(r.staging, CheckpointFile), append(r.Signed.Clone(), '\n')); err != nil {
-		return err
+	for name, text := range map[string]string{CheckpointFile: string(b.Signed), node.AdminTokenFile: made.Token} {
+		if err := durable.ReplacePrivate(filepath.Join(o.Dir, name), []byte(text+"\n")); err != nil {
+			return nil, err
+		}
 	}
-	if r.made, err = os.ReadDir(r.staging); err != nil {
-		return err
-	}
-	for _, entry := range r.made {
-		path := filepath.Join(r.dir, entry.Name())
+	entries, err := os.ReadDir(o.Dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s is in the way; a restored cluster needs a new folder", path)
+			return nil, fmt.Errorf("%s is in the way; a restored cluster needs a new folder", path)
 		}
 	}
-	return nil
-}
-
-// finish adds the rows, gives the stores their identities, and shows the nodes' folders.
-func (r *restoration) finish(ctx context.Context) error {
-	if err := errors.Join(r.loadRows(ctx), r.close()); err != nil {
-		return err
-	}
-	if err := r.moveStores(r.prepared, r.staging); err != nil {
-		return err
-	}
-	for _, entry := range r.made {
-		if err := rename(filepath.Join(r.staging, entry.Name()), filepath.Join(r.dir, entry.Name())); err != nil {
-			return err
-		}
-	}
-	return os.RemoveAll(r.prepared)
+	return made, err
 }

@@ -5,12 +5,16 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -18,6 +22,9 @@ import (
 
 // cutAttempts is how often a backup begins again because a node that held rows for it was lost.
 const cutAttempts = 3
+
+// renewEvery is a tenth of the time for which a node holds rows that nobody asks for.
+var renewEvery = time.Minute
 
 // Progress counts what has been done so far. It may be read at any time.
 type Progress struct {
@@ -32,26 +39,33 @@ type taker struct {
 	cluster  recantpb.BackupsClient
 	progress *Progress
 	encoder  *zstd.Encoder
-	// shelved has the sizes of the pieces that need not be written again.
+	// shelved has the sizes of the pieces that need not be written again, and sent those that this run wrote.
 	shelved map[string]int64
+	sent    sync.Map
 }
 
 // Take adds a backup to a shelf. It reads only the history that is newer than the shelf's last backup,
 // and writes only the pieces that the shelf lacks. With full, it trusts nothing that is there.
 func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
 	t := &taker{Backup: &Backup{Format: formatVersion, shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
-	base, err := t.survey(ctx, full)
+	found, err := survey(ctx, s, full)
+	if err == nil && !full {
+		t.shelved, err = s.List(ctx, pieceSection)
+	}
 	if err != nil {
 		return nil, err
 	}
 	// The rows go first, because nodes hold them only for a while. History can be read at any time.
 	for attempt := 1; ; attempt++ {
-		cursors, err := t.begin(ctx, base)
+		groups := len(t.Groups)
+		cursors, err := t.begin(ctx, found)
 		if err != nil {
 			return nil, err
 		}
-		err = eachGroup(ctx, t.Groups, func(ctx context.Context, g int) error { return t.copyRows(ctx, g, cursors[g]) })
-		if err == nil {
+		if len(t.Groups) > groups { // a split ends its parent's hold on rows too, and splits come to an end
+			attempt = 1
+		}
+		if err = t.copyAllRows(ctx, cursors); err == nil {
 			break
 		}
 		if code := recantpb.CodeOf(err); attempt == cutAttempts || code != recantpb.Code_CODE_UNAVAILABLE && code != recantpb.Code_CODE_NOT_FOUND {
@@ -61,7 +75,48 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 	if err := eachGroup(ctx, t.Groups, t.copyHistory); err != nil {
 		return nil, err
 	}
-	return t.Backup, t.save(ctx)
+	ids, err := t.finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if full && ids[len(ids)-1] != t.Cut() { // a restore would pick that one, which is of the old series
+		return Take(ctx, cluster, s, false, progress)
+	}
+	return t.Backup, nil
+}
+
+// finish stores the manifest, and returns the shelf's backups. It believes the shelf's listing,
+// which is how a restore finds things, and not its word that something was stored.
+func (t *taker) finish(ctx context.Context) ([]hlc.Timestamp, error) {
+	if err := t.checkRows(); err != nil {
+		return nil, err
+	}
+	groups, err := t.withLists(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := t.shelf.List(ctx, pieceSection)
+	if err != nil {
+		return nil, err
+	}
+	for name := range t.sent.Range {
+		if listed[name.(string)] == 0 {
+			return nil, fmt.Errorf("the place took %s, and does not list it", name)
+		}
+	}
+	if err := t.save(ctx, groups); err != nil {
+		return nil, err
+	}
+	ids, err := List(ctx, t.shelf)
+	if err != nil {
+		return nil, err
+	} else if !slices.Contains(ids, t.Cut()) {
+		return nil, fmt.Errorf("the place took %s, and does not list it", manifestName(t.Cut()))
+	}
+	if t.Series != t.Checkpoint.Cut {
+		return ids, nil
+	}
+	return ids, t.labelSeries(ctx)
 }
 
 func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context, g int) error) error {
@@ -73,25 +128,9 @@ func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context,
 	return work.Wait()
 }
 
-// survey finds what the shelf holds, and returns its newest backup, or nil.
-func (t *taker) survey(ctx context.Context, full bool) (*Backup, error) {
-	ids, err := List(ctx, t.shelf)
-	if err == nil && !full {
-		t.shelved, err = t.shelf.List(ctx, pieceSection)
-	}
-	if err != nil || len(ids) == 0 {
-		return nil, err
-	}
-	base, err := Open(ctx, t.shelf, ids[len(ids)-1], "")
-	if err != nil && !full {
-		return nil, fmt.Errorf("%w; a backup with --full does not need it", err)
-	}
-	return base, nil
-}
-
-// begin fixes the cut, and starts each group from as much of base's history as is still on the shelf.
-func (t *taker) begin(ctx context.Context, base *Backup) (rowCursors []string, err error) {
-	cut, err := t.cluster.BeginBackup(ctx, &recantpb.BeginBackupRequest{})
+// begin fixes the cut, and starts each group from as much of the base's history as is still on the shelf.
+func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string, err error) {
+	cut, err := t.cluster.BeginBackup(ctx, &recantpb.BeginBackupRequest{SignRows: true})
 	if err != nil {
 		return nil, err
 	}
@@ -99,16 +138,20 @@ func (t *taker) begin(ctx context.Context, base *Backup) (rowCursors []string, e
 	if t.Checkpoint, err = evidence.OpenCheckpoint(t.Signed, t.Key()); err != nil {
 		return nil, err
 	}
+	if t.Checkpoint.Backup == nil { // and that release could not restore what this one writes
+		return nil, recantpb.Invalidf("the cluster's nodes still run release 0.1.0; until they are upgraded, back it up with that release's program")
+	}
 	if t.Groups = make([]group, len(t.Checkpoint.Groups)); len(cut.RowCursors) != len(t.Groups) {
 		return nil, fmt.Errorf("the cluster offers the rows of %d groups, and has %d", len(cut.RowCursors), len(t.Groups))
 	}
-	if base == nil {
+	if err := found.checkOwner(t.Checkpoint.Cluster); err != nil {
+		return nil, err
+	}
+	base := found.base
+	if t.Series = t.Checkpoint.Cut; base == nil {
 		return cut.RowCursors, nil
 	}
-	if base.Checkpoint.Cluster != t.Checkpoint.Cluster {
-		return nil, recantpb.Invalidf("that place holds the backups of cluster %s, and this is cluster %s; give each cluster its own folder or prefix",
-			base.Checkpoint.Cluster, t.Checkpoint.Cluster)
-	}
+	t.Series = base.Series
 	ancestors, ok := base.Checkpoint.Ancestors(t.Checkpoint.GroupRanges())
 	if !ok {
 		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node has yet to hear of a split that the last backup knows")
@@ -128,13 +171,35 @@ func (t *taker) begin(ctx context.Context, base *Backup) (rowCursors []string, e
 	return cut.RowCursors, nil
 }
 
+// copyAllRows has the nodes go on holding the rows of the groups that wait their turn.
+func (t *taker) copyAllRows(ctx context.Context, cursors []string) error {
+	copied := make([]atomic.Bool, len(cursors))
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	renewing.Go(func() {
+		for wait.Sleep(ctx, renewEvery) {
+			for g, cursor := range cursors {
+				if !copied[g].Load() { // if they are lost, reading them says so
+					_, _ = t.cluster.ReadBackupRows(ctx, &recantpb.ReadBackupRowsRequest{Cursor: cursor, Renew: true})
+				}
+			}
+		}
+	})
+	return eachGroup(ctx, t.Groups, func(ctx context.Context, g int) error {
+		defer copied[g].Store(true)
+		return t.copyRows(ctx, g, cursors[g])
+	})
+}
+
 func (t *taker) copyRows(ctx context.Context, g int, cursor string) error {
 	for cursor != "" {
 		page, err := t.cluster.ReadBackupRows(ctx, &recantpb.ReadBackupRowsRequest{Cursor: cursor})
 		if err != nil {
 			return err
 		}
-		if cursor = page.Cursor; len(page.Data) > 0 {
+		if cursor, t.Groups[g].SignedRows = page.Cursor, page.Signed; len(page.Data) > 0 {
 			p, err := t.put(ctx, page.Data)
 			if err != nil {
 				return err
@@ -182,9 +247,13 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 func (t *taker) put(ctx context.Context, content []byte) (piece, error) {
 	stored := t.encoder.EncodeAll(content, nil)
 	p := piece{sha256.Sum256(content), int64(len(stored))}
-	if t.shelved[p.name()] == p.Bytes {
+	if _, sent := t.sent.Load(p.name()); sent || t.shelved[p.name()] == p.Bytes {
 		return p, nil
 	}
+	if err := t.shelf.Put(ctx, p.name(), stored); err != nil {
+		return p, err
+	}
 	t.progress.Bytes.Add(p.Bytes)
-	return p, t.shelf.Put(ctx, p.name(), stored)
+	t.sent.Store(p.name(), true)
+	return p, nil
 }

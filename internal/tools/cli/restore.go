@@ -38,7 +38,7 @@ the cluster on this machine, as "recant local up" does.`,
 	var here local.Options
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` to create it in")
 	memberFlag(flags, &o.Nodes)
-	countFlag(flags, &o.Replicas, "replicas", "the `number` of copies of each shard (default 3)")
+	countFlag(flags, &o.Replicas, "replicas", "the `number` of copies of each shard (default 3, or 5 if the backup's cluster kept 5)")
 	countFlag(flags, &o.Groups, "groups", "the `number` of replicated logs: a multiple of the backup's, or one for each shard (default: the backup's)")
 	prepare := flags.Bool("prepare", false, "load the history so far, and leave the rest to a later restore into the same folder")
 	countFlag(flags, &here.Nodes, "local", "start it on this machine, with this `number` of nodes")
@@ -57,9 +57,12 @@ the cluster on this machine, as "recant local up" does.`,
 		if *prepare {
 			return a.prepareRestore(ctx, b, o)
 		}
+		replicas := 0
 		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
 			_, err = a.counting("Restored", func(progress *backup.Progress) error {
-				layout, token, err = b.Restore(ctx, o, progress)
+				if layout, token, err = b.Restore(ctx, o, progress); err == nil {
+					replicas = layout.Replicas()
+				}
 				return err
 			})
 			return layout, token, err
@@ -71,8 +74,8 @@ the cluster on this machine, as "recant local up" does.`,
 			err = a.restoreHere(ctx, here)
 		}
 		if err == nil {
-			a.notef("Restored backup %s. Check the running cluster with: %s",
-				formOfBackup(b), commandLine("verify", []string{filepath.Join(o.Dir, backup.CheckpointFile)}, "--signed-by", b.Key()))
+			a.notef("Restored backup %s, with %s of each shard. Check the running cluster with: %s",
+				formOfBackup(b), counted(replicas, "replica"), commandLine("verify", []string{filepath.Join(o.Dir, backup.CheckpointFile)}, "--signed-by", b.Key()))
 		}
 		return err
 	}

@@ -1,0 +1,36 @@
+package evidence
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+const rowsKind documentKind = "recant-backup-rows-1"
+
+// Backup is what a backup's checkpoint states beside history. A checkpoint that has it
+// is good only together with each group's signed Rows.
+type Backup struct {
+	Replicas int `json:"replicas"`
+}
+
+// Rows states what one group's rows were at a backup's cut, as far as they have been handed out.
+type Rows struct {
+	Cut Stamp `json:"cut"`
+	// Group is the position in the checkpoint.
+	Group int  `json:"group"`
+	Hash  Hash `json:"hash"`
+	// Next says where the rest is held. It is empty once Hash covers all the rows.
+	Next []byte `json:"next,omitempty"`
+}
+
+// Add extends the hash by a page, which is given by its own SHA-256.
+func (r *Rows) Add(page Hash) { r.Hash = sha256.Sum256(slices.Concat(r.Hash[:], page[:])) }
+
+// SignRows signs what the node has handed out.
+func (n *Notary) SignRows(r *Rows) ([]byte, error) { return n.signer.sign(rowsKind, r) }
+
+// OpenOwnRows is OpenRows with this cluster's key.
+func (n *Notary) OpenOwnRows(text []byte) (*Rows, error) { return OpenRows(text, n.signer.PublicKey()) }
+
+// OpenRows returns the statement in a document, if key signed it.
+func OpenRows(text []byte, key string) (*Rows, error) { return open[Rows](text, rowsKind, key) }

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A series is a backup that holds everything anew, and those that build on it. Its label is an object named
+// by that backup's ID and its cluster's, so a listing shows which series is newest, and whose the place is.
+const seriesSection = "series"
+
+func (b *Backup) labelSeries(ctx context.Context) error {
+	return b.shelf.Put(ctx, fmt.Sprintf("%s/%s-%s", seriesSection, b.Cut(), b.Checkpoint.Cluster), []byte("\n"))
+}
+
+// contents is what a place held as a backup began.
+type contents struct {
+	// clusters are those whose backups are known to be there.
+	clusters []string
+	// base is the backup to build on, or nil.
+	base *Backup
+}
+
+// survey finds the newest backup of the newest series. That need not be the newest of all: one
+// that began during a full backup has a later ID, and may need the very piece that was damaged.
+// With full, it only finds out whose the place is.
+func survey(ctx context.Context, s shelf.Shelf, full bool) (c contents, err error) {
+	labels, err := s.List(ctx, seriesSection)
+	if err != nil {
+		return c, err
+	}
+	var series hlc.Timestamp
+	for name := range labels {
+		text, cluster, _ := strings.Cut(strings.TrimPrefix(name, seriesSection+"/"), "-")
+		if id, err := hlc.Parse(text); err == nil {
+			series, c.clusters = max(series, id), append(c.clusters, cluster)
+		}
+	}
+	ids, err := List(ctx, s)
+	if err != nil || full && len(c.clusters) > 0 {
+		return c, err
+	}
+	var unreadable error
+	for _, id := range slices.Backward(ids) {
+		if id < series {
+			break
+		}
+		b, err := Open(ctx, s, id, "")
+		switch {
+		case err != nil && full:
+			unreadable = err
+			continue
+		case err != nil:
+			return c, fmt.Errorf("%w; a backup with --full does not need it", err)
+		}
+		if c.clusters = append(c.clusters, b.Checkpoint.Cluster); full {
+			return c, nil
+		} else if hlc.Timestamp(b.Series) >= series {
+			c.base = b
+			return c, nil
+		}
+	}
+	if unreadable != nil {
+		return c, fmt.Errorf("no backup in that place can be read, so it may be another cluster's; use a new place: %w", unreadable)
+	}
+	return c, nil
+}
+
+func (c contents) checkOwner(cluster string) error {
+	if i := slices.IndexFunc(c.clusters, func(other string) bool { return other != cluster }); i >= 0 {
+		return recantpb.Invalidf("that place holds the backups of cluster %s, and this is cluster %s; give each cluster its own folder or prefix", c.clusters[i], cluster)
+	}
+	return nil
+}

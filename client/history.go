@@ -60,20 +60,39 @@ func (c *Client) Rollback(ctx context.Context, id string) (*recantpb.Rollback, e
 	return c.service.GetRollback(ctx, &recantpb.GetRollbackRequest{Id: id})
 }
 
-// WaitRollback returns a rollback's status once it is neither planning nor running. If progress
-// is not nil, it is called with each status before that.
+// WaitRollback polls until a rollback is neither planning nor running, and returns its status. It gives
+// the statuses before that to progress, which may be nil. A complete rollback's counts are those of the present:
+// while its trace is behind the wait goes on, and it fails with CodeUnavailable if that stands still for RetryFor.
 func (c *Client) WaitRollback(ctx context.Context, id string, progress func(*recantpb.Rollback)) (*recantpb.Rollback, error) {
-	return await(ctx, c, "rollback "+id, progress, func() (*recantpb.Rollback, error) { return c.Rollback(ctx, id) })
+	var last *recantpb.Rollback
+	var movedAt time.Time
+	return await(ctx, c, "rollback "+id, progress, func() (*recantpb.Rollback, bool, error) {
+		status, err := c.Rollback(ctx, id)
+		if err != nil || !status.GetBehind() || status.GetState() != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE {
+			return status, atWork(status.GetState()), err
+		}
+		if last == nil || status.GetTracedTo() > last.GetTracedTo() || status.GetTracing().GetChangesFound() > last.GetTracing().GetChangesFound() {
+			movedAt = time.Now()
+		}
+		if last = status; time.Since(movedAt) > c.config.RetryFor {
+			err = recantpb.Errorf(CodeUnavailable, "rollback %s is complete, but its trace cannot reach the present, so its open conflicts are not known; a shard may be unavailable", id)
+		}
+		return status, true, err
+	})
 }
 
-// await polls a job's status until it is neither planning nor running.
-func await[Status interface{ GetState() recantpb.RollbackState }](ctx context.Context, c *Client, job string, progress func(Status), poll func() (Status, error)) (none Status, _ error) {
+func atWork(state recantpb.RollbackState) bool {
+	return state == recantpb.RollbackState_ROLLBACK_STATE_PLANNING || state == recantpb.RollbackState_ROLLBACK_STATE_RUNNING
+}
+
+// await polls a job's status until that says not to go on.
+func await[Status any](ctx context.Context, c *Client, job string, progress func(Status), poll func() (_ Status, goOn bool, _ error)) (none Status, _ error) {
 	for pause := firstPoll; ; pause = min(2*pause, maxPoll) {
-		status, err := poll()
+		status, goOn, err := poll()
 		if err != nil {
 			return none, err
 		}
-		if state := status.GetState(); state != recantpb.RollbackState_ROLLBACK_STATE_PLANNING && state != recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+		if !goOn {
 			return status, nil
 		}
 		if progress != nil {

@@ -59,7 +59,10 @@ func (c *Client) Resolution(ctx context.Context, id, job string) (*recantpb.Reso
 
 // WaitResolution is [Client.WaitRollback] for such a job.
 func (c *Client) WaitResolution(ctx context.Context, id, job string, progress func(*recantpb.Resolution)) (*recantpb.Resolution, error) {
-	return await(ctx, c, "resolution "+job, progress, func() (*recantpb.Resolution, error) { return c.Resolution(ctx, id, job) })
+	return await(ctx, c, "resolution "+job, progress, func() (*recantpb.Resolution, bool, error) {
+		status, err := c.Resolution(ctx, id, job)
+		return status, atWork(status.GetState()), err
+	})
 }
 
 // CancelResolution ends a job. The resolves that it has made stay.

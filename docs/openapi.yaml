@@ -1290,6 +1290,7 @@ components:
         planned_by: {type: string}
         suspend_actor: {type: boolean}
         warnings: {type: array, items: {type: string}}
+        behind: {type: boolean, description: "The counts of conflicts are only as of traced_to."}
         matched_nothing: {type: boolean}
         before_from: {type: array, items: {$ref: "#/components/schemas/Count"}}
         unconditional_actors: {type: array, items: {$ref: "#/components/schemas/NameCount"}}

@@ -3255,7 +3255,9 @@ type Rollback struct {
 	// Set while the trace has been at work for over a second.
 	Tracing *TraceProgress `protobuf:"bytes,48,opt,name=tracing,proto3" json:"tracing,omitempty"`
 	// Set while groups are deciding keys, once the targets have been counted.
-	Deciding      *DecidingProgress `protobuf:"bytes,60,opt,name=deciding,proto3" json:"deciding,omitempty"`
+	Deciding *DecidingProgress `protobuf:"bytes,60,opt,name=deciding,proto3" json:"deciding,omitempty"`
+	// The trace could not be brought up to the present, so the counts of conflicts are only as of traced_to.
+	Behind        bool `protobuf:"varint,61,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3442,6 +3444,13 @@ func (x *Rollback) GetDeciding() *DecidingProgress {
 		return x.Deciding
 	}
 	return nil
+}
+
+func (x *Rollback) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // DecidingProgress is what is left of giving the targeted keys their outcomes.
@@ -8814,7 +8823,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"\x0ealready_undone\x18\x06 \x01(\x04R\ralreadyUndone\x12\x18\n" +
 	"\aderived\x18\a \x01(\x04R\aderived\x12\x12\n" +
 	"\x04open\x18\b \x01(\x04R\x04open\x12\x1a\n" +
-	"\bresolved\x18\t \x01(\x04R\bresolved\"\xfc\x06\n" +
+	"\bresolved\x18\t \x01(\x04R\bresolved\"\x94\a\n" +
 	"\bRollback\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.recant.v1.RollbackStateR\x05state\x12+\n" +
@@ -8843,7 +8852,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"bringsBack\x121\n" +
 	"\tundone_by\x18/ \x03(\v2\x14.recant.v1.NameCountR\bundoneBy\x122\n" +
 	"\atracing\x180 \x01(\v2\x18.recant.v1.TraceProgressR\atracing\x127\n" +
-	"\bdeciding\x18< \x01(\v2\x1b.recant.v1.DecidingProgressR\bdeciding\"X\n" +
+	"\bdeciding\x18< \x01(\v2\x1b.recant.v1.DecidingProgressR\bdeciding\x12\x16\n" +
+	"\x06behind\x18= \x01(\bR\x06behind\"X\n" +
 	"\x10DecidingProgress\x12!\n" +
 	"\ftargets_left\x18\x01 \x01(\x04R\vtargetsLeft\x12!\n" +
 	"\fseconds_left\x18\x02 \x01(\x04R\vsecondsLeft\"z\n" +

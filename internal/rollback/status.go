@@ -18,7 +18,7 @@ import (
 )
 
 // statusPatience is how long a status waits for the trace. After that it reports what is known,
-// and traced_to says as of when.
+// and says that it is behind.
 const statusPatience = 5 * time.Second
 
 // GetRollback returns a rollback's status. If the rollback is at rest, it first brings the trace up
@@ -28,14 +28,21 @@ func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *rec
 	if err != nil {
 		return nil, err
 	}
+	behind := false
 	if rec.State != record.Planning && rec.State != record.Running && !rec.Abandoned {
 		brief, cancel := context.WithTimeout(ctx, statusPatience)
 		defer cancel()
 		if err := s.trace.Glance(brief, rec, by.After); err != nil {
 			s.log.Debug("reporting a rollback with its trace behind", "rollback", rec.ID, "error", err)
+			behind = true
 		}
 	}
-	return s.status(ctx, rec)
+	status, err := s.status(ctx, rec)
+	if err == nil && behind {
+		status.Behind = true
+		status.Warnings = warningsOf(status)
+	}
+	return status, err
 }
 
 // ListRollbacks returns a page of statuses, newest first, with each trace as it stands.

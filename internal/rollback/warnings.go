@@ -12,6 +12,9 @@ import (
 // warningsOf puts in words what a status's counts would let an operator overlook.
 func warningsOf(r *recantpb.Rollback) (warnings []string) {
 	warnf := func(format string, args ...any) { warnings = append(warnings, fmt.Sprintf(format, args...)) }
+	if r.GetBehind() {
+		warnf("The trace has not reached the present, so there may be more conflicts than are counted. It has more to read, or a shard is unavailable. Ask again.")
+	}
 	if r.GetMatchedNothing() {
 		warnf("No change matches the selector, so there is nothing to undo. Check its names and times against an audit.")
 	}

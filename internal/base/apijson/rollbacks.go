@@ -56,12 +56,13 @@ func rollbackForm(r *recantpb.Rollback) any {
 	}{
 		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
 		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor,
-		warnings{r.Warnings, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
+		warnings{r.Warnings, r.Behind, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
 	}
 }
 
 type warnings struct {
 	Sentences           []string              `json:"warnings,omitempty"`
+	Behind              bool                  `json:"behind,omitzero"`
 	MatchedNothing      bool                  `json:"matched_nothing,omitzero"`
 	BeforeFrom          []count               `json:"before_from,omitempty"`
 	UnconditionalActors []*recantpb.NameCount `json:"unconditional_actors,omitempty"`

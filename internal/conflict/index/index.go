@@ -139,6 +139,30 @@ func (m marker) Set(through hlc.Timestamp, open, closed []string) {
 	m.marks.Set(m.id, through, marks.FiledClosed, closed...)
 }
 
+// Update is replica.Update for a transaction that writes resolves. If that commits it calls mark, even
+// if ctx has ended first, so that no settled key stays marked for want of its caller.
+func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica.Priority, write func(*store.Writer) error, mark func(*marks.Marks)) error {
+	st, err := s.states.Of(r)
+	if err != nil {
+		return err
+	}
+	p, err := r.Propose(ctx, priority, write)
+	if err != nil {
+		return err
+	}
+	await := func(ctx context.Context) error {
+		err := p.Wait(ctx)
+		if err == nil {
+			mark(&st.marks)
+		}
+		return err
+	}
+	if err = await(ctx); err != nil {
+		st.lead.Go(func() { _ = await(st.lead.Ctx) }) // if it fails, so has the term, and the next reads its marks back
+	}
+	return err
+}
+
 // MarksOf returns the marks of a group that this node leads, or replica.ErrNotLeader.
 func (s *Index) MarksOf(r *replica.Replica) (*marks.Marks, error) {
 	st, err := s.states.Of(r)

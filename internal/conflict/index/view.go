@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -19,7 +18,6 @@ import (
 type View struct {
 	review.Reader
 	Replica *replica.Replica
-	Marks   *marks.Marks
 	Pass    *pb.Pass
 	AsOf    hlc.Timestamp
 	Filter  review.Filter
@@ -44,7 +42,7 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 		return nil, err
 	}
 	e := review.NewReader(ctx, job, r.Store(), scope.GetTargets())
-	return &View{Reader: e, Replica: r, Marks: &st.marks, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st}, nil
+	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st}, nil
 }
 
 // Keys yields, in order, the listed keys that have the filter's prefix, among a few others.

@@ -32,6 +32,7 @@ const settleChunkBytes = 1 << 20
 // call. All reading and merging happens outside the write lock.
 type settler struct {
 	*index.View
+	index   *index.Index
 	req     *pb.SettleRequest
 	settled *pb.Settled // as stored
 
@@ -52,7 +53,7 @@ func (s *Resolver) handleSettle(ctx context.Context, r *replica.Replica, req *pb
 	if err != nil || settled.GetDone() {
 		return settled, err
 	}
-	w := &settler{View: d, req: req, settled: settled, unmergeable: map[string]bool{}}
+	w := &settler{View: d, index: s.index, req: req, settled: settled, unmergeable: map[string]bool{}}
 	if err := w.run(); !errors.Is(err, table.ErrSuperseded) {
 		return w.settled, err
 	}
@@ -126,7 +127,7 @@ func (w *settler) commit(next string) error {
 	w.Job.Pause()
 	var settled *pb.Settled
 	var resolved []string
-	err := w.Replica.Update(w.Ctx, replica.Bulk, func(sw *store.Writer) (err error) {
+	err := w.index.Update(w.Ctx, w.Replica, replica.Bulk, func(sw *store.Writer) (err error) {
 		if settled, err = w.recheck(sw); err != nil {
 			return err
 		}
@@ -135,12 +136,13 @@ func (w *settler) commit(next string) error {
 		}
 		settled.Next, settled.Done, settled.SettledAt = next, next == "", uint64(sw.Tick())
 		return table.SetMessage(sw, table.SettledRow(w.req.GetJob()), settled)
+	}, func(m *marks.Marks) {
+		// No edit can come between a resolve and the stamp that ends its fragment.
+		m.Set(w.Pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), marks.SettledHere, resolved...)
 	})
 	if err != nil {
 		return err
 	}
-	// No edit can come between a resolve and the stamp that ends its fragment.
-	w.Marks.Set(w.Pass.GetId(), hlc.Timestamp(settled.GetSettledAt()), marks.SettledHere, resolved...)
 	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
 	clear(w.unmergeable)
 	return nil

@@ -2,7 +2,7 @@
 //
 // The driver is the leader of the record's group. It keeps every group deciding while the trace runs
 // alongside, gathers the findings, and records the pass as finished. It then keeps the trace of a
-// complete rollback moving (follow.go). It keeps nothing that it cannot read back, so the next
+// complete or cancelled rollback moving (follow.go). It keeps nothing that it cannot read back, so the next
 // leader starts from the record alone.
 package drive
 
@@ -49,7 +49,7 @@ type driver struct {
 	planner   *plan.Planner
 	undone    *undone.Registry
 
-	// followTurn is held by the one complete rollback on this node that is catching up.
+	// followTurn is held by the one ended rollback on this node that is catching up.
 	followTurn chan struct{}
 }
 
@@ -79,10 +79,12 @@ func (s *driver) drive(ctx context.Context, lead *term.Term, value []byte, versi
 		return s.finish(ctx, lead, rec)
 	case record.Paused, record.Cancelled:
 		s.trace.Stop(lead, rec.Pass())
-		_, err := s.decider.SumTallies(ctx, rec)
-		return err
+		if _, err := s.decider.SumTallies(ctx, rec); err != nil || rec.State == record.Paused || rec.Abandoned {
+			return err
+		}
+		return s.followCancelled(ctx, lead, rec)
 	case record.Complete:
-		return s.follow(ctx, lead, rec)
+		return s.follow(ctx, lead, rec, rec.Version)
 	default:
 		return nil
 	}

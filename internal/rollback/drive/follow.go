@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	followFor = 24 * time.Hour
-	// followPast the end, the trace has stored its checkpoint, so that no later leader follows it again.
-	followPast = 2 * time.Minute
+	// restAfterCancel leaves the cluster to whatever a rollback was cancelled for, before its unfinished search is taken up again.
+	restAfterCancel = 40 * time.Second
 	// followRest times a step's length is how long a rollback then rests.
 	followRest = 3
 	// A rollback with largeDamage keys costs about as much to follow as the node's shared reading. Those, and
@@ -25,39 +24,53 @@ const (
 	longestTurn = 5 * time.Second
 )
 
-// follow keeps a complete rollback's trace moving until a day passes with no new flag. It may fall
-// behind, because whoever reads a conflict list brings its trace up to date.
-func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record) error {
+// followCancelled is follow for a rollback that was started and cancelled. Every group has stopped deciding.
+func (s *driver) followCancelled(ctx context.Context, lead *term.Term, rec *record.Record) error {
+	decided, err := s.decider.LastDecision(ctx, rec.Pass(), rec.Targets())
+	if err != nil {
+		return err
+	}
 	t, err := s.trace.TraceOf(lead, rec.Pass())
 	if err != nil {
 		return err
 	}
-	defer t.Follow(rec.Version)()
-	for rest := time.Duration(0); wait.Sleep(ctx, rest); {
-		seen := t.Progress()
-		end := max(seen.LastFlag, rec.Version).Add(followFor)
-		if seen.Through > end {
-			return nil
+	for began := time.Now(); t.Progress().Through < rec.Cut && time.Since(began) < restAfterCancel; {
+		if !wait.Sleep(ctx, quietFor) {
+			return ctx.Err()
 		}
-		busy := s.decider.IdleFor() < quietFor
-		if rest = quietFor; busy && seen.Targets+seen.Derived >= largeDamage {
+	}
+	return s.follow(ctx, lead, rec, max(rec.Version, decided))
+}
+
+// follow keeps the trace moving for a rollback that had ended by a time. It never finishes, since a write may declare a
+// read of any old version. It may fall behind, because whoever reads a conflict list brings its trace up to date.
+func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record, ended hlc.Timestamp) error {
+	t, err := s.trace.TraceOf(lead, rec.Pass())
+	if err != nil {
+		return err
+	}
+	defer t.Follow(ended)()
+	// A cancelled rollback's trace may not have begun, or have been saved.
+	for rest, saved := time.Duration(0), rec.State == record.Complete; wait.Sleep(ctx, rest); {
+		seen, busy := t.Progress(), s.decider.IdleFor() < quietFor
+		if rest = quietFor; busy && (!saved || seen.Targets+seen.Derived >= largeDamage) {
 			continue
 		}
-		upTo, shared, err := t.NextWindow(ctx)
-		if err != nil {
-			return err
+		upTo, shared := ended, false
+		if saved {
+			if upTo, shared, err = t.NextWindow(ctx); err != nil {
+				return err
+			}
 		}
-		switch upTo = min(upTo, end.Add(followPast)); {
-		case upTo <= seen.Through && s.rt.Clock().Now() > end:
-			return nil
-		case upTo <= seen.Through:
+		switch {
+		case saved && upTo <= seen.Through:
 			rest = 0
 		case shared:
 			rest, err = followTo(ctx, t, upTo)
 		case !busy:
 			rest, err = s.catchUp(ctx, t, upTo)
 		}
-		if err != nil {
+		if saved = true; err != nil {
 			return err
 		}
 	}

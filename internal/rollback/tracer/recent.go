@@ -74,7 +74,7 @@ func (r *recent) state() (end hlc.Timestamp, rest time.Duration) {
 	return r.end, readEvery + min(time.Duration(r.followers)*restPerFollower, longestRest)
 }
 
-// Follow lets the trace use the node's shared reading above the version that completed its rollback. Call stop when following ends.
+// Follow lets the trace use the node's shared reading above a time that its rollback had ended by. Call stop when following ends.
 func (t *Trace) Follow(completed hlc.Timestamp) (stop func()) {
 	r := &t.tracer.recent
 	t.groups.completed.Store(uint64(completed))

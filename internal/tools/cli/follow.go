@@ -32,6 +32,8 @@ func (a *app) followWith(ctx context.Context, c *client.Client, status *recantpb
 		return err
 	}
 	switch {
+	case status.Behind && status.State == recantpb.RollbackState_ROLLBACK_STATE_COMPLETE:
+		return fmt.Errorf("the counts of rollback %s are only as of %s; add --wait for those of the present", status.Id, timeText(status.TracedTo))
 	case !wait:
 	case status.State == recantpb.RollbackState_ROLLBACK_STATE_PAUSED, status.State == recantpb.RollbackState_ROLLBACK_STATE_CANCELLED:
 		return fmt.Errorf("rollback %s was %s before it was complete", status.Id, apijson.Name(status.State))

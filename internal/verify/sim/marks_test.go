@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func mustCall[Req, Resp any](m *machine, rpc method[Req, Resp], req Req) Resp {
+	m.world.t.Helper()
+	resp, err := call(m, rpc, req)
+	if err != nil {
+		m.world.t.Fatal(err)
+	}
+	return resp
+}
+
+func (m *machine) overwrite(actor, key string, reads ...*recantpb.Ref) *recantpb.Ref {
+	m.world.t.Helper()
+	w := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, Value: []byte("1"), Actor: actor, Overwrite: true, Reads: reads}
+	result := mustCall(m, recantpb.RecantClient.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{w}}).Results[0]
+	if result.Error != nil {
+		m.world.t.Fatal(result.Error)
+	}
+	return &recantpb.Ref{Key: key, Version: result.Version}
+}
+
+func (m *machine) startUndo() string {
+	m.world.t.Helper()
+	return mustCall(m, recantpb.RecantClient.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}}).Id
+}
+
+// undoJob returns the ID of a complete rollback of all that the job wrote.
+func (m *machine) undoJob() string {
+	m.world.t.Helper()
+	id := m.startUndo()
+	m.world.await(func() error {
+		status, err := call(m, recantpb.RecantClient.GetRollback, &recantpb.GetRollbackRequest{Id: id})
+		if err == nil && status.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE {
+			err = fmt.Errorf("the rollback should be complete: %v", status)
+		}
+		return err
+	})
+	return id
+}
+
+func (m *machine) awaitMark(key, id string) {
+	m.world.t.Helper()
+	m.world.await(func() error {
+		record, err := get(m, key)
+		if err == nil && !slices.Contains(record.OpenConflicts, id) {
+			err = fmt.Errorf("%v should be marked", record)
+		}
+		return err
+	})
+}
+
+func TestWritesOnABadValueAreMarkedDaysLater(t *testing.T) {
+	simulate(t, oneGroup(3), func(w *world) {
+		via := w.machines[0]
+		bad := via.overwrite("job", "policy")
+		id := via.undoJob()
+		for _, m := range w.machines {
+			m.stop()
+		}
+		time.Sleep(48 * time.Hour)
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.awaitHealth()
+		via.overwrite("clerk", "unrelated")
+		time.Sleep(10 * time.Second)
+		via.awaitMark(via.overwrite("billing", "invoice", bad).Key, id)
+	})
+}
+
+func TestWritesOnABadValueAreMarkedAfterACancel(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		via, _ := s.roles()
+		bad := via.overwrite("job", "policy")
+		id := via.startUndo()
+		mustCall(via, recantpb.RecantClient.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL})
+		time.Sleep(time.Minute)
+		via.awaitMark(via.overwrite("billing", "invoice", bad).Key, id)
+	})
+}
+
+// Slow disks keep some groups' resolves in flight when their job is cancelled. The trace, which would take
+// their marks off too, needs several more commits.
+func TestTheMarkGoesWithAResolveWhoseJobIsCancelled(t *testing.T) {
+	written := 0
+	for delay := time.Duration(0); delay < 1200*time.Millisecond; delay += 100 * time.Millisecond {
+		simulate(t, withGroups(oneGroup(3), 3, 6), func(w *world) {
+			via, keys := w.machines[0], &recantpb.GetRequest{}
+			for i := range 12 {
+				key := via.overwrite("job", fmt.Sprint("policy/", i)).Key
+				keys.Keys = append(keys.Keys, via.overwrite("clerk", key).Key)
+			}
+			id := via.undoJob()
+			time.Sleep(5 * time.Second) // each preferred leader takes its group
+			for i, m := range w.machines {
+				m.disk.SetSyncTime(time.Duration(i+1) * 100 * time.Millisecond)
+			}
+			job := mustCall(via, recantpb.RecantClient.CreateResolution, &recantpb.CreateResolutionRequest{Id: id, Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP})
+			time.Sleep(delay)
+			_, _ = call(via, recantpb.RecantClient.CancelResolution, &recantpb.CancelResolutionRequest{Id: id, Job: job.Id}) // it may be complete
+			for _, record := range mustCall(via, recantpb.RecantClient.Get, keys).Records {
+				if resolved := record.Actor != "clerk"; resolved == (len(record.OpenConflicts) > 0) {
+					t.Errorf("with a cancel after %v: %v", delay, record)
+				} else if resolved {
+					written++
+				}
+			}
+		})
+	}
+	if written == 0 {
+		t.Error("no job wrote anything")
+	}
+}
+
+// One group loses its majority, so the trace cannot learn what is written in the others.
+func TestTheStatusSaysWhenItsTraceIsBehind(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 5, 5), func(s *scenario) {
+		s.machines[0].overwrite("job", "policy")
+		get := &recantpb.GetRollbackRequest{Id: s.machines[0].undoJob()}
+		if status := mustCall(s.machines[0], recantpb.RecantClient.GetRollback, get); status.Behind {
+			t.Errorf("with no fault: %v", status)
+		}
+		home := s.layout.Groups[s.layout.GroupOf("_rollback/"+get.Id)]
+		var lost []*machine
+		for i, m := range s.machines {
+			if !slices.ContainsFunc(home, func(n cluster.NodeID) bool { return int(n) == i+1 }) {
+				lost = append(lost, m)
+			}
+		}
+		via := s.machines[home[0]-1]
+		heal := s.isolate(lost...)
+		time.Sleep(5 * time.Second)
+		if status := mustCall(via, recantpb.RecantClient.GetRollback, get); !status.Behind || len(status.Warnings) != 1 {
+			t.Errorf("with a group down: %v", status)
+		}
+		heal()
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -50,7 +51,7 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 	if err != nil {
 		return nil, err
 	}
-	// The first page's values may leave no room for a change. A later one always has one.
+	// The first page's values may leave no room for a change. A later one has one, if any was found.
 	changes, next := page.GetChanges(), page.GetNext()
 	n := recantpb.Fitting(changes, recantpb.MaxPageBytes-detail.SizeVT())
 	if req.GetCursor() != "" {
@@ -78,6 +79,9 @@ func (s *Lists) entryOf(ctx context.Context, l *Position, key string) (*pb.Confl
 	return entry, err
 }
 
+// longestExpansion ends a page early, well within a call's time limit, if the ranges hold millions of targets.
+const longestExpansion = 20 * time.Second
+
 // handleExpand turns ranges of a key's versions into the changes in them that are not targets.
 func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.ExpandRequest) (*pb.ExpandResponse, error) {
 	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
@@ -86,7 +90,7 @@ func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.Ex
 	job := s.budget.StartPage(budget.ListingOf(req.GetKey(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
 	g, set := r.Store(), target.SetOf(req.GetTargets())
-	resp, valueBytes := &pb.ExpandResponse{}, 0
+	resp, valueBytes, began, looked := &pb.ExpandResponse{}, 0, time.Now(), false
 	for _, versions := range req.GetRanges() {
 		for found, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
 			if err := cmp.Or(err, job.Step(ctx)); err != nil {
@@ -96,10 +100,11 @@ func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.Ex
 			if err != nil {
 				return nil, err
 			}
-			if set.Contains(c) {
+			late := looked && time.Since(began) > longestExpansion
+			if looked = true; set.Contains(c) && !late {
 				continue
 			}
-			if len(resp.Changes) == int(req.GetLimit()) {
+			if len(resp.Changes) == int(req.GetLimit()) || late {
 				resp.Next = uint64(found.Version)
 				return resp, nil
 			}

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -48,6 +49,7 @@ const (
 type Message interface {
 	strict.Message
 	MarshalVT() ([]byte, error)
+	SizeVT() int
 }
 
 // Method is a call that runs on groups.
@@ -101,13 +103,36 @@ func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.Group
 	for g, req := range reqs {
 		calls = append(calls, NewCall[Resp](g, req))
 	}
-	m.Run(ctx, calls)
+	for wave := range inWaves(calls) {
+		m.Run(ctx, wave)
+	}
 	results := make(map[cluster.GroupID]Result[Resp], len(reqs))
 	for i := range calls {
 		resp, err := calls[i].Result()
 		results[calls[i].task.group] = Result[Resp]{resp, err}
 	}
 	return results
+}
+
+// maxWaveBytes of requests fit in one message, even if they all go to one node.
+const maxWaveBytes = 48 << 20
+
+// inWaves yields runs of calls that are to be sent one after another. A large request for each of hundreds
+// of groups would otherwise be built all at once, and be refused as too large.
+func inWaves[Req Message, Resp any](calls []Call[Req, Resp]) iter.Seq[[]Call[Req, Resp]] {
+	return func(yield func([]Call[Req, Resp]) bool) {
+		first, bytes := 0, 0
+		for i := range calls {
+			size := calls[i].Request().SizeVT()
+			if bytes += size; bytes > maxWaveBytes && i > first {
+				if !yield(calls[first:i]) {
+					return
+				}
+				first, bytes = i, size
+			}
+		}
+		yield(calls[first:])
+	}
 }
 
 // Call is one group's request and, after Run, its result.

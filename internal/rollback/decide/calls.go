@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,12 +63,20 @@ func (s *Decider) handleDecide(ctx context.Context, r *replica.Replica, req *pb.
 	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetTargets().GetCut())); err != nil {
 		return nil, err
 	}
-	group, err := s.groups.Of(r)
+	lead, err := s.terms.Of(r)
 	if err != nil {
 		return nil, err
 	}
 	s.decidedAt.Store(time.Now().UnixNano())
-	return group.Work(ctx, s.budget.Start(budget.Rollback, req.GetPass().GetId()), r, fanout.HeldBy(s.rt, r), req, tally, fanout.CallWork)
+	// A chunk's keys may have had any number of changes since their targets, and must be judged in one go.
+	group := s.groups.In(lead)
+	next, done, err := group.work.Do(ctx, lead.Ctx, lead, fmt.Sprint(table.PassRows(req.GetPass()), req.GetOrder()), func(ctx context.Context) (*pb.Tally, error) {
+		return group.Work(ctx, s.budget.Start(budget.Rollback, req.GetPass().GetId()), r, fanout.HeldBy(s.rt, r), req, tally, fanout.CallWork)
+	})
+	if !done {
+		return tally, err
+	}
+	return next, err
 }
 
 // Progress is the groups' tallies together.

@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -37,6 +38,7 @@ var errOutrun = errors.New("too many racing changes to judge under the lock")
 // Group is what a group's leader keeps between calls, for one term. The zero Group is ready for use.
 type Group struct {
 	filters sync.Map // a pass's rows' prefix to its *keyFilter
+	work    fanout.Long[*pb.Tally]
 }
 
 // Work goes on from a stored tally for about a spell, or until the pass is done, and returns the

@@ -3,7 +3,9 @@ package plan
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/names"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -35,8 +38,10 @@ type inspector struct {
 	resp  *pb.InspectResponse
 }
 
+type handler = func(context.Context, *replica.Replica, *pb.InspectRequest) (*pb.InspectResponse, error)
+
 // serveInspection makes a handler. A request with no cut is about all that the group has applied.
-func (s *Planner) serveInspection(inspect func(inspector) error) func(context.Context, *replica.Replica, *pb.InspectRequest) (*pb.InspectResponse, error) {
+func (s *Planner) serveInspection(inspect func(inspector) error) handler {
 	return func(ctx context.Context, r *replica.Replica, req *pb.InspectRequest) (*pb.InspectResponse, error) {
 		if _, err := r.Confirm(ctx); err != nil {
 			return nil, err
@@ -53,6 +58,25 @@ func (s *Planner) serveInspection(inspect func(inspector) error) func(context.Co
 		defer job.Pause()
 		in.Reader = review.NewReader(ctx, job, r.Store(), &pb.Targets{Select: req.GetTargets().GetSelect(), Cut: uint64(in.cut)})
 		return in.resp, inspect(in)
+	}
+}
+
+// serveWalks is serveInspection for one that walks down keys' lines, which may take longer than a call.
+// Until it has ended, the reply is to go on from the same place.
+func (s *Planner) serveWalks(what string, inspect func(inspector) error) handler {
+	serve := s.serveInspection(inspect)
+	return func(ctx context.Context, r *replica.Replica, req *pb.InspectRequest) (*pb.InspectResponse, error) {
+		lead, err := s.terms.Of(r)
+		if err != nil {
+			return nil, err
+		}
+		from := cmp.Or(req.GetFrom(), hlc.Timestamp(0).String())
+		name := fmt.Sprint(what, table.PassRows(req.GetPass()), from, slices.Sorted(maps.Keys(req.GetOthers())))
+		resp, done, err := s.walks.In(lead).Do(ctx, lead.Ctx, lead, name, func(ctx context.Context) (*pb.InspectResponse, error) { return serve(ctx, r, req) })
+		if !done {
+			resp = &pb.InspectResponse{Next: from}
+		}
+		return resp, err
 	}
 }
 

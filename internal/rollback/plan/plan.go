@@ -12,6 +12,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
 // Planner is one node's part in every preview and inspection.
@@ -21,6 +23,8 @@ type Planner struct {
 	records   *records.Records
 	rollbacks *record.Store
 	lists     *list.Lists
+	terms     *term.Runner
+	walks     term.Local[fanout.Long[*pb.InspectResponse]]
 
 	sample *route.Method[*pb.SampleRequest, *pb.SampleResponse]
 
@@ -30,14 +34,15 @@ type Planner struct {
 type inspection = route.Method[*pb.InspectRequest, *pb.InspectResponse]
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, lists *list.Lists) *Planner {
-	s := &Planner{rt: rt, budget: b, records: recs, rollbacks: rollbacks, lists: lists}
+func New(rt *route.Router, b *budget.Budget, terms *term.Runner, recs *records.Records, rollbacks *record.Store, lists *list.Lists) *Planner {
+	s := &Planner{rt: rt, budget: b, records: recs, rollbacks: rollbacks, lists: lists, terms: terms}
+	s.walks = term.NewLocal(terms, func(*term.Term) *fanout.Long[*pb.InspectResponse] { return new(fanout.Long[*pb.InspectResponse]) })
 	s.sample = route.Register(rt, "rollback.sample", route.Leader, s.handleSample).Metered(needToSample)
 	s.probe = route.Register(rt, "rollback.probe", route.Leader, s.serveInspection(inspector.probe))
 	s.earlier = route.Register(rt, "rollback.earlier", route.Leader, s.serveInspection(inspector.earlier))
-	s.standingResolves = route.Register(rt, "rollback.standingResolves", route.Leader, s.serveInspection(inspector.standingResolves))
-	s.broughtBack = route.Register(rt, "rollback.broughtBack", route.Leader, s.serveInspection(inspector.broughtBack))
-	s.undid = route.Register(rt, "rollback.undid", route.Leader, s.serveInspection(inspector.undid))
+	s.standingResolves = route.Register(rt, "rollback.standingResolves", route.Leader, s.serveWalks("resolves", inspector.standingResolves))
+	s.broughtBack = route.Register(rt, "rollback.broughtBack", route.Leader, s.serveWalks("back", inspector.broughtBack))
+	s.undid = route.Register(rt, "rollback.undid", route.Leader, s.serveWalks("undid", inspector.undid))
 	return s
 }
 

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -30,7 +31,12 @@ func warningsOf(r *recantpb.Rollback) (warnings []string) {
 		warnf("This undoes only the reverts of %s, and leaves %s in place. To undo those too, roll back their run or list them as changes.",
 			r.GetSelect().GetRollback(), names.Counted(n, "resolve"))
 	}
-	if others := r.GetBringsBack(); len(others) > 0 {
+	others := slices.Clone(r.GetBringsBack())
+	if i := slices.IndexFunc(others, func(n *recantpb.NameCount) bool { return n.GetName() == names.Archived }); i >= 0 {
+		warnf("The archive did not answer, so for %s it is not known whether the plan brings back a value that another rollback targeted.", names.Counted(others[i].GetCount(), "key"))
+		others = slices.Delete(others, i, i+1)
+	}
+	if len(others) > 0 {
 		warnf("As planned, this brings back values that another rollback targeted: %s.", names.Listed(others, "key"))
 	}
 	if undoers := r.GetUndoneBy(); len(undoers) > 0 {

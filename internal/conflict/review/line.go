@@ -84,30 +84,31 @@ func (l *line) hasResolve() bool {
 // holdsDrawn reports whether all that the line's resolves took values from is on the line. Otherwise one may
 // have brought back a target's value, which no target among the links accounts for. The conflict must be open.
 func (l *line) holdsDrawn() (bool, error) {
-	var older []hlc.Timestamp
-	for _, version := range l.drawn {
-		c, version, err := l.top(version, 0)
-		_, linked := slices.BinarySearchFunc(l.links, version, func(k link, v hlc.Timestamp) int { return cmp.Compare(k.version, v) })
-		switch {
-		case err != nil:
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(l.drawn))) {
+		held, err := l.passes(version)
+		if err == nil && !held { // it may be a revert that restores something on the line
+			if _, version, err = l.top(version, 0); err == nil {
+				held, err = l.passes(version)
+			}
+		}
+		if err != nil || !held {
 			return false, err
-		case c == nil || linked:
-		case version > l.below:
-			return false, nil
-		default:
-			older = append(older, version)
 		}
 	}
-	slices.Sort(older)
-	version := l.below
-	for _, wanted := range slices.Backward(slices.Compact(older)) {
-		for found := false; !found; {
-			c, _, err := l.top(version, wanted)
-			if c == nil || err != nil {
-				return false, err
-			}
-			version, found = c.Prev, c.Version == wanted
+	return true, nil
+}
+
+// passes reports whether the way down the line comes by a version, or zero. It reads no change that is as old.
+func (l *line) passes(version hlc.Timestamp) (bool, error) {
+	if _, linked := slices.BinarySearchFunc(l.links, version, func(k link, v hlc.Timestamp) int { return cmp.Compare(k.version, v) }); linked {
+		return true, nil
+	}
+	for from := l.below; version != 0; {
+		c, reached, err := l.top(from, version+1)
+		if c == nil {
+			return err == nil && reached == version, err
 		}
+		from = c.Prev
 	}
 	return true, nil
 }
@@ -130,16 +131,16 @@ func (l *line) withdrawn(onset hlc.Timestamp) (versions []hlc.Timestamp, err err
 }
 
 // lastToAlter returns the newest change, on the line that ends at a version, that altered one of some paths, or zero.
-// If that is too far back it returns a later version, which holds the same there.
+// If that is too far back, or may be in the archive, it returns a later version, which holds the same there.
 func (l *line) lastToAlter(version hlc.Timestamp, paths *jsondoc.Paths) (hlc.Timestamp, error) {
 	values := lastValue{history: l.history, buffers: new(Buffers)}
 	for values.bytes <= MaxValueBytes {
-		c, reached, err := l.top(version, 0)
-		if errors.Is(err, errTooLong) {
-			return reached, nil
-		}
-		if c == nil || err != nil {
+		c, reached, err := l.top(version, l.history.Floor()+1)
+		if err != nil && !errors.Is(err, errTooLong) {
 			return 0, err
+		}
+		if c == nil {
+			return reached, nil
 		}
 		after, afterErr := values.at(c.Version)
 		before, beforeErr := values.at(c.Prev)

@@ -39,6 +39,9 @@ func (e Reader) Change(version hlc.Timestamp) (*change.Change, error) {
 	return e.Group.Change(version)
 }
 
+// Floor implements History.
+func (e Reader) Floor() hlc.Timestamp { return e.Group.Floor() }
+
 // Value returns a version's value.
 func (e Reader) Value(version hlc.Timestamp) ([]byte, error) { return e.ValueIn(nil, version) }
 

@@ -19,6 +19,8 @@ type History interface {
 	Change(version hlc.Timestamp) (*change.Change, error)
 	// ValueIn returns nil for an absent value and for version zero. It may overwrite buf.
 	ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error)
+	// Floor is the time up to which changes may have left for the archive.
+	Floor() hlc.Timestamp
 }
 
 // Case is what the trace knows of a conflict at one moment.

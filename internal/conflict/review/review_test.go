@@ -20,6 +20,8 @@ func (line) Change(version hlc.Timestamp) (*change.Change, error) {
 	return &change.Change{Version: version, Prev: version - 1, Op: change.Patch, Actor: "clerk"}, nil
 }
 
+func (line) Floor() hlc.Timestamp { return 0 }
+
 func (l line) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
 	return append(buf[:0], l(version)...), nil
 }

@@ -13,6 +13,9 @@ import (
 // More stands for the names that there was no room for. Its count is the sum of theirs.
 const More = "(more)"
 
+// Archived stands for the names that could not be learnt, as the archive did not answer.
+const Archived = "(archived)"
+
 // maxNames, of recantpb.MaxNameBytes each, fit in a row that is written often.
 const maxNames = 256
 

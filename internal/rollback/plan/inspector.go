@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -183,15 +184,35 @@ func (in inspector) earlier() error {
 
 // eachRevert calls visit for each key with the outcome reverted. It gets the targeted reverts that this one
 // takes off the key's line, and the changes whose value it restores: one that wrote the value, after
-// any reverts that had restored it before.
-func (in inspector) eachRevert(visit func(undone, restored []*change.Change)) error {
+// any reverts that had restored it before. It reads no change below floor.
+//
+// A recent change must be undone without the archive. So if an old revert restored a version that is there and cannot
+// be read, that is left out, and the key is counted as names.Archived. An archive that has failed once is not asked again.
+func (in inspector) eachRevert(floor hlc.Timestamp, visit func(undone, restored []*change.Change)) error {
+	var archiveErr error
+	read := func(version hlc.Timestamp) (*change.Change, error) {
+		if version >= in.Group.LocalFrom() {
+			return in.Change(version)
+		}
+		if archiveErr != nil {
+			return nil, archiveErr
+		}
+		c, err := in.Change(version)
+		if err != nil && in.Ctx.Err() == nil {
+			archiveErr = errors.Join(errArchived, err)
+			return nil, archiveErr
+		}
+		return c, err
+	}
 	for d, err := range decide.DecisionsAfter(in.Group, in.req.GetPass(), in.after) {
 		if err != nil {
 			return err
 		}
 		for _, key := range d.Keys.GetReverted() {
-			undone, restored, err := in.revertOf(key, d.Stamp)
-			if err != nil {
+			undone, restored, err := in.revertOf(key, d.Stamp, floor, read)
+			if floor == 0 && errors.Is(err, errArchived) {
+				in.count(names.Archived)
+			} else if err != nil {
 				return err
 			}
 			visit(undone, restored)
@@ -203,11 +224,14 @@ func (in inspector) eachRevert(visit func(undone, restored []*change.Change)) er
 	return nil
 }
 
-func (in inspector) revertOf(key string, decided hlc.Timestamp) (undone, restored []*change.Change, err error) {
+var errArchived = errors.New("the change is in the archive")
+
+// revertOf reads an old revert's source with readOld.
+func (in inspector) revertOf(key string, decided, floor hlc.Timestamp, readOld target.Lookup) (undone, restored []*change.Change, err error) {
 	version, err := in.Group.VersionAt(key, decided)
-	for err == nil && version != 0 {
+	for read := in.Change; err == nil && version >= max(floor, 1); {
 		var c *change.Change
-		switch c, err = in.Change(version); {
+		switch c, err = read(version); {
 		case err != nil:
 		case c.Op == change.Revert && c.Rollback == in.req.GetPass().GetId():
 			version = c.Prev
@@ -216,7 +240,7 @@ func (in inspector) revertOf(key string, decided hlc.Timestamp) (undone, restore
 				undone = append(undone, c)
 			}
 		case c.Op == change.Revert:
-			restored, version = append(restored, c), c.Restores
+			restored, version, read = append(restored, c), c.Restores, readOld
 		default:
 			return undone, append(restored, c), nil
 		}
@@ -230,7 +254,7 @@ func (in inspector) broughtBack() error {
 	for id, targets := range in.req.GetOthers() {
 		others[id] = target.SetOf(targets)
 	}
-	return in.eachRevert(func(_, restored []*change.Change) {
+	return in.eachRevert(0, func(_, restored []*change.Change) {
 		for id, other := range others {
 			if slices.ContainsFunc(restored, other.Contains) {
 				in.count(id)
@@ -239,9 +263,13 @@ func (in inspector) broughtBack() error {
 	})
 }
 
-// undid counts, by rollback, the reverts among the targets that were undone.
+// undid counts, by rollback, the reverts among the listed targets that were undone.
 func (in inspector) undid() error {
-	return in.eachRevert(func(undone, _ []*change.Change) {
+	first := hlc.Max
+	for _, ref := range in.req.GetTargets().GetSelect().GetChanges() {
+		first = min(first, hlc.Timestamp(ref.GetVersion()))
+	}
+	return in.eachRevert(first, func(undone, _ []*change.Change) {
 		for _, c := range undone {
 			in.count(c.Rollback)
 		}

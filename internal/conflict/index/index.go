@@ -163,15 +163,6 @@ func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica
 	return err
 }
 
-// MarksOf returns the marks of a group that this node leads, or replica.ErrNotLeader.
-func (s *Index) MarksOf(r *replica.Replica) (*marks.Marks, error) {
-	st, err := s.states.Of(r)
-	if err != nil {
-		return nil, err
-	}
-	return &st.marks, nil
-}
-
 // markConflicts fills in OpenConflicts for records that were just read from a group that this node leads.
 func (s *Index) markConflicts(g cluster.GroupID, records []*recantpb.Record) {
 	if st, ok := s.states.Led(g); ok {

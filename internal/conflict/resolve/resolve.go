@@ -78,10 +78,6 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.
 // handleResolve relies on this: a key's conflict depends on no version of the key but those it has.
 // So what the trace said as of a moment holds for as long as the key's newest version stays the same.
 func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *pb.ResolveOneRequest) (*pb.Stamp, error) {
-	marked, err := s.index.MarksOf(r)
-	if err != nil {
-		return nil, err
-	}
 	asked, by := req.GetResolve(), req.GetAuthor()
 	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetDetail().GetAsOf())); err != nil {
 		return nil, system.BeforeWriting(err)
@@ -129,11 +125,15 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 		}
 		return outcomes.Add(asked.GetKey(), outcomeID(request.ID), records.Outcome{Version: version, Refusal: records.FinalRefusal(refusal), Body: body})
 	}
-	err = store.Fetching(ctx, func() error { return r.Update(ctx, replica.Foreground, write) })
+	mark := func(m *marks.Marks) {
+		if refusal == nil {
+			m.Set(asked.GetId(), version, marks.SettledHere, asked.GetKey())
+		}
+	}
+	err := store.Fetching(ctx, func() error { return s.index.Update(ctx, r, replica.Foreground, write, mark) })
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
-	marked.Set(asked.GetId(), version, marks.SettledHere, asked.GetKey())
 	return &pb.Stamp{Stamp: uint64(version)}, nil
 }
 

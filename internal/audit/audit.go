@@ -29,6 +29,7 @@ type Audits struct {
 	findMany *route.Method[*wire.AuditPart, *wire.AuditMatches]
 	count    *route.Method[*wire.SummaryPart, *recantpb.Summary]
 	followed followedPrefixes
+	waiting  waitingFeeds
 }
 
 // New registers the audit methods with a router.

@@ -87,14 +87,22 @@ func (f *feed) fromNow(ctx context.Context, patience time.Duration) []*recantpb.
 // await looks until there is a match, or its patience is spent.
 func (f *feed) await(ctx context.Context, patience time.Duration) ([]*recantpb.Change, error) {
 	giveUp := time.Now().Add(patience)
+	w := f.waiting.enter(f.by.Caller(), len(f.inquire(f.by, f.query).groups))
+	defer w.leave()
 	for pause := firstLook; ; pause = min(2*pause, slowestLook) {
+		if err := w.yield(ctx, f.budget); err != nil {
+			return nil, err
+		}
 		changes, err := f.look(ctx, false)
-		left := time.Until(giveUp)
+		left, crowded := time.Until(giveUp), w.crowdedPause()
 		if err != nil || len(changes) > 0 || left <= 0 {
 			return changes, err
 		}
-		if !wait.Sleep(ctx, min(pause, left)) {
+		if !wait.Sleep(ctx, min(max(pause, crowded), left)) {
 			return nil, ctx.Err()
+		}
+		if crowded >= left { // the next call looks at once
+			return nil, nil
 		}
 	}
 }

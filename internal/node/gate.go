@@ -9,6 +9,9 @@ import (
 // guard puts the client ports behind one gate.
 func (n *node) guard(ports *listeners) {
 	gate := admit.NewGate(n.Log)
+	if most := shareFiles(n.OpenFiles).connections; gate.LimitTo(most) {
+		n.Log.Info("the limit on open files allows fewer client connections than usual", "files", n.OpenFiles, "connections", most)
+	}
 	ports.http, ports.grpc = gate.Listen(ports.http, false), gate.Listen(ports.grpc, true)
 	n.metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_connections", Help: "Open client connections."},

@@ -58,6 +58,8 @@ type Options struct {
 	LogFileBytes int64
 	RetainBytes  int
 	KeptLogBytes int64
+	// OpenFiles is the process's limit on them.
+	OpenFiles int
 	// DirectUpTo is the largest cluster in which reads of many groups use no relays.
 	DirectUpTo int
 	// SearchAllowance lets a trace search the indexes at up to that cost, where reading all history would be cheaper.
@@ -70,6 +72,8 @@ func (o Options) withDefaults() Options {
 	o.LogFileBytes, o.RetainBytes = cmp.Or(o.LogFileBytes, 128<<20), cmp.Or(o.RetainBytes, 128<<20)
 	o.DirectUpTo, o.KeptLogBytes = cmp.Or(o.DirectUpTo, 64), cmp.Or(o.KeptLogBytes, math.MaxInt64)
 	o.Store.CacheBytes, o.Store.Log = cmp.Or(o.Store.CacheBytes, o.CacheBytes), o.Log
+	o.OpenFiles = cmp.Or(o.OpenFiles, openFileLimit())
+	o.Store.OpenSegments = cmp.Or(o.Store.OpenSegments, shareFiles(o.OpenFiles).segments)
 	if o.Store.MemoryBytes == 0 {
 		o.Store.MemoryBytes, _ = memoryBytes() // without it, all reads go through the system's cache
 	}

@@ -15,4 +15,11 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// openFileLimit returns the soft limit, which Go raises to the hard one as the program starts.
+func openFileLimit() int {
+	limit := syscall.Rlimit{Cur: ampleFiles}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only on a bad argument
+	return int(min(limit.Cur, ampleFiles))
+}
+
 func notifyOfDumps(signals chan<- os.Signal) { signal.Notify(signals, syscall.SIGUSR1) }

@@ -9,4 +9,6 @@ import (
 
 func cpuTime() time.Duration { return 0 }
 
+func openFileLimit() int { return ampleFiles }
+
 func notifyOfDumps(chan<- os.Signal) {}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
@@ -14,9 +15,19 @@ func (c Caller) checkKey(key string) error {
 		return err
 	}
 	if !c.claims.Covers(key) {
-		return forbiddenf("%.100q is outside the token's prefixes, %.100q", key, c.claims.Prefixes)
+		return forbiddenf("%.100q is outside the token's prefixes, %s", key, c.somePrefixes())
 	}
 	return nil
+}
+
+// somePrefixes names the first few of the caller's prefixes. A batch may repeat them in each of its results.
+func (c Caller) somePrefixes() string {
+	const named = 3
+	all := c.claims.Prefixes
+	if len(all) > named {
+		return fmt.Sprintf("%.40q and %d more", all[:named], len(all)-named)
+	}
+	return fmt.Sprintf("%.40q", all)
 }
 
 func (c Caller) checkRef(ref *recantpb.Ref) error {
@@ -33,7 +44,7 @@ func (c Caller) checkRef(ref *recantpb.Ref) error {
 // instead would make a part of the answer look like the whole.
 func (c Caller) checkReach(prefix string) error {
 	if !c.claims.Covers(prefix) {
-		return forbiddenf("the token is limited to the prefixes %.100q; give keys or a prefix within them", c.claims.Prefixes)
+		return forbiddenf("the token is limited to the prefixes %s; give keys or a prefix within them", c.somePrefixes())
 	}
 	return nil
 }
@@ -41,7 +52,7 @@ func (c Caller) checkReach(prefix string) error {
 // checkUnlimited guards what acts on every key at once.
 func (c Caller) checkUnlimited(what string) error {
 	if c.claims.Limited() {
-		return forbiddenf("%s affects every key, and the token is limited to the prefixes %.100q", what, c.claims.Prefixes)
+		return forbiddenf("%s affects every key, and the token is limited to the prefixes %s", what, c.somePrefixes())
 	}
 	return nil
 }

@@ -29,7 +29,12 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		}
 		b := batch{writes: req.Writes}
 		for i, w := range b.writes {
-			b.refuseIf(i, c.prepare(w))
+			if refusal := c.prepare(w); refusal != nil {
+				b.refuseIf(i, refusal)
+				if err := c.Ticket.HoldRows(b.refusalBytes); err != nil {
+					return nil, err
+				}
+			}
 		}
 		s.admitReads(ctx, &b)
 		for i, w := range b.writes {
@@ -50,7 +55,12 @@ type batch struct {
 	// Invariant: writes[i] is nil if refused[i] is set, so the others keep their positions.
 	writes  []*recantpb.Write
 	refused map[int]*recantpb.Error
+	// refusalBytes counts in the caller's share, as a small request can earn a large reply.
+	refusalBytes int64
 }
+
+// bytesPerRefusal is what one takes besides its message.
+const bytesPerRefusal = 256
 
 func (b *batch) refuseIf(i int, err error) {
 	if err == nil {
@@ -60,6 +70,7 @@ func (b *batch) refuseIf(i int, err error) {
 		b.refused = map[int]*recantpb.Error{}
 	}
 	b.writes[i], b.refused[i] = nil, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+	b.refusalBytes += bytesPerRefusal + int64(len(b.refused[i].Message))
 }
 
 // checkPrevious is for a write with if_previous.

@@ -37,6 +37,12 @@ func NewGate(log *slog.Logger) *Gate {
 	return &Gate{log: log, maxConns: maxConns, maxWaitingBytes: limits().waiting, conns: map[*Conn]struct{}{}}
 }
 
+// LimitTo lowers the bound on connections to most, and reports whether it was higher. Call it before Listen.
+func (g *Gate) LimitTo(most int) (lowered bool) {
+	g.maxConns = min(int64(most), maxConns)
+	return most < maxConns
+}
+
 // Conns returns how many connections are open.
 func (g *Gate) Conns() int64 {
 	g.mu.Lock()

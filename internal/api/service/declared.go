@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"time"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -78,6 +79,9 @@ func (s *Service) admitReads(ctx context.Context, b *batch) {
 	if newest == 0 || s.deps.Clock.Admit(ctx, newest) == nil {
 		return
 	}
+	// The items share one wait for the clock.
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	for i, w := range b.writes {
 		if version := newestRead(w); version != 0 {
 			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))

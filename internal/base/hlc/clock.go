@@ -96,7 +96,7 @@ func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
 		return t.CheckUnit()
 	}
 	if t > c.physical().Add(maxLead) {
-		return recantpb.Invalidf("%s (%s) is in the future", t, min(t, Max).Time().Format(time.RFC3339Nano))
+		return c.admitAhead(ctx, t)
 	}
 	defer func(from time.Duration) { c.waited.Add(int64(c.monotonic() - from)) }(c.monotonic())
 	for t > c.Now() {

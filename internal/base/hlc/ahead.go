@@ -1,0 +1,28 @@
+package hlc
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// newsPatience is how long a node waits to hear of a timestamp from its peers, which is several heartbeats.
+const newsPatience = 500 * time.Millisecond
+
+// admitAhead is Admit for a timestamp that is well past this node's time. The cluster may have issued it all the same:
+// versions run ahead after the time has been set back, and a machine that was suspended wakes with its
+// monotonic clock behind. The wall clock only decides how to refuse, so a wrong one lets nothing in.
+func (c *Clock) admitAhead(ctx context.Context, t Timestamp) error {
+	text := min(t, Max).Time().Format(time.RFC3339Nano)
+	if t > max(c.Latest(), FromTime(time.Now())).Add(maxLead) {
+		return recantpb.Invalidf("%s (%s) is in the future", t, text)
+	}
+	for giveUp := c.monotonic() + newsPatience; t > c.Now(); {
+		if c.monotonic() >= giveUp || !wait.Sleep(ctx, lookEvery) {
+			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node's time has not reached %s (%s), and may be behind the others'", t, text)
+		}
+	}
+	return nil
+}

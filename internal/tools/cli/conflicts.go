@@ -67,7 +67,7 @@ func (a *app) conflictShowCommand() *cobra.Command {
 		if a.json {
 			return a.printJSON(detail)
 		}
-		changes, err := changeTable(ctx, c, detail.Changes)
+		changes, err := changeTable(ctx, c, detail.Changes, detail.Before, detail.Bad)
 		if err != nil {
 			return err
 		}

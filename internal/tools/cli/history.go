@@ -153,9 +153,13 @@ func (a *app) changeList(ctx context.Context, c *client.Client, req *recantpb.Au
 	}
 }
 
-// changeTable returns a row for each change, with what it did to the value before it.
-func changeTable(ctx context.Context, c *client.Client, changes []*recantpb.Change) ([][]string, error) {
+// changeTable returns a row for each change, with what it did to the value before it. If that is not
+// among the changes or the records at hand, and the token may not read the past, it gives the value that the change left.
+func changeTable(ctx context.Context, c *client.Client, changes []*recantpb.Change, atHand ...*recantpb.Record) ([][]string, error) {
 	values := make(map[client.Ref][]byte, len(changes))
+	for _, record := range atHand {
+		values[client.Ref{Key: record.GetKey(), Version: client.Version(record.GetVersion())}] = record.GetValue()
+	}
 	for _, change := range changes {
 		values[client.Ref{Key: change.Key, Version: client.Version(change.Version)}] = change.Value
 	}
@@ -168,7 +172,10 @@ func changeTable(ctx context.Context, c *client.Client, changes []*recantpb.Chan
 			before, known := values[client.Ref{Key: change.Key, Version: prev}]
 			if !known && prev != 0 {
 				record, err := c.GetAsOf(ctx, change.Key, prev)
-				if err != nil && client.CodeOf(err) != client.CodeNotFound {
+				if client.CodeOf(err) == client.CodeForbidden {
+					rows[i] = rowSaying("left "+readable.Value(change.Value, tableValueChars), change, time.UTC)
+					return nil
+				} else if err != nil && client.CodeOf(err) != client.CodeNotFound {
 					return err
 				}
 				before = record.Value
@@ -181,7 +188,11 @@ func changeTable(ctx context.Context, c *client.Client, changes []*recantpb.Chan
 }
 
 func changeRow(c *recantpb.Change, before []byte, zone *time.Location) []string {
-	actor, what := c.Actor, differences(before, c.Value)
+	return rowSaying(differences(before, c.Value), c, zone)
+}
+
+func rowSaying(what string, c *recantpb.Change, zone *time.Location) []string {
+	actor := c.Actor
 	if c.Via != "" {
 		actor += " via " + c.Via
 	}

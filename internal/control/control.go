@@ -39,6 +39,9 @@ type Control struct {
 	records  *records.Records
 	heard    hearing
 
+	// CheckJoinToken says whether the token with an ID has been revoked. Set it before the node runs.
+	CheckJoinToken func(ctx context.Context, id string) error
+
 	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
 	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]
 }

@@ -65,6 +65,9 @@ func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Ide
 	if err := token.check(c.identity, c.host.Clock.Now().Time()); err != nil {
 		return nil, err
 	}
+	if err := c.CheckJoinToken(ctx, token.id()); err != nil {
+		return nil, err
+	}
 	if err := c.host.Layout().CheckFit(req.Node.Name, req.Formats); err != nil {
 		return nil, err
 	}

@@ -156,6 +156,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 		Evidence: notary, Backups: backups{n.backups, finished}, Rollbacks: rollbacks,
 		Cluster: overseer{n.host, n.control}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
 	})
+	n.control.CheckJoinToken = n.service.CheckJoinToken
 	return nil
 }
 

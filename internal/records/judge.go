@@ -72,7 +72,7 @@ func (j *judge) look(write *recantpb.Write) (head hlc.Timestamp, unfit *recantpb
 // decide applies or rejects the write that was last looked at.
 func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recantpb.Error) (hlc.Timestamp, *recantpb.Error, error) {
 	actor, via := actorAndVia(j.subject, write)
-	if rejection, err := j.checkSuspension(actor, via); rejection != nil || err != nil {
+	if rejection, err := j.checkSuspension(write.Key, actor, via); rejection != nil || err != nil {
 		return 0, rejection, err
 	}
 	if unfit != nil {
@@ -101,8 +101,9 @@ func scansOf(write *recantpb.Write) (scans []change.Scan) {
 	return scans
 }
 
-func (j *judge) checkSuspension(actor, via string) (*recantpb.Error, error) {
-	if actor == j.allowed {
+// checkSuspension lets the records of operators' calls pass, as a suspension stops none of those.
+func (j *judge) checkSuspension(key, actor, via string) (*recantpb.Error, error) {
+	if actor == j.allowed || recantpb.IsSystemKey(key) {
 		return nil, nil
 	}
 	rejection, err := CheckSuspension(j.writer, actor, via)

@@ -91,6 +91,10 @@ func (p *Policy) Refuses(c *Claims) error {
 	_, revoked := p.RevokedTokens[c.ID]
 	upTo, subjectRevoked := p.RevokedSubjects[c.Subject]
 	if c.provider != nil {
+		// An operator who has chosen no prefix may not think of it, and the revocation would then stop nobody.
+		if bare, ok := p.RevokedSubjects[c.name]; ok && c.provider.SubjectPrefix == DefaultSubjectPrefix && bare.After(upTo) {
+			upTo, subjectRevoked = bare, true
+		}
 		upTo = upTo.Add(maxProviderLead) // a token from before the revocation may be dated this late
 	}
 	switch {

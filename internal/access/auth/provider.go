@@ -16,6 +16,9 @@ import (
 // maxProviderTokenAge cuts a longer lifetime short, so that a revocation need not be kept for ever.
 const maxProviderTokenAge = 24 * time.Hour
 
+// DefaultSubjectPrefix keeps a provider's users apart from the cluster's own subjects. Only settings from format 1 have none.
+const DefaultSubjectPrefix = "oidc:"
+
 // Provider is an OpenID Connect provider whose tokens the cluster accepts.
 type Provider struct {
 	Issuer   string `json:"issuer"`
@@ -53,6 +56,22 @@ func CheckProviderURL(text string) error {
 	return nil
 }
 
+// builtInSubjects have tokens of which there is no record: the first, and a rescue token.
+var builtInSubjects = []string{"admin", rescueSubject}
+
+// Owns reports whether a subject is among those of the provider's users. p may be nil.
+func (p *Provider) Owns(subject string) bool {
+	return p != nil && p.SubjectPrefix != "" && strings.HasPrefix(subject, p.SubjectPrefix)
+}
+
+// CheckOwnSubject refuses a token of the cluster's own for a subject that a provider's user could have.
+func (s *Signer) CheckOwnSubject(subject string) error {
+	if p := s.policy.Load().Provider; p.Owns(subject) || strings.HasPrefix(subject, DefaultSubjectPrefix) {
+		return recantpb.Invalidf("subjects that begin as %q does are kept for an identity provider's users; choose another", subject)
+	}
+	return nil
+}
+
 // IsName reports whether text can name an actor.
 func IsName(text string) bool {
 	return text != "" && len(text) <= recantpb.MaxNameBytes && !strings.ContainsFunc(text, unicode.IsControl) && strings.TrimSpace(text) == text
@@ -62,10 +81,12 @@ func IsName(text string) bool {
 func (p *Provider) claims(said map[string]any, issued, expires time.Time) (*Claims, error) {
 	subjectClaim := cmp.Or(p.SubjectClaim, "sub")
 	name, _ := lookUp(said, subjectClaim).(string)
-	c := &Claims{Subject: p.SubjectPrefix + name, Expires: expires, issued: issued, provider: p}
+	c := &Claims{Subject: p.SubjectPrefix + name, Expires: expires, issued: issued, name: name, provider: p}
 	switch {
 	case name == "" || !IsName(c.Subject):
 		return nil, unauthenticatedf("the token's claim %q is missing, or cannot name an actor", subjectClaim)
+	case slices.Contains(builtInSubjects, c.Subject):
+		return nil, unauthenticatedf("%q is one of the cluster's own subjects; an operator must give the provider a subject_prefix", c.Subject)
 	case subjectClaim == "email" && !p.vouchesFor(name, said["email_verified"]):
 		return nil, unauthenticatedf(`the provider has not verified the token's email address; if it never sends "email_verified", ` +
 			`an operator can list the domains whose addresses it assigns in the setting "email_domains"`)

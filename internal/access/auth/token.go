@@ -44,6 +44,8 @@ type Claims struct {
 	Expires  time.Time
 
 	issued time.Time
+	// name is what a provider calls the subject.
+	name string
 	// Either provider mapped the token to these claims, or the key of a generation signed it.
 	provider   *Provider
 	key        string
@@ -199,13 +201,8 @@ func (s *Signer) parse(token string) (*Claims, error) {
 	if len(token) > MaxTokenBytes {
 		return nil, unauthenticatedf("the token is longer than %d bytes", MaxTokenBytes)
 	}
-	if policy := s.policy.Load(); policy.Provider != nil && issuerOf(token) == policy.Provider.Issuer {
-		guessing := s.KnowsTime()
-		claims, err := policy.Provider.verify(token, policy.providerKeys)
-		if recantpb.CodeOf(err) == recantpb.Code_CODE_UNAUTHENTICATED { // perhaps for its dates
-			err = cmp.Or(guessing, err)
-		}
-		return claims, err
+	if issuer := issuerOf(token); issuer != "" {
+		return s.parseProviders(token, issuer)
 	}
 	var p payload
 	var key string
@@ -221,6 +218,31 @@ func (s *Signer) parse(token string) (*Claims, error) {
 	}
 	claims := p.claims(key)
 	return claims, s.awaitKey(claims)
+}
+
+// parseProviders refuses a token only by settings that are known to be the newest.
+func (s *Signer) parseProviders(token, issuer string) (*Claims, error) {
+	verify := func(policy *adopted) (*Claims, error) {
+		if policy.Provider == nil || issuer != policy.Provider.Issuer {
+			return nil, errForeign
+		}
+		return policy.Provider.verify(token, policy.providerKeys)
+	}
+	guessing, policy := s.KnowsTime(), s.policy.Load()
+	claims, err := verify(policy)
+	if err == nil || recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE {
+		return claims, err
+	}
+	if guessing != nil { // it may have been refused for its dates
+		return nil, guessing
+	}
+	if err := s.Refresh(); err != nil {
+		return nil, err
+	}
+	if newest := s.policy.Load(); newest != policy {
+		return verify(newest)
+	}
+	return nil, err
 }
 
 // issuerOf returns who a token says that it is from, unverified. The cluster's own name nobody.

@@ -48,23 +48,19 @@ func (s *Service) CreateJoinToken(ctx context.Context, c Caller, req *recantpb.C
 			return nil, err
 		}
 		request := orRandom(c.author().Request("join token", strconv.FormatUint(ttl, 10)))
-		id, now := [10]byte(request[:]), s.deps.Signer.Now()
-		record := joinTokenRecord{now.Add(time.Duration(ttl) * time.Second).Truncate(time.Second).UTC()}
-		first, err := recordFirst(ctx, s, c, clusterKeyPrefix+"join-token/"+hex.EncodeToString(id[:]), record, req.Reason)
+		id, now := [joinTokenIDBytes]byte(request[:]), s.deps.Signer.Now()
+		record := joinTokenRecord{now.Add(time.Duration(ttl) * time.Second).Truncate(time.Second).UTC(), new(s.deps.Signer.OriginOf(c.claims))}
+		first, err := recordFirst(ctx, s, c, joinTokenKeyPrefix+hex.EncodeToString(id[:]), record, req.Reason)
 		switch {
 		case err != nil:
 			return nil, about("no join token was made, because it could not be recorded", err)
 		case first == nil:
 			return s.deps.Membership.JoinToken(id, record.Expires), nil
-		case !now.Before(first.Expires):
-			return nil, recantpb.Invalidf("this idempotency key made the join token %x, which has since expired; use a new key", id)
+		case !now.Before(first.Expires) || first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
+			return nil, recantpb.Invalidf("this idempotency key made the join token %x, which has since expired or been revoked; use a new key", id)
 		}
 		return s.deps.Membership.JoinToken(id, first.Expires), nil
 	})
-}
-
-type joinTokenRecord struct {
-	Expires time.Time `json:"expires"`
 }
 
 // GetNode says how far a drain or a removal has come.

@@ -160,6 +160,9 @@ func (s *Service) GetConflict(ctx context.Context, c Caller, req *recantpb.GetCo
 func (s *Service) SetSuspension(ctx context.Context, c Caller, req *recantpb.SetSuspensionRequest) (*recantpb.Suspension, error) {
 	return serve(ctx, s, c, rule{name: "set_suspension", anyOf: operators, changes: true}, func() (*recantpb.Suspension, error) {
 		err := cmp.Or(c.checkUnlimited("a suspension"), recantpb.CheckRequired("the actor", req.Actor, recantpb.MaxNameBytes), checkReason(req.Reason))
+		if err == nil && req.Suspended { // a suspension from format 1 may have any name, and can still be lifted
+			err = checkActor("the actor", req.Actor)
+		}
 		if err != nil {
 			return nil, err
 		}

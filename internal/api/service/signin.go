@@ -3,7 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
@@ -30,26 +33,35 @@ func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequ
 			p.RevokedSubjects[req.Subject] = s.deps.Signer.Now().UTC()
 			return checkActor("the subject", req.Subject)
 		}
-		token, err := s.issuedToken(ctx, req.Id)
-		p.RevokedTokens[req.Id] = token.Expires
+		until, err := s.inForceUntil(ctx, req.Id)
+		p.RevokedTokens[req.Id] = until
 		return err
 	})
 }
 
-func (s *Service) issuedToken(ctx context.Context, id string) (token tokenRecord, err error) {
+// inForceUntil returns when a token or a join token, and every join token that was made with it, will have expired.
+func (s *Service) inForceUntil(ctx context.Context, id string) (time.Time, error) {
 	if err := recantpb.CheckText("the id", id, recantpb.MaxNameBytes); err != nil {
-		return token, err
+		return time.Time{}, err
 	}
-	record, err := s.systemRead(ctx, tokenKeyPrefix+id, 0)
+	prefix := tokenKeyPrefix
+	if raw, err := hex.DecodeString(id); err == nil && len(raw) == joinTokenIDBytes {
+		prefix = joinTokenKeyPrefix
+	}
+	record, err := s.systemRead(ctx, prefix+id, 0)
 	if err != nil {
-		return token, err
+		return time.Time{}, err
 	}
 	if len(record.Value) == 0 {
-		return token, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
+		return time.Time{}, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
 			"no token with the id %.40q is on record; revoke the first admin token, or a provider's, by its subject", id)
 	}
-	err = json.Unmarshal(record.Value, &token, json.RejectUnknownMembers(true))
-	return token, err
+	var token tokenRecord // a join token's record has its expiry in common with it
+	err = json.Unmarshal(record.Value, &token)
+	if slices.Contains(token.Roles, auth.Operator) {
+		return token.Expires.Add(maxJoinTokenTTLS * time.Second), err
+	}
+	return token.Expires, err
 }
 
 // RotateKeys begins a generation of signing keys.
@@ -68,6 +80,10 @@ func (s *Service) RetireKeys(ctx context.Context, c Caller, req *recantpb.Retire
 // SetProvider sets the identity provider, once this node has reached it, or removes it.
 func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetProviderRequest) (*recantpb.SignInChange, error) {
 	return s.changePolicy(ctx, c, "set_provider", req.Reason, req.Provider, func(p *auth.Policy) (err error) {
+		if old := p.Provider; old != nil && old.SubjectPrefix == "" && req.Provider != nil && req.Provider.SubjectPrefix == "" {
+			return recantpb.Invalidf("the provider's users have no prefix, so they can be taken for the cluster's own subjects. Set subject_prefix, for example to %q. "+
+				"That gives them new names in history, so suspend again any that are suspended", auth.DefaultSubjectPrefix)
+		}
 		if p.Provider = nil; req.Provider != nil {
 			p.Provider, err = c.providerOf(req.Provider)
 		}
@@ -77,7 +93,7 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 
 func (c Caller) providerOf(req *recantpb.Provider) (*auth.Provider, error) {
 	p := &auth.Provider{
-		Issuer: req.Issuer, Audience: req.Audience, SubjectClaim: req.SubjectClaim, SubjectPrefix: req.SubjectPrefix,
+		Issuer: req.Issuer, Audience: req.Audience, SubjectClaim: req.SubjectClaim, SubjectPrefix: cmp.Or(req.SubjectPrefix, auth.DefaultSubjectPrefix),
 		Clients: req.Clients, EmailDomains: req.EmailDomains,
 	}
 	err := cmp.Or(
@@ -87,6 +103,7 @@ func (c Caller) providerOf(req *recantpb.Provider) (*auth.Provider, error) {
 		checkEach("clients", p.Clients, maxRules, func(client string) error { return recantpb.CheckRequired("a client", client, recantpb.MaxNameBytes) }),
 		checkEach("email_domains", p.EmailDomains, maxRules, checkDomain),
 		require(len(p.EmailDomains) == 0 || p.SubjectClaim == "email", `email_domains goes with the subject_claim "email"`),
+		require(!p.Owns("admin") && (c.claims.ID == "" || !p.Owns(c.claims.Subject)), "subject_prefix must not begin any of the cluster's own subjects"),
 		require(len(req.Rules) > 0, "a provider needs at least one rule"),
 		checkEach("rules", req.Rules, maxRules, func(r *recantpb.RoleRule) error {
 			roles, err := auth.ParseRoles(r.Roles)

@@ -79,7 +79,7 @@ func TestAnOpenStreamFollowsThePolicy(t *testing.T) {
 	l.await("another node knows of the provider", func() bool { return l.grpc(token, &pb.StatusRequest{})["gRPC"] == nil })
 	ann, job := l.streamOf(token), l.streamOf(l.token("job", `["writer"]`, "null"))
 	wantEqual(t, []pb.Code{job(), ann()}, []pb.Code{ok, ok})
-	wantEqual(t, l.mustHTTP(l.Token, `POST /v1/audit {"keys":["p/1"]}`).Changes[1].Actor, "ann")
+	wantEqual(t, l.mustHTTP(l.Token, `POST /v1/audit {"keys":["p/1"]}`).Changes[1].Actor, "oidc:ann")
 
 	l.wantCode(l.Token, providerFor(idp, "reader"), "")
 	l.await("the stream has lost its role", func() bool { return ann() == pb.Code_CODE_FORBIDDEN })

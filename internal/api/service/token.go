@@ -40,6 +40,9 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 		if err := s.ensureKey(ctx, c); err != nil {
 			return nil, about("no token was issued", err)
 		}
+		if err := s.deps.Signer.CheckOwnSubject(grant.Subject); err != nil {
+			return nil, err
+		}
 		if request := c.author().Request("token", fmt.Sprintf("%q %q %q %d", grant.Subject, grant.Roles, grant.Prefixes, grant.TTL)); request.ID() != 0 {
 			grant.ID, grant.Issued = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(request[:]), s.deps.Signer.Now().UTC()
 		}

@@ -46,6 +46,13 @@ func checkActor(what, name string) error {
 	return nil
 }
 
+func checkVia(name string) error {
+	if name == "" {
+		return nil
+	}
+	return checkActor("via", name)
+}
+
 func checkIdempotencyKey(size int) error {
 	if size > recantpb.MaxNameBytes {
 		return recantpb.Invalidf("the idempotency key is %d bytes, and the limit is %d", size, recantpb.MaxNameBytes)
@@ -96,10 +103,8 @@ type filter interface {
 // checkFilter checks a filter's form, and that the keys it names are the caller's.
 func (c Caller) checkFilter(f filter) error {
 	return cmp.Or(
-		checkEach("actors", f.GetActors(), recantpb.MaxBatchItems, func(actor string) error {
-			return recantpb.CheckRequired("the actor", actor, recantpb.MaxNameBytes)
-		}),
-		recantpb.CheckText("via", f.GetVia(), recantpb.MaxNameBytes),
+		checkEach("actors", f.GetActors(), recantpb.MaxBatchItems, func(actor string) error { return checkActor("the actor", actor) }),
+		checkVia(f.GetVia()),
 		recantpb.CheckText("the run", f.GetRun(), recantpb.MaxNameBytes),
 		recantpb.CheckText("the rollback's ID", f.GetRollback(), recantpb.MaxNameBytes),
 		checkEach("keys", f.GetKeys(), recantpb.MaxBatchItems, c.checkKey),

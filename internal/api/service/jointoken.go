@@ -1,0 +1,62 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	joinTokenKeyPrefix = clusterKeyPrefix + "join-token/"
+	joinTokenIDBytes   = 10
+)
+
+type joinTokenRecord struct {
+	Expires time.Time `json:"expires"`
+	// MadeWith is absent from a record of format 1.
+	MadeWith *auth.Origin `json:"made_with,omitzero"`
+}
+
+// CheckJoinToken returns nil if a join token is on record, and neither it nor its maker has been revoked.
+func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
+	stored, err := s.systemRead(ctx, joinTokenKeyPrefix+id, 0)
+	if err != nil {
+		return about("the join token's record", err)
+	}
+	if len(stored.Value) == 0 {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the join token is not on record")
+	}
+	var record joinTokenRecord
+	if err := json.Unmarshal(stored.Value, &record, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	if err := s.deps.Signer.Refresh(); err != nil {
+		return err
+	}
+	if record.MadeWith == nil {
+		if record.MadeWith, err = s.writerOf(ctx, stored); err != nil {
+			return about("the join token's record", err)
+		}
+	}
+	return s.deps.Signer.CheckJoinToken(id, *record.MadeWith)
+}
+
+// writerOf asks history, as a record names its actor but not the delegate whose token wrote it.
+func (s *Service) writerOf(ctx context.Context, stored *recantpb.Record) (*auth.Origin, error) {
+	page, err := s.deps.Audits.Page(ctx, records.Author{}, &recantpb.AuditRequest{Keys: []string{stored.Key}, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	subject := stored.Actor
+	for _, change := range page.Changes {
+		subject = cmp.Or(change.Via, subject)
+	}
+	return new(s.deps.Signer.OriginAt(subject, hlc.Timestamp(stored.Version).Time())), nil
+}

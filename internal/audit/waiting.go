@@ -9,7 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 )
 
-// pausePerGroup holds a node's waiting feeds to 2,000 looks at a group a second, which take about a sixth of a core.
+// pausePerGroup holds a node's waiting feeds to 2,000 looks at a group a second.
 const pausePerGroup = 500 * time.Microsecond
 
 // waitingFeeds shares a node's looks evenly between the callers whose feeds are waiting.

@@ -3,8 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
-	"time"
 	"strings"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"

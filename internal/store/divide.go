@@ -34,7 +34,7 @@ type RowDivider func(Table, Row) error
 // NewRowDivider returns a divider for some heirs. heirOf returns the position of the one that has a key.
 type NewRowDivider func(heirs int, heirOf func(key string) int, give func(heir int, t Table, row Row)) RowDivider
 
-// preparation says that some unborn heirs have all the rows that a sequel leaves out.
+// preparation says that some unborn heirs have all the rows that a sequel leaves out, and the retry rows.
 type preparation struct {
 	sequel
 	heirs []cluster.GroupID
@@ -43,10 +43,16 @@ type preparation struct {
 // HeirsPrepared reports whether PrepareHeirs has succeeded since the store was opened.
 func (g *Group) HeirsPrepared() bool { return g.preparation.Load() != nil }
 
-// PrepareHeirs does the part of Divide that grows with the history and the keys, while the group goes on. It needs only the
-// division's shards and heirs. It must not run beside Divide or Drop, or the Add of an heir.
+// PrepareHeirs does the part of Divide that grows with the history, the keys and the retry rows, while the group goes on. It needs only the
+// division's shards, heirs and Rows. It must not run beside Divide or Drop, or the Add of an heir.
 func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	s := g.store
+	g.swapLateRetries(&lateRetries{rows: map[string]string{}})
+	defer func() {
+		if err != nil {
+			g.swapLateRetries(nil)
+		}
+	}()
 	if err := cmp.Or(g.Disowned(), s.Checkpoint()); err != nil {
 		return err
 	}
@@ -73,13 +79,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	if err != nil {
 		return err
 	}
-	noTables := rowFilter(func(key, _ string) string {
-		if key >= tablePrefix {
-			return afterTableRows
-		}
-		return ""
-	})
-	if err := heirs.take(ctx, rows, noTables); err != nil {
+	if err := heirs.take(ctx, rows, onlyRetries); err != nil {
 		return err
 	}
 	return inParallel(heirs.due, (*unborn).commit)
@@ -87,6 +87,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 
 // abandonPreparation deletes the heirs that were prepared and never finished.
 func (g *Group) abandonPreparation() error {
+	g.swapLateRetries(nil)
 	if p := g.preparation.Swap(nil); p != nil {
 		return g.store.abandonAll(p.heirs)
 	}
@@ -98,7 +99,7 @@ func (g *Group) abandonPreparation() error {
 func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	s, filter := g.store, rowFilter(allRows)
 	defer s.db.Hurry()()
-	p := g.preparation.Swap(nil) // after a failure, all is done anew
+	p, late := g.preparation.Swap(nil), g.swapLateRetries(nil) // after a failure, all is done anew
 	prepared := p != nil && slices.Equal(p.heirs, d.Heirs.Groups()) && g.checkShares(p.end) == nil
 	if prepared {
 		filter = p.skip
@@ -107,6 +108,11 @@ func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	defer func() { err = errors.Join(g.notice(err), heirs.close()) }()
 	if err := cmp.Or(err, g.Disowned()); err != nil {
 		return err
+	}
+	if prepared {
+		if filter, err = heirs.catchUp(late, filter); err != nil {
+			return err
+		}
 	}
 	var files errgroup.Group
 	rows, state, err := g.shareFiles(&files, heirs.due)

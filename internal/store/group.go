@@ -75,8 +75,10 @@ type Group struct {
 	dirty                   *kv.Layer    // rows since the last freeze
 	frozen                  *kv.Layer    // rows that a running checkpoint is writing, or nil
 	dirtyIndex, frozenIndex *recentIndex // of those layers
-	// No key of the Retries table is above lastRetry. Every transaction looks there, mostly in vain.
+	// No key of the Retries table is above lastRetry.
 	lastRetry string
+	// lateRetries is nil unless heirs are prepared, or being prepared.
+	lateRetries *lateRetries
 	// suspensions is that whole table, which every write consults.
 	suspensions map[string]string
 	headSeeds   headSeeds
@@ -145,6 +147,7 @@ func (g *Group) adopt(state *groupState) error {
 	g.durableLack.Store(state.lack)
 	g.lack.Store(state.lack)
 	g.knownShare.Store(nil)
+	g.lateRetries = nil
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.dirtyIndex, g.frozenIndex, g.trusted = newRecentIndex(), nil, 0

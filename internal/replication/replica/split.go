@@ -70,7 +70,7 @@ func (h *Host) startPreparing(ctx context.Context, layout *cluster.Layout) {
 			r.stopPreparing = func() { cancel(); <-done }
 			h.tasks.Go(func() error {
 				defer close(done)
-				r.prepareHeirs(ctx, store.Division{Shards: layout.Shards, Heirs: heirs})
+				r.prepareHeirs(ctx, store.Division{Shards: layout.Shards, Heirs: heirs, Rows: h.DivideRows})
 				return nil
 			})
 		}

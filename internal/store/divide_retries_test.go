@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+func TestADivisionCopiesOnlyTheRetryRowsThatCameAfterItsPreparation(t *testing.T) {
+	t.Parallel()
+	for name, noted := range map[string]bool{"as a rule": true, "unless too many came": false} {
+		t.Run(name, func(t *testing.T) {
+			parent := openStore(t, newDisk(t), tiny).Group(testGroups[0])
+			commit := func(write func(w *Writer)) {
+				w := parent.NewWriter()
+				w.Begin(1)
+				write(w)
+				fragment, _ := w.Commit()
+				check(t, parent.Apply(parent.Applied().Index+1, 1, fragment))
+			}
+			commit(func(w *Writer) {
+				for i := range 100 {
+					w.SetRow(Retries, fmt.Sprintf("%03d", i), []byte("early"))
+				}
+			})
+			all := cluster.Span{Last: testShards - 1}
+			check(t, parent.PrepareHeirs(t.Context(), halves(parent, 10, all)))
+			commit(func(w *Writer) {
+				w.SetRow(Retries, "000", []byte("dropped"))
+				w.DropRows(Retries, "050")
+				w.SetRow(Retries, "099", []byte("late"))
+				w.SetRow(Retries, "100", []byte("late"))
+			})
+			if !noted {
+				parent.swapLateRetries(nil)
+			}
+			division, copied := halves(parent, 10, all), 0
+			rows := division.Rows
+			division.Rows = func(heirs int, heirOf func(string) int, give func(int, Table, Row)) RowDivider {
+				divide := rows(heirs, heirOf, give)
+				return func(table Table, row Row) error { copied++; return divide(table, row) }
+			}
+			check(t, parent.Divide(t.Context(), division))
+			same(t, "only the late rows were copied", copied == 2, noted)
+			listed := func(g *Group) (rows []string) {
+				for row, err := range g.Rows(Retries, "", "") {
+					check(t, err)
+					rows = append(rows, row.Key+string(row.Value))
+				}
+				return rows
+			}
+			same(t, "the parent's rows", len(listed(parent)), 51)
+			for _, r := range division.Heirs {
+				same(t, "an heir's rows", listed(parent.store.Group(r.Group)), listed(parent))
+			}
+		})
+	}
+}

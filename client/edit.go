@@ -19,8 +19,10 @@ import (
 // saved, as when a node dies. That run saves nothing, its result is dropped, and fn runs again.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
 	retry, turn := c.newRetrier(), time.Duration(0)
+	var lostOn, turnFirstAt string
 	for {
 		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newDeclared()}
+		e.takePlainTurn(turnFirstAt)
 		err := fn(e)
 		if e.outrunOn == "" || !raced(err) {
 			err = cmp.Or(e.proveOffer(), err)
@@ -32,7 +34,11 @@ func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
 		if e.outrunOn == "" || !raced(err) || !retry.wait(ctx) {
 			return err
 		}
-		c.busy.add(e.outrunOn)
+		if e.outrunOn == lostOn && !e.savedInTurn { // its way of reading takes no turn there, or gives that up
+			turnFirstAt = lostOn
+		}
+		lostOn = e.outrunOn
+		c.busy.add(lostOn)
 	}
 }
 
@@ -49,10 +55,10 @@ type Editor struct {
 	outrunOn string // a key that someone else changed between our read and our save
 	saves    saves
 	// turn is how long a turn it asks for. began is when it started, or got one.
-	turn     time.Duration
-	began    time.Time
-	tookTurn bool
-	offer    *recantpb.Record // came with the turn, and is not yet known to have been real
+	turn                  time.Duration
+	began                 time.Time
+	tookTurn, savedInTurn bool
+	offer                 *recantpb.Record // came with the turn, and is not yet known to have been real
 }
 
 // Put replaces a record that the edit has read, or creates one.

@@ -65,6 +65,16 @@ func (e *Editor) readPresent(keys []string) ([]Record, error) {
 	return records, err
 }
 
+// takePlainTurn waits for a turn at key, unless that is empty. Such a turn lasts whatever the run reads, as it comes with
+// nothing that must be proved. If it cannot be had, the run races.
+func (e *Editor) takePlainTurn(key string) {
+	if key == "" {
+		return
+	}
+	_, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, time.Millisecond)}, key)
+	e.tookTurn, e.began = err == nil, time.Now()
+}
+
 // proveOffer ends the run's turn, if it has one, and returns nil once the record that came with it is known to have been real.
 func (e *Editor) proveOffer() error {
 	if e.offer == nil {
@@ -88,7 +98,7 @@ func (e *Editor) send(w Write) (Version, error) {
 		}
 		return e.client.writeOne(e.ctx, w.Op, w)
 	}
-	w.Actor = actorOf(e.ctx)
+	w.Actor, e.savedInTurn = actorOf(e.ctx), true
 	result := e.client.writeChain(e.ctx, e.offer, true, []Write{w})[0]
 	if result.Err == nil {
 		e.client.busy.add(w.Key)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -52,6 +53,37 @@ func TestNothingComesOfARunThatWasGivenALostValue(t *testing.T) {
 			t.Errorf("%s: it was given %v, %v was saved, and it returned %v", name, given, f.appliedValues(), err)
 		}
 	}
+}
+
+func TestAQuickEditorDoesNotStarveASlowOneThatScans(t *testing.T) {
+	t.Parallel()
+	nodes := nodetest.Start(t, 1)
+	quick, slow := nodes.Dial(), nodes.Dial()
+	mustPut(t, quick, "total", "0")
+	var done atomic.Bool
+	var editor sync.WaitGroup
+	editor.Go(func() {
+		for !done.Load() {
+			if err := quick.Edit(t.Context(), func(e *client.Editor) error { return increment(e, "total") }); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	err := slow.Edit(t.Context(), func(e *client.Editor) error {
+		total, err := e.Get("total")
+		if err == nil {
+			_, err = e.ScanPage(client.ScanQuery{Prefix: "claim/"})
+		}
+		if err == nil {
+			time.Sleep(100 * time.Millisecond) // its work
+			_, err = e.Put("total", total.Value)
+		}
+		return err
+	})
+	done.Store(true)
+	editor.Wait()
+	wantCode(t, err, 0)
 }
 
 // Each edit raises a counter. Some also copy it, or only look.

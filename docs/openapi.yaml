@@ -1090,6 +1090,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         time: {$ref: "#/components/schemas/Time"}
         error: {$ref: "#/components/schemas/Error"}
+        out_of_turn: {type: boolean, description: "The write ended or spoiled a turn at the record."}
     Results:
       type: object
       required: [results]

@@ -6,6 +6,7 @@ idempotency key, and, inside Client.edit, declares what was read on what is save
 
 from __future__ import annotations
 
+import contextlib
 import copyreg
 import http.client
 import ipaddress
@@ -349,7 +350,10 @@ class Client:
         return self._write_one("DELETE", key, **options)
 
     def _write_one(self, method: str, key: str, idempotency_key: str | None = None, **body: Any) -> str:
-        return self.call(method, _record_path(key), body, idempotency_key=idempotency_key)["version"]
+        reply = self.call(method, _record_path(key), body, idempotency_key=idempotency_key)
+        if reply.get("out_of_turn"):
+            self._note_busy(key)
+        return reply["version"]
 
     def write(self, writes: Iterable[dict]) -> list[str | Error]:
         """Apply up to 10,000 items of POST /v1/write, each on its own. Return each one's version or Error."""
@@ -404,8 +408,12 @@ class Client:
         exception becomes a PartlyApplied.
         """
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
+        lost_on = turn_first_at = None
         while True:
             editor = Editor(self, run, reason, turn_s)
+            if turn_first_at is not None:
+                with contextlib.suppress(Error):  # then the run races
+                    editor._take_turn(turn_first_at)
             try:
                 return function(editor)
             except Exception as error:
@@ -421,7 +429,10 @@ class Client:
                                                    f"and the edit then failed: {error!r}") from error
                 if not outrun or not retry.wait():
                     raise
-                self._note_busy(editor._outrun)
+                if editor._outrun == lost_on and editor._turn_at != lost_on:  # its way of reading takes no turn there
+                    turn_first_at = lost_on
+                lost_on = editor._outrun
+                self._note_busy(lost_on)
 
     def _note_busy(self, key: str) -> None:
         now = time.monotonic()

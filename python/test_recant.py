@@ -303,6 +303,29 @@ class Calm(WithClient):
         self.assertEqual([change["value"] for change in self.history("busy/n")], list(range(81)))
         self.assertTrue(any("turn_ms=" in path for path in requests), f"80 edits ran {len(runs)} times, with no turn")
 
+    def test_a_quick_editor_does_not_starve_a_slow_one(self):
+        for key, read in ("slow/get", lambda edit, key: edit.get(key)), ("slow/read", lambda edit, key: edit.read([key])[0]):
+            self.client.put(key, 0)
+            done = threading.Event()
+
+            def quickly():
+                with connect() as other:
+                    while not done.is_set():
+                        other.edit(lambda edit: edit.put(key, edit.get(key).value + 1))
+
+            def slowly(edit):
+                value = read(edit, key).value
+                time.sleep(0.1)  # its work
+                edit.put(key, value + 1)
+
+            with self.subTest(key), ThreadPoolExecutor() as pool:
+                quick = pool.submit(quickly)
+                try:
+                    self.client.edit(slowly)
+                finally:
+                    done.set()
+                quick.result()
+
     def test_an_edit_is_not_run_again_after_a_save(self):
         self.client.put("race/b", 0)
 

@@ -104,7 +104,8 @@ func (ts *turns) end(key string, t ticket) {
 }
 
 // noteWrite is for a write with no ticket that has been applied. That ends a plain turn, whoever made it,
-// as its holder can no longer save. It reports whether the write has spoiled any other turn.
+// as its holder can no longer save. It reports whether the write may have spoiled a turn. Nothing tells a plain
+// turn's holder from anyone else, so its own write does too.
 func (ts *turns) noteWrite(key string) (outOfTurn bool) {
 	if ts.held.Load() == 0 {
 		return false
@@ -112,11 +113,10 @@ func (ts *turns) noteWrite(key string) (outOfTurn bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	l := ts.lines[key]
-	if l == nil || !l.plain {
-		return l != nil
+	if l != nil && l.plain {
+		ts.pass(key, l)
 	}
-	ts.pass(key, l)
-	return false
+	return l != nil
 }
 
 func (ts *turns) pass(key string, l *line) {

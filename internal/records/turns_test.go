@@ -59,7 +59,7 @@ func TestATurnLastsAsAskedAndAPlainOneEndsAtAnyWrite(t *testing.T) {
 			t.Error("only a write to the key is out of turn")
 		}
 		_, _ = ts.take(t.Context(), "k", editor{lasts: time.Second, plain: true})
-		if outOfTurn := ts.noteWrite("k"); outOfTurn || time.Since(began) != longestTurn || ts.held.Load() != 0 {
+		if outOfTurn := ts.noteWrite("k"); !outOfTurn || time.Since(began) != longestTurn || ts.held.Load() != 0 {
 			t.Errorf("after %v, %d turns are held, and the write was out of turn: %v", time.Since(began), ts.held.Load(), outOfTurn)
 		}
 	})

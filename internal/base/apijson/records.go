@@ -32,15 +32,16 @@ func readSetOf(r *recantpb.Record) string { return readset.OfRecords([]*recantpb
 
 // Result is the outcome of one write.
 type Result struct {
-	Key     string          `json:"key,omitzero"`
-	Version version         `json:"version,omitzero"`
-	Time    instant         `json:"time,omitzero"`
-	Error   *recantpb.Error `json:"error,omitzero"`
+	Key       string          `json:"key,omitzero"`
+	Version   version         `json:"version,omitzero"`
+	Time      instant         `json:"time,omitzero"`
+	Error     *recantpb.Error `json:"error,omitzero"`
+	OutOfTurn bool            `json:"out_of_turn,omitzero"`
 }
 
 // ResultOf returns the outcome of a write to key.
 func ResultOf(key string, r *recantpb.WriteResult) Result {
-	return Result{key, version(r.Version), instant(r.Version), r.Error}
+	return Result{key, version(r.Version), instant(r.Version), r.Error, r.OutOfTurn}
 }
 
 // Results is the outcome of a batch.

@@ -18,8 +18,8 @@ type Evidence interface {
 		audit func(*recantpb.AuditRequest) (*recantpb.AuditResponse, error)) (*recantpb.ExportPage, error)
 }
 
-// MaxCheckpointBytes holds a checkpoint of 1,000 groups, indented.
-const MaxCheckpointBytes = 24 << 20
+// MaxCheckpointBytes holds a checkpoint of a group for each of the most shards, as it is signed, and fits a gRPC message.
+const MaxCheckpointBytes = 56 << 20
 
 var verifiers = []auth.Role{auth.Auditor, auth.Operator}
 

@@ -1,11 +1,15 @@
 package service_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
+	"testing"
 
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -45,5 +49,18 @@ func (l live) evidenceAccess() []access {
 		{"auditor operator", "", `POST /v1/verify {"checkpoint":` + checkpoint + "}", &pb.VerifyRequest{Checkpoint: []byte(checkpoint)}},
 		{"auditor", "p/", `POST /v1/export {"keys":["p/1"]}`, &pb.ExportRequest{Keys: []string{"p/1"}}},
 		{"auditor", "", `POST /v1/export {"actor":"job"}`, &pb.ExportRequest{Actors: []string{"job"}}},
+	}
+}
+
+func TestACheckpointOfTheMostGroupsCanBeVerifiedAndExtended(t *testing.T) {
+	const groupBytes = 12 << 10 // the most that one group's spans take
+	evidence := nodetest.Start(t, 1).Dial().Evidence()
+	signed := must[*pb.SignedCheckpoint](t)(evidence.CreateCheckpoint(t.Context(), &pb.CreateCheckpointRequest{}))
+	largest := slices.Concat(signed.Document, bytes.Repeat([]byte(" "), cluster.MaxShards*groupBytes))
+	if v, err := evidence.Verify(t.Context(), &pb.VerifyRequest{Checkpoint: largest}); err != nil || !v.Intact {
+		t.Errorf("verifying: %v, %v", v, err)
+	}
+	if _, err := evidence.CreateCheckpoint(t.Context(), &pb.CreateCheckpointRequest{Previous: largest}); err != nil {
+		t.Errorf("extending: %v", err)
 	}
 }

@@ -16,7 +16,7 @@ Comparing with the record works only if a key comes once. With `a=1` and then `a
 row win needs a pass over the whole file first, which a pipe does not allow, so a repeated key is refused and `--replay` opts out.
 
 The crash test found a gap in the first version. When a node died during a rerun, a row's first attempt lost its reply and the second
-was rejected. The client rightly calls that an unknown outcome, and the import stopped. Such rows are now sent once more.
+was rejected. The client rightly calls that an unknown outcome, and the import stopped. Such rows were then sent once more, which was a mistake: see bugs/import-applies-row-twice.md.
 
 ## Speed
 
@@ -35,3 +35,4 @@ line took 8 s to refuse.
 Storing every cell as text loses nothing, but makes premiums strings. Typing each cell alone makes one postal code a number and the
 next a string. So a column gets one type, from the first 5,000 rows, and doubt stops the import. The weak point is a column whose
 first leading zero comes later: the earlier rows are already numbers by then. `--dry-run` finds it. These were reasoned, not measured.
+That weak point has since been closed: see bugs/import-late-code-splits-column.md.

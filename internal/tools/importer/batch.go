@@ -67,10 +67,6 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	if !o.DryRun {
 		write(ctx, c, pick(batch, (*Outcome).pending))
 	}
-	if !o.DryRun && !o.Replay {
-		// A rejection that follows a lost reply comes as an unknown outcome.
-		write(ctx, c, pick(batch, func(o *Outcome) bool { return client.CodeOf(o.Err) == client.CodeOutcomeUnknown }))
-	}
 }
 
 func keysOf(rows []*Outcome) []string {
@@ -133,6 +129,8 @@ func (o *Outcome) foresee() error {
 	return nil
 }
 
+// write sends each row in one call, which keeps its idempotency key through every retry. A second call would have
+// another key, and could then be applied as well as the first, so an unknown outcome stops the import.
 func write(ctx context.Context, c *client.Client, rows []*Outcome) {
 	writes := make([]client.Write, len(rows))
 	for i, row := range rows {

@@ -63,6 +63,16 @@ func dialTapped(t *testing.T, cluster *nodetest.Cluster, retryFor time.Duration,
 	return c
 }
 
+// deliver gives a node the writes of a request that was held up.
+func deliver(t *testing.T, c *client.Client, held *recantpb.WriteRequest) {
+	for _, w := range held.Writes {
+		_, err := c.Put(t.Context(), client.Write{Key: w.Key, Value: w.Value, Overwrite: w.Overwrite, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey)})
+		if err != nil && client.CodeOf(err) != client.CodeUnchanged {
+			t.Error(err)
+		}
+	}
+}
+
 // load imports a file, and returns each row's outcome in a word.
 func load(t *testing.T, c *client.Client, file string, form intake.Options, how importer.Options) (string, error) {
 	var words []string
@@ -97,9 +107,9 @@ func change(t *testing.T, c *client.Client, op client.Op, key, value string) {
 	}
 }
 
-func wantValue(t *testing.T, c *client.Client, key, want string) {
+func wantValueOfA(t *testing.T, c *client.Client, want string) {
 	t.Helper()
-	if records, err := c.GetMany(t.Context(), []string{key}); err != nil || string(records[0].Value) != want {
+	if records, err := c.GetMany(t.Context(), []string{"a"}); err != nil || string(records[0].Value) != want {
 		t.Errorf("got %+v (%v), want the value %q", records, err, want)
 	}
 }
@@ -107,6 +117,36 @@ func wantValue(t *testing.T, c *client.Client, key, want string) {
 const rowA = `{"key":"a","value":1}` + "\n"
 
 var overwriting = intake.Options{Defaults: client.Write{Overwrite: true}}
+
+func TestARowWhoseReplyIsLostForGoodIsNotWrittenAgain(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	clerk := cluster.Dial()
+	change(t, clerk, client.OpPut, "a", "0")
+	c := dialTapped(t, cluster, -1, func(write *recantpb.WriteRequest) bool {
+		deliver(t, clerk, write)
+		change(t, clerk, client.OpPut, "a", `"edited"`)
+		return true
+	})
+	if got, err := load(t, c, rowA, overwriting, importer.Options{}); client.CodeOf(err) != client.CodeOutcomeUnknown {
+		t.Errorf("got %q (%v), want an unknown outcome", got, err)
+	}
+	wantValueOfA(t, clerk, `"edited"`)
+}
+
+func TestARowReportedUnchangedIsNotWrittenByALateAttempt(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	clerk := cluster.Dial()
+	change(t, clerk, client.OpPut, "a", "1")
+	held := make(chan *recantpb.WriteRequest, 1)
+	c := dialTapped(t, cluster, time.Minute, func(write *recantpb.WriteRequest) bool {
+		held <- write
+		return true
+	})
+	wantLoad(t, c, rowA, overwriting, importer.Options{}, "unchanged")
+	change(t, clerk, client.OpPut, "a", `"edited"`)
+	deliver(t, clerk, <-held)
+	wantValueOfA(t, clerk, `"edited"`)
+}
 
 func undo(t *testing.T, c *client.Client, run string) {
 	t.Helper()
@@ -134,7 +174,7 @@ func TestARerunLeavesDeletedRecordsDeleted(t *testing.T) {
 	for _, how := range []importer.Options{{DryRun: true}, {}} {
 		wantLoad(t, c, file, inRun(3), how, "deleted unchanged deleted")
 	}
-	wantValue(t, c, "a", "")
+	wantValueOfA(t, c, "")
 
 	// A rollback that returns to a deletion does not excuse it.
 	wantLoad(t, c, file, inRun(4), importer.Options{Recreate: true}, "written unchanged written")
@@ -152,7 +192,7 @@ func TestARecordDeletedDuringARerunStaysDeleted(t *testing.T) {
 		return false
 	})
 	wantLoad(t, c, rowA+`{"key":"b","value":2}`, intake.Options{}, importer.Options{}, "unchanged written")
-	wantValue(t, clerk, "a", "")
+	wantValueOfA(t, clerk, "")
 }
 
 func TestADryRunJudgesRowsAsTheImportDoes(t *testing.T) {

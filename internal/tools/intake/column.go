@@ -136,6 +136,9 @@ const (
 
 func (c *column) readNumber(text string) (string, certainty) {
 	number, ok := numberOf(text, c.decimalComma)
+	if ok && number != text {
+		text = narrow(text)
+	}
 	switch {
 	case !ok || mayBeID(number) || !c.decimalComma && number != text:
 		return "", doubtful

@@ -79,7 +79,7 @@ func numberOf(cell string, decimalComma bool) (string, bool) {
 	if isPlainNumber(cell) && (!decimalComma || !strings.Contains(cell, ".")) {
 		return cell, true
 	}
-	cell, sign := strings.Replace(width.Narrow.String(cell), "−", "-", 1), ""
+	cell, sign := narrow(cell), ""
 	for _, marks := range [][2]string{{"-", ""}, {"(", ")"}, {"", "-"}} {
 		inner, before := strings.CutPrefix(cell, marks[0])
 		if inner, after := strings.CutSuffix(inner, marks[1]); before && after && sign == "" {
@@ -97,6 +97,9 @@ func numberOf(cell string, decimalComma bool) (string, bool) {
 	number += parts[3]
 	return number, isPlainNumber(number)
 }
+
+// narrow respells full-width digits and marks, and the typographer's minus, which leave no doubt.
+func narrow(cell string) string { return strings.Replace(width.Narrow.String(cell), "−", "-", 1) }
 
 func digitOnly(r rune) rune {
 	if r < '0' || r > '9' {

@@ -87,6 +87,15 @@ func TestADecimalCommaDoesNotMakeCodesNumbers(t *testing.T) {
 	})
 }
 
+func TestOtherSpellingsOfDigitsAndMinusArePlain(t *testing.T) {
+	checkReadings(t, []reading{
+		{"key,n\na,−75.25\nb,１２．５\n", Options{}, []string{`2 a {"n":-75.25}`, `3 b {"n":12.5}`}},
+		{"key;n\na;−75\n", Options{DecimalComma: true}, []string{`2 a {"n":-75}`}},
+		{"key;n\na;−1.250\n", Options{}, []string{"stop"}},
+		{"key,n\na,０１２\n", Options{}, []string{`2 a {"n":"０１２"}`}},
+	})
+}
+
 func TestNoLineOfACellAfterAStrayQuoteIsARow(t *testing.T) {
 	const stray = "2 invalid: a cell holds a quote"
 	checkReadings(t, []reading{

@@ -41,10 +41,10 @@ func (t *causalToken) observe(after uint64) {
 	t.keep(t.observed[max(passed, len(t.observed)-maxObserved):])
 }
 
-// dropIfRefused forgets the token that a request carried, and any above it, if e says that it is in the future.
+// dropIfRefused forgets the token that a request carried, and any above it, if e says that it is in the future, or no version.
 // Even a node's own can be, after a restore or once clocks that ran ahead are put right.
 func (t *causalToken) dropIfRefused(sent uint64, e *Error) {
-	if e.GetCode() != CodeInvalid || !strings.HasPrefix(e.Message, "the causal token") {
+	if e.GetCode() != CodeInvalid || !strings.HasPrefix(e.Message, "the causal token") && !strings.HasPrefix(e.Message, "Recant-After") {
 		return
 	}
 	t.mu.Lock()

@@ -24,6 +24,8 @@ func TestABadCausalTokenFailsOneCall(t *testing.T) {
 		if after := c.After(); after < good || after >= bad {
 			t.Errorf("%s: the token is %v, after %v and the refusal of %v", name, after, good, bad)
 		}
+		c.Observe(1 << 63)
+		wantCode(t, call(), client.CodeInvalid)
 		wantCode(t, call(), 0)
 	}
 }

@@ -323,7 +323,7 @@ class Client:
     def _note_token(self, sent: str, replied: str, error: dict) -> None:
         with self._own.lock:
             # Even a node's own token can be refused, after a restore or once clocks that ran ahead are put right.
-            if error.get("code") == "invalid" and error["message"].startswith("the causal token"):
+            if error.get("code") == "invalid" and error["message"].startswith(("the causal token", "Recant-After")):
                 self._observed = [v for v in self._observed if v < sent]
                 if self._replied >= sent:
                     self._replied = ""

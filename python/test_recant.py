@@ -196,6 +196,8 @@ class Calm(WithClient):
         with connect() as other:
             good = other.put("token", 1)
         self.assert_fails("invalid", self.client.observe, "undefined")
+        self.client.observe("ffffffffffffffff")
+        self.assert_fails("invalid", self.client.get, "token")
         self.client.observe("7000000000000000")
         self.client.observe(good)
         self.assert_fails("invalid", self.client.get, "token")

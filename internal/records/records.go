@@ -26,6 +26,8 @@ type Author struct {
 	IdempotencyKey string
 	// Ticket gives a page its memory. It is nil for the node's own calls.
 	Ticket *admit.Ticket
+	// Places is set by Sending.
+	Places map[int]int
 }
 
 // Caller returns whose share of a node the call's pages take.

@@ -47,8 +47,16 @@ func requestID(by Author, write *recantpb.Write, position int) uint64 {
 	return max(d.Sum64(), 1)
 }
 
-// placesInRecord counts, for each write, the earlier ones to the same record. Unlike its position in the
-// call, that stays the same when a batch is sent again without other records' items. Zeros are left out.
+// Sending returns the author of a batch as it was sent, before any item is refused. It counts, for each write, the earlier ones to the
+// same record. Unlike its position in the call, that stays the same when the batch is sent again without other records' items.
+func (by Author) Sending(writes []*recantpb.Write) Author {
+	if by.IdempotencyKey != "" {
+		by.Places = placesInRecord(writes)
+	}
+	return by
+}
+
+// placesInRecord leaves out the zeros.
 func placesInRecord(writes []*recantpb.Write) map[int]int {
 	if slices.IsSortedFunc(writes, func(a, b *recantpb.Write) int { return cmp.Or(strings.Compare(a.GetKey(), b.GetKey()), -1) }) {
 		return nil // strictly ascending, as a job's are

@@ -30,7 +30,7 @@ const (
 var ErrPreviousFailed = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the write before this one was not applied")
 
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
-// A write with if_previous must come just after another of its key.
+// A write with if_previous must come just after another of its key. For several writes, by must come from Sending.
 func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
 	results := make([]*recantpb.WriteResult, len(writes))
 	method := s.writeKeyed
@@ -41,9 +41,6 @@ func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write
 		return writes[i].GetKey(), writes[i] != nil
 	})
 	batch := writeBatch{by: by, writes: writes, results: results, method: method, bulk: isBulk(ctx, len(writes))}
-	if by.IdempotencyKey != "" {
-		batch.places = placesInRecord(writes)
-	}
 	if len(todo) > 1 && slices.ContainsFunc(todo, func(p part) bool { return len(p.items) > maxTransactionWrites }) {
 		s.writeApart(ctx, batch, todo)
 	} else {
@@ -58,7 +55,6 @@ type writeBatch struct {
 	writes  []*recantpb.Write
 	results []*recantpb.WriteResult
 	method  *route.Method[*wire.Writes, *recantpb.WriteResponse]
-	places  map[int]int
 	bulk    bool
 }
 
@@ -84,7 +80,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 		calls := make([]route.Call[*wire.Writes, *recantpb.WriteResponse], len(todo))
 		for i, p := range todo {
 			// most is set once the group has done fewer than it was sent.
-			req := nextWrites(b.by, writes, b.places, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
+			req := nextWrites(b.by, writes, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
 			if req.Bulk = b.bulk; writes[p.items[0]].IfPrevious {
 				req.Previous = results[p.items[0]-1].Version
 			}
@@ -117,7 +113,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 }
 
 // nextWrites takes one transaction's worth from the start of items.
-func nextWrites(by Author, writes []*recantpb.Write, places map[int]int, items []int) *wire.Writes {
+func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
 	n := len(items)
 	req := &wire.Writes{
 		Subject: by.Subject, After: uint64(by.After),
@@ -126,7 +122,7 @@ func nextWrites(by Author, writes []*recantpb.Write, places map[int]int, items [
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
 		i := items[len(req.Writes)]
 		if by.IdempotencyKey != "" {
-			req.OutcomeIds = append(req.OutcomeIds, requestID(by, writes[i], places[i]))
+			req.OutcomeIds = append(req.OutcomeIds, requestID(by, writes[i], by.Places[i]))
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)

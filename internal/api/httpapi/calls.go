@@ -103,7 +103,10 @@ func (h *handler) writeOne(ctx context.Context, c service.Caller, w *recantpb.Wr
 func (h *handler) writeBatch(ctx context.Context, c service.Caller, items []apijson.Item) (apijson.Results, error) {
 	writes := make([]*recantpb.Write, len(items))
 	for i, item := range items {
-		writes[i] = item.Write
+		// One that could not be decoded is refused for want of an op, and keeps its place among its record's writes.
+		if writes[i] = item.Write; item.Err != nil {
+			writes[i] = &recantpb.Write{Key: item.Key}
+		}
 	}
 	resp, err := h.service.Write(ctx, c, &recantpb.WriteRequest{Writes: writes})
 	if err != nil {

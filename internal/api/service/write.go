@@ -27,7 +27,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		if err := c.reserveReadSets(req.Writes); err != nil {
 			return nil, err
 		}
-		b := batch{writes: req.Writes}
+		by, b := c.author().Sending(req.Writes), batch{writes: req.Writes}
 		for i, w := range b.writes {
 			if refusal := c.prepare(w); refusal != nil {
 				b.refuseIf(i, refusal)
@@ -42,7 +42,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 				b.refuseIf(i, b.checkPrevious(i))
 			}
 		}
-		results := s.deps.Records.Write(ctx, c.author(), b.writes)
+		results := s.deps.Records.Write(ctx, by, b.writes)
 		for i, failure := range b.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}
 		}

@@ -13,6 +13,7 @@ func testRetries(c caller) {
 		"a refusal is kept":            testRetryAfterRefusal,
 		"a rejected item alone":        testRejectedItemAlone,
 		"another condition":            testRetryWithAnotherCondition,
+		"a batch with an item mended":  testRetriedBatchWithAnItemMended,
 		"part of a batch":              testRetriedPartOfBatch,
 		"a rollback for another actor": testRollbackKeyWithAnotherActor,
 		"scoped to the caller":         testRetryScope,
@@ -170,6 +171,18 @@ func testRetriedPartOfBatch(c caller) {
 	}
 	first := c.once("batch").batch(writes...)
 	same(c.T, "the results", c.once("batch").batch(writes[3], writes[1]), []record{first[3], first[1]})
+}
+
+func testRetriedBatchWithAnItemMended(c caller) {
+	for name, bad := range map[string]object{"refused": {"op": "put"}, "not decoded": {"op": "putt", "value": 1}} {
+		key := c.name(name)
+		bad["key"] = key
+		second := object{"op": "put", "key": key, "value": 2, "overwrite": true}
+		first := c.once("batch").batch(bad, second)
+		again := c.once("batch").batch(object{"op": "put", "key": key, "value": 1}, second)
+		same(c.T, "the item behind one that was "+name, again[1], first[1])
+		same(c.T, "the changes", len(c.history()[key]), 1)
+	}
 }
 
 func testRollbackKeyWithAnotherActor(c caller) {

@@ -82,9 +82,16 @@ func (s *Service) admitReads(ctx context.Context, b *batch) {
 	// The items share one wait for the clock.
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
+	// An item that is unavailable will be sent again, and its record's later ones must not land before it.
+	putOff := map[string]*recantpb.Error{}
 	for i, w := range b.writes {
-		if version := newestRead(w); version != 0 {
+		if earlier := putOff[w.GetKey()]; earlier != nil {
+			b.refuseIf(i, about("not attempted, as an earlier write to its record failed", earlier))
+		} else if version := newestRead(w); version != 0 {
 			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))
+			if b.refused[i].GetCode() == recantpb.Code_CODE_UNAVAILABLE {
+				putOff[w.Key] = b.refused[i]
+			}
 		}
 	}
 }

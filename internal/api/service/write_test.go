@@ -97,6 +97,16 @@ func TestBatchLimits(t *testing.T) {
 	}
 }
 
+func TestNoItemOvertakesOneOfItsRecordThatWillBeSentAgain(t *testing.T) {
+	b, held := servicetest.New(nil), put("k")
+	held.Reads = []*pb.Ref{{Key: "rate", Version: uint64(servicetest.Doubtful)}}
+	var codes []pb.Code
+	for _, result := range must[*pb.WriteResponse](t)(b.Service.Write(t.Context(), admin(t, b), batchOf(put("k"), held, put("other"), put("k")))).Results {
+		codes = append(codes, result.Error.GetCode())
+	}
+	wantEqual(t, codes, []pb.Code{ok, pb.Code_CODE_UNAVAILABLE, ok, pb.Code_CODE_UNAVAILABLE})
+}
+
 func TestWhatADelegatesWriteCarries(t *testing.T) {
 	b := servicetest.New(nil)
 	c := must[service.Caller](t)(authenticate(b, b.Token(t, auth.AllRoles),

@@ -105,7 +105,13 @@ func (parts) Confirm(context.Context, time.Time) error    { return nil }
 func (parts) TryConfirm(context.Context, time.Time) error { return nil }
 func (parts) Spread(context.Context) error                { return nil }
 
+// Doubtful is a version that the backend cannot place, as if it might be behind.
+const Doubtful = Present + 12345
+
 func (parts) Admit(_ context.Context, t hlc.Timestamp) error {
+	if t == Doubtful {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node may be behind")
+	}
 	if t > Present {
 		return pb.Invalidf("%s is in the future", t)
 	}

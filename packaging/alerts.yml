@@ -21,7 +21,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds committed writes that the other replicas lack. Keep its folder, and run recant cluster status."}
       - alert: RecantHistoryDiffers
-        expr: increase(recant_chain_comparisons_total{result=~"diverged|disputed"}[1h]) > 0
+        expr: increase(recant_chain_comparisons_total{result=~"diverged|disputed"}[1h]) > 0 or recant_diverged_histories > 0
         labels: {severity: page}
         annotations: {summary: "History on {{ $labels.instance }} differs from another replica's. Run recant verify."}
       - alert: RecantShardsDamaged

@@ -34,6 +34,17 @@ tests:
             exp_annotations: {summary: "History on n1 differs from another replica's. Run recant verify."}
   - interval: 1m
     input_series:
+      - {series: 'recant_chain_comparisons_total{instance="n1", result="diverged"}', values: '1x100'}
+      - {series: 'recant_diverged_histories{instance="n1"}', values: '1x100'}
+      - {series: 'recant_diverged_histories{instance="n2"}', values: '0x100'}
+    alert_rule_test:
+      - alertname: RecantHistoryDiffers
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "History on n1 differs from another replica's. Run recant verify."}
+  - interval: 1m
+    input_series:
       - {series: 'recant_shards_damaged{instance="n1"}', values: '43x20'}
       - {series: 'recant_shards_damaged{instance="n2"}', values: '0x9 43x10'}
     alert_rule_test:

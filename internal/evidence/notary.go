@@ -53,25 +53,34 @@ func (n *Notary) SigningKey() *recantpb.SigningKey {
 	return &recantpb.SigningKey{Cluster: n.signer.cluster, Key: n.signer.PublicKey()}
 }
 
-// serveDigest reads the history files, and none of the hashes that the replica keeps.
+// serveDigest reads the history files, and none of the hashes that the replica keeps. It fails unless the disk has those files, and the rows agree with them.
 func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evidencepb.DigestRequest) (*evidencepb.Digest, error) {
 	at, upTo := placeOf(req.Start), hlc.Timestamp(req.UpTo)
 	if err := n.router.Reach(ctx, r, upTo); err != nil {
 		return nil, err
 	}
+	if verifying := req.MaxChanges == 0; verifying && r.Store().Durable().Stamp < upTo { // so that the files are all there is to check
+		if err := n.watch.host.Store.Checkpoint(); err != nil {
+			return nil, err
+		}
+	}
 	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
+	step := func() error { return job.Step(ctx) }
 	var seen tally
 	var within uint64
 	counted, shards := cluster.Span{First: req.FirstShard, Last: req.LastShard}, n.router.Layout().Shards
 	limit := cmp.Or(req.MaxChanges, math.MaxInt32)
 	for began := time.Now(); at.Stamp < upTo && seen.Changes < limit && time.Since(began) < digestTime; {
 		fragment, _, err := r.Store().History(store.Range{After: at.Stamp, UpTo: upTo},
-			int(limit-seen.Changes), digestStepBytes, func() error { return job.Step(ctx) })
+			int(limit-seen.Changes), digestStepBytes, step)
 		if err != nil {
 			return nil, err
 		}
 		changes, reached, err := store.Unpack(fragment, at.Stamp)
+		if err == nil {
+			err = r.Store().CheckStored(store.Range{After: at.Stamp, UpTo: reached}, step)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -20,14 +20,13 @@ import (
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// A comparison hashes one block on each replica. The first comes soon, as a disk is most easily
-	// changed while its node is down, and the pause doubles from there.
+	// A comparison hashes one block on each replica. The pause between them doubles up to compareEvery,
+	// and starts afresh while a replica is disputed.
 	firstComparisonAfter = 500 * time.Millisecond
 	compareEvery         = 10 * time.Second
 	// answerWithin is how long a replica has to answer before it is left out of a comparison.
@@ -83,6 +82,8 @@ type Watch struct {
 	chain    *route.Method[*evidencepb.Place, *evidencepb.Place]
 	verdicts *prometheus.CounterVec
 	hashed   prometheus.Counter
+	// trusts has a *trust for each *replica.Replica.
+	trusts sync.Map
 }
 
 // NewWatch returns a watch that keeps the files of diverged replicas under keepIn.
@@ -96,7 +97,14 @@ func NewWatch(rt *route.Router, host *replica.Host, keepIn string, metrics prome
 	w.hashed = prometheus.NewCounter(prometheus.CounterOpts{
 		Namespace: "recant", Name: "changes_hashed_total", Help: "Changes that were read from this node's history for checkpoints and their verification.",
 	})
-	metrics.MustRegister(w.verdicts, w.hashed)
+	metrics.MustRegister(w.verdicts, w.hashed, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Namespace: "recant", Name: "diverged_histories", Help: "Histories that differed from the majority's, and are kept in data/diverged.",
+	}, func() float64 {
+		kept, _ := host.WAL.FS.List(keepIn) // there is no such folder until one has
+		return float64(len(kept))
+	}))
+	w.distrustAll()
+	rt.Withhold(w.withholds)
 	w.chain = route.Register(rt, "evidence.Chain", route.AnyReplica, w.serveChain)
 	return w
 }
@@ -105,27 +113,34 @@ func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidence
 	if err := w.router.Reach(ctx, r, hlc.Timestamp(at.Stamp)); err != nil {
 		return nil, err
 	}
-	job := w.host.Budget.Start(budget.Upkeep, "chains")
-	defer job.Pause()
-	if err := job.Step(ctx); err != nil {
-		return nil, err
-	}
 	chain, err := r.Store().Chain(hlc.Timestamp(at.Stamp))
 	return &evidencepb.Place{Stamp: at.Stamp, Chain: chain[:]}, err
 }
 
 // Run compares until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
+	var first sync.WaitGroup
+	defer first.Wait()
+	for _, r := range w.host.Replicas() {
+		if w.trustOf(r).uncompared.Load() {
+			first.Go(func() { w.compareFirst(ctx, r) })
+		}
+	}
 	for pause := firstComparisonAfter; wait.Sleep(ctx, pause); pause = min(2*pause, compareEvery) {
+		w.forgetDropped()
 		for _, r := range w.host.Replicas() {
-			if stamp := r.Store().Applied().Stamp; stamp != 0 && !r.Store().Damaged() && ctx.Err() == nil {
-				w.compare(ctx, r, stamp)
+			if w.compare(ctx, r); w.Disputed(r) && !r.Contradicted() {
+				pause = firstComparisonAfter / 2
 			}
 		}
 	}
 }
 
-func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Timestamp) {
+func (w *Watch) compare(ctx context.Context, r *replica.Replica) verdict {
+	stamp := r.Store().Applied().Stamp
+	if stamp == 0 || r.Store().Damaged() || ctx.Err() != nil {
+		return unanswered
+	}
 	members := r.Voters()
 	chains := w.ask(ctx, r.ID(), members, stamp)
 	var listed []string
@@ -135,11 +150,25 @@ func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Times
 	slices.Sort(listed)
 	log := w.host.Log.With("shards", r.String(), "at", stamp, "chains", listed)
 	result := judge(w.host.Self, chains, len(members))
+	trust := w.trustOf(r)
+	trust.judging.Lock()
+	defer trust.judging.Unlock()
+	if r.Store().Damaged() { // a comparison beside this one has disowned it
+		return unanswered
+	}
+	if result == diverged && !trust.convicts(r) {
+		return diverged
+	}
 	defer w.verdicts.WithLabelValues(string(result)).Inc()
 	switch result {
+	case agreed:
+		trust.clear()
 	case disputed:
-		log.Error("the replicas' histories differ, and no majority agrees; run recant verify with a checkpoint")
+		if !trust.disputed.Swap(true) {
+			log.Error("the replicas' histories differ, and no majority agrees; this one serves nothing until one does. Start the missing nodes, or run recant verify with a checkpoint")
+		}
 	case diverged:
+		defer trust.clear()
 		dir := filepath.Join(w.keepIn, fmt.Sprintf("%d-%s", r.ID(), w.router.Clock().Now()))
 		log.Error("this replica's history differs from the majority's; it stops serving until it is replaced", "evidence", dir)
 		reason := fmt.Sprintf("The hash chains of %s at %s:\n%s\n", r, stamp, strings.Join(listed, "\n"))
@@ -147,9 +176,10 @@ func (w *Watch) compare(ctx context.Context, r *replica.Replica, stamp hlc.Times
 			log.Error("could not keep all the evidence", "error", err)
 		}
 	}
+	return result
 }
 
-// ask returns the chain at a stamp of each member that answers in time.
+// ask returns the chain at a stamp of each member that answers in time. It waits no longer once most agree with this node.
 func (w *Watch) ask(ctx context.Context, g cluster.GroupID, members []cluster.NodeID, stamp hlc.Timestamp) map[cluster.NodeID]store.Hash {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -161,7 +191,9 @@ func (w *Watch) ask(ctx context.Context, g cluster.GroupID, members []cluster.No
 			if at, err := w.chain.CallOn(ctx, id, g, &evidencepb.Place{Stamp: uint64(stamp)}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				chains[id] = placeOf(at).Chain
+				if chains[id] = placeOf(at).Chain; judge(w.host.Self, chains, len(members)) == agreed {
+					cancel()
+				}
 			}
 		})
 	}

@@ -132,11 +132,11 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.router, n.metrics = route.New(n.host, n.DirectUpTo), newRegistry(n.host)
 	n.archiver = archiver.New(n.router, n.host)
 	n.archiver.Register(n.metrics, n.Store.Archive)
+	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	wire.RegisterNodesServer(peers.Services(), nodesServer{
-		reporter{host: n.host, archiver: n.archiver, cpuTime: n.CPUTime},
+		reporter{host: n.host, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime},
 		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), now: func() time.Time { return n.host.Clock.Now().Time() }},
 	})
-	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/archiver"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/control"
+	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -31,6 +32,7 @@ type reporter struct {
 	wire.UnimplementedNodesServer
 	host     *replica.Host
 	archiver *archiver.Archiver
+	watch    *evidence.Watch
 	cpuTime  func() time.Duration
 }
 
@@ -55,6 +57,9 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 		replicaStatus, err := r.Status(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if s.watch.Disputed(r) && replicaStatus.State != "contradicted" {
+			replicaStatus.State = "disputed"
 		}
 		report.Replicas[uint32(r.ID())] = replicaStatus
 	}

@@ -46,7 +46,7 @@ func (s *Store) writeNote(path string, body []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// readNote returns a reader of the body, which is empty if the note is missing or torn.
+// readNote returns a reader of the body, which is empty if the note is missing, torn or unreadable.
 func (s *Store) readNote(path string) (codec.Reader, error) {
 	none := codec.NewReader(nil)
 	file, err := s.fs.Open(path)
@@ -57,6 +57,9 @@ func (s *Store) readNote(path string) (codec.Reader, error) {
 	}
 	defer file.Close()
 	note, err := io.ReadAll(file)
+	if codec.IsBadSector(err) {
+		return none, nil
+	}
 	if r := codec.NewReader(note); len(note) > 4 && r.Uint32() == codec.Checksum(0, note[4:]) {
 		return r, err
 	}

@@ -23,6 +23,7 @@ const (
 	rowsStage = columnCount + iota
 	chainStage
 	liveStage
+	derivedStage
 	stageCount
 )
 
@@ -45,7 +46,7 @@ type scrub struct {
 }
 
 // Scrub reads everything that the group has on disk, and checks it: each segment against its checksum, the rows
-// against theirs, the history against the hash chain, and the live state against the history. It goes on past a
+// against theirs, the history against the hash chain, and the live state, heads and index rows against the history. It goes on past a
 // bad segment, so that one Import repairs them all. It calls step between pieces of at most 256 KiB
 // or one change, and stops at step's first error.
 func (g *Group) Scrub(step func() error) error {
@@ -98,8 +99,10 @@ func (s *scrub) run() error {
 			err = s.checkRows()
 		case s.stage == chainStage:
 			err = s.checkChain()
-		default:
+		case s.stage == liveStage:
 			err = s.group.scrubLive(s.step)
+		default:
+			err = s.checkDerived()
 		}
 		if err != nil {
 			return errors.Join(damage, err)
@@ -130,6 +133,21 @@ func (s *scrub) checkSegments(damage *error) error {
 	return nil
 }
 
+func (s *scrub) checkDerived() error {
+	blocks := 0
+	err := s.group.checkDerived(Range{hlc.Timestamp(s.at), hlc.Max}, s.step, func(block hlc.Timestamp) error {
+		s.at = uint64(block - 1)
+		if blocks++; blocks%noteEveryBlocks != 0 {
+			return nil
+		}
+		return s.note()
+	})
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		_ = s.note() // it only saves work
+	}
+	return err
+}
+
 func (s *scrub) checkRows() error {
 	rows, err := s.group.cursor()
 	if err != nil {
@@ -145,7 +163,10 @@ func (s *scrub) checkRows() error {
 			err = s.step()
 		}
 	}
-	return errors.Join(err, rows.Err())
+	if err := errors.Join(err, rows.Err()); err != nil {
+		return err
+	}
+	return s.group.store.db.CheckTables(s.group.space(), s.step)
 }
 
 // checkChain starts at the first block whose changes are all on this disk, from the hash that is kept for it.

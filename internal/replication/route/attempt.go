@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 			t.rest = Failed[Resp](m.router.whyAbsent(t.group))
 		} else if m.mode&AnyReplica == 0 && (t.replica.Leader() != m.router.host.Self || t.replica.Sealed()) {
 			t.rest = Failed[Resp](replica.ErrNotLeader)
-		} else if err := t.replica.Store().Disowned(); err != nil {
+		} else if err := cmp.Or(t.replica.Store().Disowned(), m.router.withheld(t.replica, m.name)); err != nil {
 			t.rest = Failed[Resp](err)
 		} else {
 			t.rest = m.start(ctx, t.replica, t.req)
@@ -59,7 +60,7 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 func (t *task[Req, Resp]) finishHere() {
 	t.resp, t.err = t.rest.Run()
 	t.elsewhere = t.err != nil && (t.replica == nil || errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) ||
-		errors.Is(t.err, store.ErrDamaged) || errors.Is(t.err, store.ErrMissing) ||
+		errors.Is(t.err, store.ErrDamaged) || errors.Is(t.err, store.ErrMissing) || errors.Is(t.err, ErrWithheld) ||
 		t.replica.Dropped() && recantpb.CodeOf(t.err) != recantpb.Code_CODE_OUTCOME_UNKNOWN)
 }
 

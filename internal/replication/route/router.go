@@ -6,6 +6,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type Router struct {
 	reading, relaying admit.Pool
 	// directUpTo is the largest cluster that uses no relays.
 	directUpTo int
+	withheld   func(r *replica.Replica, method string) error
 
 	stamp, barrier *Method[*wire.Stamp, *wire.Stamp]
 	lost           *Method[*wire.Loss, *wire.Loss]
@@ -43,7 +45,8 @@ type Router struct {
 func New(host *replica.Host, directUpTo int) *Router {
 	rt := &Router{
 		host: host, directUpTo: directUpTo, hints: make([]atomic.Uint32, cluster.MaxGroups),
-		methods: map[string]func(context.Context, *wire.Bundle) *reply{},
+		methods:  map[string]func(context.Context, *wire.Bundle) *reply{},
+		withheld: func(*replica.Replica, string) error { return nil },
 	}
 	rt.stamp = Register(rt, "route.Stamp", Leader, confirmStamp)
 	rt.barrier = Register(rt, "route.Barrier", Leader, putBarrier)
@@ -51,6 +54,12 @@ func New(host *replica.Host, directUpTo int) *Router {
 	host.Peers.Services().RegisterService(rt.describe(), nil)
 	return rt
 }
+
+// ErrWithheld says that a replica holds back its answer, and that another may give one.
+var ErrWithheld = errors.New("the replica does not serve")
+
+// Withhold has gate asked before a handler runs here. Its errors wrap ErrWithheld. Call it before the node runs.
+func (rt *Router) Withhold(gate func(r *replica.Replica, method string) error) { rt.withheld = gate }
 
 // Layout returns the newest layout that this node knows. It is a snapshot: plan a fan-out from one, not from several.
 func (rt *Router) Layout() *cluster.Layout { return rt.host.Layout() }

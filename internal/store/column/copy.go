@@ -1,12 +1,17 @@
 package column
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/direct"
 )
 
 const (
@@ -75,6 +80,13 @@ func (c *Column) segmentAt(number int) (*segment, Segment) {
 // Send passes the bytes of a segment from a synced State to emit, in chunks. It checks them against
 // desc.Sum only at the end, so the chunks count for nothing unless it returns nil.
 func (c *Column) Send(number int, desc Segment, emit func(chunk []byte) error) error {
+	return c.send(number, desc, func(seg *segment, chunk []byte, offset int64) bool {
+		return c.bypassing() && seg.readPast(chunk, offset)
+	}, emit)
+}
+
+// send reads through the system's cache only the chunks that readPast does not fill.
+func (c *Column) send(number int, desc Segment, readPast func(seg *segment, chunk []byte, offset int64) bool, emit func(chunk []byte) error) error {
 	var seg *segment
 	read := func(chunk []byte, offset int64) (err error) {
 		for ; ; seg = nil { // a handle may be pruned at any time
@@ -86,7 +98,7 @@ func (c *Column) Send(number int, desc Segment, emit func(chunk []byte) error) e
 					return errReplaced
 				}
 			}
-			if c.bypassing() && seg.readPast(chunk, offset) {
+			if readPast(seg, chunk, offset) {
 				return nil
 			}
 			if err = seg.readAt(chunk, offset); !errors.Is(err, errReplaced) {
@@ -147,17 +159,48 @@ func (c *Column) Generation() uint64 {
 }
 
 // Check reads a local segment of a synced State, and calls step after each chunk. It opens the file
-// afresh, so it also notices one that was deleted while it was open.
+// afresh and believes no cache, so it also notices one that was deleted while it was open, or has decayed since it was read.
 func (c *Column) Check(state State, number int, step func() error) error {
 	seg, desc, err := c.local(number)
 	if err == nil && c.Generation() == state.Generation {
 		if seg.release(); number >= state.Listed {
 			desc = state.Segments[number-state.Listed]
 		}
-		err = c.Send(number, desc, func([]byte) error { return step() })
+		err = c.send(number, desc, (*segment).readFromDisk, func([]byte) error { return step() })
 	}
 	if errors.Is(err, errReplaced) {
 		return nil // it has been evicted, or its replacement was checked as it arrived
 	}
 	return err
+}
+
+// CheckBegunIn is Check for each local segment whose first version is above after, and at most upTo.
+func (c *Column) CheckBegunIn(state State, after, upTo hlc.Timestamp, step func() error) (err error) {
+	firstOf := func(number int) hlc.Timestamp {
+		_, desc, localErr := c.local(number)
+		if !errors.Is(localErr, errReplaced) { // one that has been evicted counts as the oldest
+			err = cmp.Or(err, localErr)
+		}
+		return desc.First
+	}
+	held, end := state.Held(), state.Listed+len(state.Segments)
+	number := held + sort.Search(end-held, func(i int) bool { return firstOf(held+i) > after })
+	for ; number < end && firstOf(number) <= upTo && err == nil; number++ {
+		err = c.Check(state, number, step)
+	}
+	return err
+}
+
+// readFromDisk fills buf by a direct read. Failing that, it sees to it that the next plain read goes to the disk.
+func (s *segment) readFromDisk(buf []byte, offset int64) (done bool) {
+	if end := offset + int64(len(buf)); s.isWritten(end - 1) {
+		s.ready(true)
+		_ = s.withFile(func(file vfs.File) error { // the plain read reports a failure
+			if done = direct.ReadOnlyDirectly(direct.Range{Direct: s.direct, Offset: offset, End: end}, buf); !done {
+				direct.Forget(file, offset, end-offset)
+			}
+			return nil
+		})
+	}
+	return done
 }

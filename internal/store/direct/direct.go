@@ -53,3 +53,8 @@ func ReadAll(ranges []Range, visit Visitor) {
 		}
 	}
 }
+
+// ReadOnlyDirectly fills buf with a range, and reports whether it could do so without the system's cache.
+func ReadOnlyDirectly(r Range, buf []byte) bool {
+	return len(readDirectly([]Range{r}, func(_ int, data []byte) { copy(buf, data) })) == 0
+}

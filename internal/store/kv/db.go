@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,7 @@ type DB struct {
 	incoming string // the directory of tables that are being written
 	opts     *pebble.Options
 	pebble   *pebble.DB
+	onDamage func(error)
 	tables   atomic.Uint64
 	behind   atomic.Bool
 	unpaced  atomic.Bool
@@ -104,7 +106,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.Experimental.CompactionScheduler = compactions
 	opts.EnsureDefaults()
 
-	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts}
+	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts, onDamage: o.OnDamage}
 	db.unpaced.Store(o.Unpaced)
 	opts.FS = pacedFS{manifestFS{tablesFS{opts.FS}}, db}
 	err := removeOptionsFiles(fs, dir)
@@ -231,5 +233,8 @@ func (l logger) Errorf(format string, args ...any) {
 	l.log.LogAttrs(context.Background(), slog.LevelError, "pebble: "+fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. Pebble calls it when it cannot write or sync its manifest.
-func (logger) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf(format, args...)) }
+// Fatalf must not return. Pebble calls it when it cannot write or sync its manifest, which stops the node as any failed write does.
+func (logger) Fatalf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "recant: writing the rows: "+format+"\n", args...)
+	os.Exit(1)
+}

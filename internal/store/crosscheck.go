@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
+)
+
+// The hash chain covers history alone, and a row's checksum shows only that it is as somebody wrote it. But heads and
+// index rows follow from history, so they are checked against it.
+
+// CheckStored checks what a restart would find of the changes in a range, as far as they are durable and on this disk: it reads
+// each segment that begins there from the disk, by its name, and compares the heads and index rows with the changes.
+// It calls step between small pieces of work.
+func (g *Group) CheckStored(span Range, step func() error) error {
+	state, err := g.storedState()
+	for i := 0; i < columnCount && err == nil; i++ {
+		err = g.columns[i].CheckBegunIn(state.columns[i], span.After, span.UpTo, step)
+	}
+	if err == nil {
+		err = g.checkDerived(span, step, func(hlc.Timestamp) error { return nil })
+	}
+	return g.notice(err)
+}
+
+// checkDerived compares the stored rows with the durable changes in a range. It calls atBlock before each block of change records.
+func (g *Group) checkDerived(span Range, step func() error, atBlock func(hlc.Timestamp) error) error {
+	generation := g.columns[metaColumn].Generation()
+	err := g.compareRows(Range{max(span.After+1, g.LocalFrom()) - 1, min(span.UpTo, g.Durable().Stamp)}, step, atBlock)
+	g.applyMu.Lock() // a copy replaces the rows and the columns under it
+	defer g.applyMu.Unlock()
+	if errors.Is(err, ErrDamaged) && g.columns[metaColumn].Generation() != generation {
+		return nil
+	}
+	return err
+}
+
+func (g *Group) compareRows(span Range, pace func() error, atBlock func(hlc.Timestamp) error) error {
+	own, err := g.share()
+	if err != nil || span.After >= span.UpTo {
+		return err
+	}
+	var block hlc.Timestamp
+	indexed := map[string]bool{} // in that block
+	meta := g.columns[metaColumn].Scan(span.After + 1)
+	for meta.Next() && meta.Version() <= span.UpTo {
+		if meta.Block() != block {
+			block = meta.Block()
+			clear(indexed)
+			if err := errors.Join(atBlock(block), pace()); err != nil {
+				return err
+			}
+		}
+		s := step{version: meta.Version(), records: [columnCount][]byte{metaColumn: meta.Record()}}
+		if !s.describe() || own.hides(s.version, meta.Record()) { // the hash chain judges a malformed one
+			continue
+		}
+		if err := g.checkHead(&s); err != nil {
+			return err
+		}
+		if err := g.checkIndexed(&s, block, indexed); err != nil {
+			return err
+		}
+	}
+	return meta.Err()
+}
+
+// checkHead requires a head that is no older than any change of its key, and is one of them.
+func (g *Group) checkHead(s *step) error {
+	row, err := g.storedRow(headPrefix + string(s.key))
+	if err != nil {
+		return err
+	}
+	if len(row) != len(versionText(0)) || versionOf(row) < s.version {
+		return codec.Damaged("the head of a key is missing, or older than its change at %v", s.version)
+	}
+	if head := versionOf(row); s.first && head != s.version {
+		record, _, err := g.columns[metaColumn].Get(nil, head)
+		newest := step{records: [columnCount][]byte{metaColumn: record}}
+		if err == nil && (!newest.describe() || string(newest.key) != string(s.key)) {
+			return codec.Damaged("the head of the key that was created at %v is no change of that key", s.version)
+		}
+		return err
+	}
+	return nil
+}
+
+func (g *Group) checkIndexed(s *step, block hlc.Timestamp, indexed map[string]bool) error {
+	if errors.Is(g.checkOldRows(block), ErrMissing) {
+		return nil // healing has yet to bring them
+	}
+	for field, name := range indexedNames(s.records[metaColumn]) {
+		if name == "" {
+			continue
+		}
+		prefix := string(Term{Field(field), name}.appendPrefix(nil))
+		if indexed[prefix] {
+			continue
+		}
+		if row, err := g.storedRow(prefix + versionText(block)); err != nil {
+			return err
+		} else if row == "" {
+			return codec.Damaged("the index lacks the change at %v", s.version)
+		}
+		indexed[prefix] = true
+	}
+	return nil
+}

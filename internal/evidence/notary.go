@@ -59,8 +59,8 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 	if err := n.router.Reach(ctx, r, upTo); err != nil {
 		return nil, err
 	}
-	if verifying := req.MaxChanges == 0; verifying && r.Store().Durable().Stamp < upTo { // so that the files are all there is to check
-		if err := n.watch.host.Store.Checkpoint(); err != nil {
+	if verifying := req.MaxChanges == 0; verifying {
+		if err := r.Store().PrepareCheck(at.Stamp, upTo); err != nil {
 			return nil, err
 		}
 	}
@@ -95,9 +95,16 @@ func (n *Notary) serveHistory(ctx context.Context, r *replica.Replica, req *evid
 	if err := n.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
+	if err := r.Store().PrepareCheck(span.After, span.UpTo); err != nil {
+		return nil, err
+	}
 	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
-	fragment, _, err := r.Store().History(span, math.MaxInt, int(req.MaxBytes), func() error { return job.Step(ctx) })
+	step := func() error { return job.Step(ctx) }
+	fragment, reached, err := r.Store().History(span, math.MaxInt, int(req.MaxBytes), step)
+	if err == nil {
+		err = r.Store().CheckStored(store.Range{After: span.After, UpTo: reached}, step)
+	}
 	return &evidencepb.History{Fragment: fragment}, err
 }
 

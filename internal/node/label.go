@@ -14,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // Nothing in a store or a log says whose it is, and Raft takes any log for a part of its own group's. So a
@@ -25,7 +26,7 @@ import (
 // Format 1 had no labels. Such data is believed only beside an identity that has no checksum, and so is as old.
 // It is labelled once its groups have accepted it, so that a wrong volume does not get this node's name.
 const (
-	labelFile = "owner"
+	labelFile = store.LabelFile
 	// adoptEvery is how often a node looks whether its groups have accepted data from format 1.
 	adoptEvery = 200 * time.Millisecond
 )

@@ -4,7 +4,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/backupsource"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -180,7 +180,8 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { n.archiver.Run(inner); return nil })
-	tasks.Go(func() error { return n.tend(inner) })
+	tasks.Go(func() error { n.followClockOffset(inner); return nil })
+	tasks.Go(func() error { return n.clearDamagedStore(inner) })
 	tasks.Go(func() error { return n.adoptData(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
@@ -199,21 +200,9 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	return tasks.Wait()
 }
 
-// tend follows the clock-offset file, and deletes a damaged store once its replacement is whole.
-func (n *node) tend(ctx context.Context) error {
-	ticker := time.NewTicker(50 * time.Millisecond)
-	defer ticker.Stop()
-	for cleared := false; ; n.wall.reload() {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
-		}
-		if !cleared && !slices.ContainsFunc(n.host.Replicas(), func(r *replica.Replica) bool { return r.Store().Durable().Index == 0 || !r.Store().Whole() }) {
-			if err := n.FS.RemoveAll(n.FS.PathJoin(n.Dir, damagedDir)); err != nil {
-				return err
-			}
-			cleared = true
-		}
+// followClockOffset follows the clock-offset file.
+func (n *node) followClockOffset(ctx context.Context) {
+	for wait.Sleep(ctx, 50*time.Millisecond) {
+		n.wall.reload()
 	}
 }

@@ -10,6 +10,18 @@ import (
 // The hash chain covers history alone, and a row's checksum shows only that it is as somebody wrote it. But heads and
 // index rows follow from history, so they are checked against it.
 
+// PrepareCheck is for a check of history that goes on from after to upTo. It makes that durable, so that the files are all there is
+// to check. At the check's start it also forgets what was read from the archive.
+func (g *Group) PrepareCheck(after, upTo hlc.Timestamp) error {
+	if archive := g.store.opts.Archive; after == 0 && archive != nil && g.LocalFrom() != 0 {
+		archive.Forget()
+	}
+	if g.Durable().Stamp < upTo {
+		return g.store.Checkpoint()
+	}
+	return nil
+}
+
 // CheckStored checks what a restart would find of the changes in a range, as far as they are durable and on this disk: it reads
 // each segment that begins there from the disk, by its name, and compares the heads and index rows with the changes.
 // It calls step between small pieces of work.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/kv"
@@ -37,8 +39,11 @@ func (s *Store) newGroup(id cluster.GroupID) *Group {
 	return g
 }
 
-func (s *Store) groupDir(id cluster.GroupID) string {
-	return s.fs.PathJoin(s.dir, historyDir, fmt.Sprint(id))
+func (s *Store) groupDir(id cluster.GroupID) string { return HistoryDir(s.fs, s.dir, id) }
+
+// HistoryDir returns the folder of a group's history, in the store in dir.
+func HistoryDir(fs vfs.FS, dir string, id cluster.GroupID) string {
+	return fs.PathJoin(dir, historyDir, fmt.Sprint(id))
 }
 
 // findGroups lists the groups that are named or have a folder.

@@ -119,6 +119,7 @@ type Store struct {
 	// files may no longer hold what the memory says.
 	failure     atomic.Pointer[error]
 	rowsDamaged atomic.Bool
+	stalled     atomic.Bool
 
 	writeback, warm chan *Group
 	closing         chan struct{}
@@ -167,6 +168,9 @@ func Open(fs vfs.FS, dir string, groups []cluster.GroupID, opts Options) (*Store
 	s.background.Go(s.runWriteback)
 	s.background.Go(s.tidy)
 	s.background.Go(s.runWarming)
+	if !opts.Unpaced {
+		s.background.Go(s.watchForStalls)
+	}
 	if opts.SettleTime > 0 && !opts.Unpaced {
 		s.background.Go(s.runFollowing)
 		s.background.Go(s.runSweeping)

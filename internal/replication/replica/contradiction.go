@@ -80,13 +80,3 @@ func (r *Replica) setContradicted(contradicted bool) {
 
 // Contradicted reports whether the replica holds committed history that its group has gone on without.
 func (r *Replica) Contradicted() bool { return r.store.Disputed() }
-
-// logContradictedAgain moves the entries that contradicted replicas will never apply to the newest file
-// of the shared log. Otherwise no file could be dropped again.
-func (h *Host) logContradictedAgain() {
-	for _, r := range h.Replicas() {
-		if durable := r.store.Durable().Index; r.voter.contradicted && r.log.base.index <= durable && durable < r.log.end().index {
-			r.persist(&wire.LogRecord{Clear: true, Entries: loggedEntries(r.log.entries[durable-r.log.base.index:])}, nil)
-		}
-	}
-}

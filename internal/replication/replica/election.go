@@ -51,6 +51,8 @@ type election struct {
 	slowFor    int
 	// logged is where a follower's log ended when the node last thought of asking for leadership.
 	logged uint64
+
+	refusals refusals
 }
 
 // mayLead is false for an heir until the layout, which may have been lost in a restart, says which shards it has.
@@ -126,7 +128,8 @@ func (r *Replica) tendLeadership() {
 		e.slowFor = 0
 	}
 	e.lastCommit = r.commit.Load()
-	if e.slowFor > slowTicks {
+	slow := e.slowFor > slowTicks || h.Store.Stalled()
+	if slow {
 		h.reluctantUntil = h.ticks + reluctantTicks
 	}
 
@@ -138,7 +141,7 @@ func (r *Replica) tendLeadership() {
 		r.transferIfDrained()
 	case h.stopping.Load() || h.disk.full() || r.wantsRepair():
 		r.handOver(r.bestSuccessor())
-	case e.slowFor > slowTicks || !r.store.Whole():
+	case slow || !r.store.Whole():
 		r.handOver(r.successorAmong(r.fitToLead))
 	default:
 		r.yieldIfSlow()
@@ -237,7 +240,7 @@ func (r *Replica) transferIfDrained() {
 
 // askForLeadership spreads the leaders evenly. The preferred node asks, as only it knows that it is fit.
 func (h *Host) askForLeadership() {
-	if h.ticks < h.reluctantUntil || h.disk.full() || !h.Clock.Known() {
+	if h.ticks < h.reluctantUntil || h.disk.full() || h.Store.Stalled() || !h.Clock.Known() {
 		return
 	}
 	h.leadershipsDue().send(h, peer.WantLead, 0)

@@ -34,6 +34,7 @@ const (
 const (
 	saysWhole = 1 << iota
 	saysStopping
+	saysStalled
 )
 
 // healState belongs to the loop.
@@ -62,6 +63,9 @@ func (r *Replica) ownWord() (says uint64) {
 	}
 	if r.host.stopping.Load() {
 		says |= saysStopping
+	}
+	if r.host.Store.Stalled() {
+		says |= saysStalled
 	}
 	return says
 }

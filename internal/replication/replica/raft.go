@@ -175,16 +175,14 @@ func (r *Replica) receive(m *raftpb.Message, theirs incarnations) {
 	case raftpb.MsgHeartbeatResp:
 		r.heal.words[cluster.NodeID(m.GetFrom())] = word{m.GetIndex(), r.host.ticks}
 	case raftpb.MsgApp:
-		if !r.keepsCommitted(m) {
+		if !r.keepsCommitted(m) || !r.takes(m) {
 			return
-		}
-		if r.host.disk.refuses(m.Entries) {
-			m.Entries = nil
 		}
 	case raftpb.MsgSnap:
 		meta := m.GetSnapshot().GetMetadata()
 		if id := (entryID{meta.GetTerm(), meta.GetIndex()}); id.index > r.store.Applied().Index {
-			if r.store.Applied().Index >= r.voter.committed.index { // only then can the source check all that the copy replaces
+			// Only once it has applied all that is committed can the source check all that the copy replaces.
+			if r.store.Applied().Index >= r.voter.committed.index && !r.host.disk.full() {
 				r.startFetch(r.sourceBeside(cluster.NodeID(m.GetFrom())))
 			}
 			return
@@ -255,7 +253,7 @@ func (r *Replica) sendFromLoop(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		m.Index = new(r.ownWord())
 	}
-	if m.GetType() == raftpb.MsgApp && r.holdNotice(m) {
+	if m.GetType() == raftpb.MsgApp && (r.holdNotice(m) || r.holdsBack(m)) {
 		return
 	}
 	// An append with no entries only passes on the commit index, which can share the next frame.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -37,13 +38,26 @@ func (h *Host) checkpoints(ctx context.Context) error {
 		}
 		last, limit = time.Now(), drawLimit()
 		h.journal.written.Store(0)
+		idle := slices.DeleteFunc(slices.Clone(h.Replicas()), func(r *Replica) bool { return r.store.Applied() != r.store.Durable() })
 		if err := h.Store.Checkpoint(); err != nil {
 			return fmt.Errorf("making history durable: %w", err)
 		}
-		h.inbox.put(h.logContradictedAgain)
+		h.inbox.put(func() { logStuckAgain(idle) })
 		h.journal.queue.put(journalItem{then: func() {}}) // has the journal release files
 	}
 	return nil
+}
+
+// logStuckAgain is given replicas that have applied nothing between two checkpoints. If such a one has no leader,
+// or is contradicted, its last entries may wait for ever. They move to the newest file of the shared log, since no file
+// after theirs could be dropped otherwise.
+func logStuckAgain(idle []*Replica) {
+	for _, r := range idle {
+		durable := r.store.Durable().Index
+		if (r.voter.contradicted || r.Leaderless()) && !r.Dropped() && r.log.base.index <= durable && durable < r.log.end().index {
+			r.persist(&wire.LogRecord{Clear: true, Entries: loggedEntries(r.log.entries[durable-r.log.base.index:])}, nil)
+		}
+	}
 }
 
 // scrub reads everything, so that damage is found while the other replicas can still mend it.

@@ -20,6 +20,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+var errStalled = fmt.Errorf("%w: its disk does not answer", ErrWithheld)
+
 func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
 	if to.node == m.router.host.Self {
 		m.runMetered(ctx, tasks).Release() // from here on, the caller has room for the replies
@@ -42,6 +44,8 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 			t.rest = Failed[Resp](replica.ErrNotLeader)
 		} else if err := cmp.Or(t.replica.Store().Disowned(), m.router.withheld(t.replica, m.name)); err != nil {
 			t.rest = Failed[Resp](err)
+		} else if m.mode&AnyReplica != 0 && m.router.host.Store.Stalled() { // a read that has begun cannot be given up
+			t.rest = Failed[Resp](errStalled)
 		} else {
 			t.rest = m.start(ctx, t.replica, t.req)
 		}

@@ -118,7 +118,7 @@ func (rt *Router) candidates(layout *cluster.Layout, g cluster.GroupID, mode Mod
 			return 4
 		case mode&AnyReplica == 0 && id == leader:
 			return 0
-		case slices.Contains(joining, id), layout.Node(id).Dead, rt.slow.has(id), id == rt.host.Self && local != nil && !local.Store().Whole():
+		case slices.Contains(joining, id), layout.Node(id).Dead, rt.slow.has(id), id == rt.host.Self && local != nil && (!local.Store().Whole() || rt.host.Store.Stalled()):
 			return 3
 		case mode&OtherReplica == AnyReplica && id == rt.host.Self && local != nil && local.Following():
 			return 0

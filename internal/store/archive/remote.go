@@ -64,11 +64,22 @@ func (a *Archive) settle(p *part, data []byte, err error) {
 		return
 	}
 	p.place, c.held = c.order.PushFront(p), c.held+p.bytes
-	for c.held > c.limit {
+	c.shrinkTo(c.limit)
+}
+
+func (c *cache) shrinkTo(limit int64) {
+	for c.held > limit {
 		oldest := c.order.Remove(c.order.Back()).(*part)
 		delete(c.parts, oldest.id)
 		c.held -= oldest.bytes
 	}
+}
+
+// Forget empties the cache, so that later reads show what the archive holds now.
+func (a *Archive) Forget() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.cache.shrinkTo(0)
 }
 
 // remote reads one bundle's segment.

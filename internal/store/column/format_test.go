@@ -30,6 +30,11 @@ func TestASegmentOfALaterFormatIsRefusedAndNotRepaired(t *testing.T) {
 		if c.summed {
 			state.Segments[last].Sum = crc32.ChecksumIEEE(data)
 		}
+		if c.version == 2 { // also if no checkpoint has listed it yet
+			if _, err := Open(written.opts, State{Segments: state.Segments[:last]}); err == nil {
+				t.Fatalf("%+v: it was deleted as a stray", c)
+			}
+		}
 		opened, err := Open(written.opts, state)
 		if err == nil {
 			if c.refused || !opened.Damaged() {

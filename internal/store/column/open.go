@@ -31,26 +31,30 @@ func Open(opts Options, state State) (*Column, error) {
 	return c, nil
 }
 
-// checkFormat refuses a column whose newest segment is in a later format, which a repair would delete.
-// A version that one flipped bit explains, as the file's checksum then shows, is damage like any other.
+// checkFormat refuses a column whose newest files are in a later format, as they would be deleted: the state's last
+// segment, and the one begun after it.
 func (c *Column) checkFormat(state State) error {
-	if len(state.Segments) == 0 {
+	next := state.Listed + len(state.Segments)
+	err := c.newSegment(next, Segment{Size: int64(len(fileHeader)), Generation: state.Generation}).checkFormat()
+	if len(state.Segments) > 0 {
+		err = cmp.Or(err, c.newSegment(next-1, state.Segments[len(state.Segments)-1]).checkFormat())
+	}
+	return err
+}
+
+// checkFormat takes a version that one flipped bit explains for damage like any other, unless the file's checksum holds.
+func (s *segment) checkFormat() error {
+	defer s.retire()
+	header, versionAt := make([]byte, len(fileHeader)), len(fileHeader)-1
+	later := s.readAt(header, 0) == nil && string(header[:versionAt]) == fileHeader[:versionAt] && header[versionAt] > fileHeader[versionAt]
+	if later && bits.OnesCount8(header[versionAt]^fileHeader[versionAt]) == 1 {
+		data := make([]byte, s.Size)
+		later = s.readAt(data, 0) == nil && crc32.ChecksumIEEE(data) == s.Sum
+	}
+	if !later {
 		return nil
 	}
-	last, versionAt := len(state.Segments)-1, len(fileHeader)-1
-	seg := c.newSegment(state.Listed+last, state.Segments[last])
-	defer seg.retire()
-	header := make([]byte, len(fileHeader))
-	if seg.readAt(header, 0) != nil || string(header[:versionAt]) != fileHeader[:versionAt] || header[versionAt] <= fileHeader[versionAt] {
-		return nil
-	}
-	if bits.OnesCount8(header[versionAt]^fileHeader[versionAt]) == 1 {
-		data := make([]byte, seg.Size)
-		if seg.readAt(data, 0) != nil || crc32.ChecksumIEEE(data) != seg.Sum {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s has format version %d, and this build reads only version %d; run the release that wrote it", seg.path, header[versionAt], fileHeader[versionAt])
+	return fmt.Errorf("%s has format version %d, and this build reads only version %d; run the release that wrote it", s.path, header[versionAt], fileHeader[versionAt])
 }
 
 // Install switches the column to a state whose files are in place, and deletes all its other files.

@@ -28,6 +28,7 @@ type Network struct {
 	cuts      map[route]int
 	delays    map[route]time.Duration
 	lengths   map[route]time.Duration
+	sent      map[route]int
 	off       map[Host]bool
 	listeners map[string]*listener
 	conns     []*conn
@@ -38,8 +39,15 @@ func New(seed uint64, latency time.Duration) *Network {
 	return &Network{
 		rng: rand.New(rand.NewPCG(seed, 0)), latency: latency,
 		cuts: map[route]int{}, delays: map[route]time.Duration{}, lengths: map[route]time.Duration{},
-		off: map[Host]bool{}, listeners: map[string]*listener{},
+		sent: map[route]int{}, off: map[Host]bool{}, listeners: map[string]*listener{},
 	}
+}
+
+// Sent returns how many bytes one host has sent to another.
+func (n *Network) Sent(from, to Host) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sent[route{from, to}]
 }
 
 // Cut holds back all that one host sends to another, until heal is called.

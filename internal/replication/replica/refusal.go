@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// A follower that has spent half its reserve leaves entries to the others. But a leader hears of full disks a moment late,
+// and may by then have logged writes that no majority will take. Nothing could commit after those, not even a barrier or a new
+// leader's first entry. So a follower does take entries that stay uncommitted without it. They are few, as the leader now refuses writes.
+//
+// A refused append gets no answer, since any answer would make Raft send it again at once. The leader tries again once a second.
+
+const (
+	// neededTicks is how long the others have to commit an entry that this replica refuses.
+	neededTicks = 4
+	// lastReserveShare of the reserve stays free even then, for checkpoints and elections.
+	lastReserveShare = 16
+	reofferTicks     = 20
+)
+
+// refusals belong to the loop, and last until a replica next starts or leads.
+type refusals struct {
+	// Since tick, this replica has been offered entries beyond the leader's commit, which has not moved. tick is zero if not.
+	commit uint64
+	tick   int
+	// offered has when each full follower was last sent entries that it may have refused before.
+	offered map[uint64]int
+}
+
+// takes reports whether Raft may see an append.
+func (r *Replica) takes(m *raftpb.Message) bool {
+	if !r.host.disk.refuses(m.Entries) {
+		return true
+	}
+	h, s := r.host, &r.election.refusals
+	if m.Entries[len(m.Entries)-1].GetIndex() <= m.GetCommit() {
+		return false
+	}
+	if s.tick == 0 || s.commit != m.GetCommit() {
+		s.commit, s.tick = m.GetCommit(), h.ticks
+	}
+	return h.ticks >= s.tick+neededTicks && h.disk.free.Load() > h.disk.reserve.Load()/lastReserveShare+uint64(bytesOf(m.Entries))
+}
+
+// holdsBack reports whether a leader should drop an append that probes a full follower with a backlog of committed entries.
+func (r *Replica) holdsBack(m *raftpb.Message) bool {
+	h, s := r.host, &r.election.refusals
+	if len(m.Entries) == 0 || m.Entries[0].GetIndex() > m.GetCommit() || !h.probes.diskFull(cluster.NodeID(m.GetTo())) {
+		return false
+	}
+	probing := false
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		probing = probing || id == m.GetTo() && p.State == tracker.StateProbe
+	})
+	if !probing {
+		return false
+	}
+	if last, ok := s.offered[m.GetTo()]; ok && h.ticks < last+reofferTicks {
+		return true
+	}
+	if s.offered == nil {
+		s.offered = map[uint64]int{}
+	}
+	s.offered[m.GetTo()] = h.ticks
+	return false
+}

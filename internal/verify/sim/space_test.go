@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// liveLog returns the log's files that a restart would read, the oldest first.
+func (m *machine) liveLog() []string {
+	return slices.Sorted(slices.Values(slices.DeleteFunc(m.disk.Files(logDir), func(name string) bool { return !strings.HasSuffix(name, ".log") })))
+}
+
+// tryWriteTo is tryWrite with a key in one group.
+func (s *scenario) tryWriteTo(g cluster.GroupID, via *machine) error {
+	for s.layout.GroupOf(fmt.Sprint("policy/", s.keys+1)) != g {
+		s.keys++
+	}
+	_, err := s.tryWrite(via)
+	return err
+}
+
+func TestOneGroupWithNoMajorityDoesNotPinTheSharedLog(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 5, 5), func(s *scenario) {
+		const stuck = cluster.GroupID(0)
+		time.Sleep(2 * time.Second) // for the preferred leaders
+		holders := s.layout.Wanted(stuck)
+		survivor, dead := s.machines[holders[0]-1], set(s.machines[holders[1]-1], s.machines[holders[2]-1])
+		groups := s.layout.GroupsOn(holders[0])
+		healthy := groups[slices.IndexFunc(groups, func(g cluster.GroupID) bool {
+			return g != cluster.ControlGroup && len(cluster.Without(s.layout.Wanted(g), holders[1:]...)) >= 2
+		})]
+		for _, m := range dead {
+			m.kill()
+		}
+		if s.tryWriteTo(stuck, survivor) == nil { // it stays in the survivor's log
+			t.Fatal("a group with no majority took a write")
+		}
+		for range 300 {
+			if err := s.tryWriteTo(healthy, survivor); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if time.Sleep(time.Minute); len(survivor.liveLog()) > 4 {
+			t.Errorf("a restart would read %d files", len(survivor.liveLog()))
+		}
+		survivor.kill()
+		for _, m := range append(dead, survivor) {
+			m.start()
+		}
+	})
+}
+
+func TestWritesInFlightAsDisksFillDoNotJamTheLog(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		var writers sync.WaitGroup
+		for _, m := range others {
+			defer s.network.Lengthen(m.host, leader.host, 20*time.Millisecond)() // so the leader hears of it late
+			m.disk.SetFree(quiteFull)
+		}
+		for range 100 {
+			writers.Go(func() {
+				if _, err := s.tryWrite(leader); err != nil && !strings.Contains(err.Error(), "nearly full") {
+					t.Errorf("a write was neither committed nor refused: %v", err)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		writers.Wait()
+		s.requireAcked(leader)
+		for _, m := range others {
+			m.disk.SetFree(roomy)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestTheBacklogOfAFullFollowerIsNotSentWithEachWrite(t *testing.T) {
+	sh := oneGroup(3)
+	sh.retainBytes = 1 << 20
+	runScenario(t, sh, func(s *scenario) {
+		leader, others := s.roles()
+		sound, full := others[0], others[1]
+		full.disk.SetFree(quiteFull)
+		time.Sleep(time.Second)
+		s.write(leader, 200)
+		toSound, toFull := s.network.Sent(leader.host, sound.host), s.network.Sent(leader.host, full.host)
+		s.write(leader, 200)
+		toSound, toFull = s.network.Sent(leader.host, sound.host)-toSound, s.network.Sent(leader.host, full.host)-toFull
+		if toFull > 4*toSound {
+			t.Errorf("the full follower was sent %d bytes, and the other %d", toFull, toSound)
+		}
+		full.disk.SetFree(roomy)
+	})
+}
+
+func TestDamagedHistoryMakesWayOnlyIfItMustAndOthersHaveIt(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		const setAside = dataDir + "/store.damaged/history/0"
+		victim, others := s.roles()
+		s.write(victim, 200)
+		victim.stop()
+		for _, name := range victim.disk.Files(rowsDir) {
+			if strings.Contains(name, "MANIFEST") {
+				victim.disk.Remove(name)
+			}
+		}
+		others[0].kill()
+		victim.disk.SetFree(nearlyFull)
+		victim.start()
+		if time.Sleep(5 * time.Second); len(victim.disk.Files(setAside)) == 0 {
+			t.Fatal("the old history has gone, with one other replica up")
+		}
+		others[0].start()
+		if time.Sleep(5 * time.Second); len(victim.disk.Files(setAside)) > 0 {
+			t.Error("the old history still takes the room that its replacement needs")
+		}
+		victim.disk.SetFree(roomy)
+	})
+}

@@ -140,5 +140,13 @@ func setAsideStore(fs vfs.FS, dir string) error {
 	if _, err := fs.Stat(fs.PathJoin(dir, damagedDir)); err == nil {
 		return store.Wipe(fs, fs.PathJoin(dir, storeDir))
 	}
-	return fs.Rename(fs.PathJoin(dir, storeDir), fs.PathJoin(dir, damagedDir))
+	if err := fs.Rename(fs.PathJoin(dir, storeDir), fs.PathJoin(dir, damagedDir)); err != nil {
+		return err
+	}
+	o := Options{FS: fs, Dir: dir}
+	own, err := readLabel(o, dataDir)
+	if err != nil || own == (label{}) { // data from format 1 may have none yet
+		return err
+	}
+	return own.write(o, storeDir)
 }

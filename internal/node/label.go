@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -14,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -21,7 +23,7 @@ import (
 // label names the cluster and the node, and a node opens no data that has another's.
 //
 // Each of labelledDirs has one, since each may be a volume. That also lets a missing or damaged label be
-// written again, on the word of the others.
+// written again, on the word of the others, unless its folder may well have come from elsewhere.
 //
 // Format 1 had no labels. Such data is believed only beside an identity that has no checksum, and so is as old.
 // It is labelled once its groups have accepted it, so that a wrong volume does not get this node's name.
@@ -91,20 +93,31 @@ func checkLabels(o Options) (certain bool, _ error) {
 		}
 		certain = certain || found == own
 	}
-	if certain || isEmpty(o, storeDir) && isEmpty(o, logDir) {
-		return true, nil
-	}
-	if identity.Checksum != "" {
-		return false, fmt.Errorf("nothing shows that the data in %s is that of %s: it has no sound label, as data from release 0.1.0 has none. Nothing has been changed. "+
+	certain = certain || isEmpty(o, storeDir) && isEmpty(o, logDir)
+	if identity.Checksum != "" && (!certain || hasStrangeVolume(o)) {
+		return false, fmt.Errorf("nothing shows that the data in %s is that of %s: it, or a folder in it, has no sound label, as data from release 0.1.0 has none. Nothing has been changed. "+
 			"Attach this node's own data, or give it an empty folder there, which it fills from the other replicas. Data from before an upgrade needs the %s from before it",
 			o.FS.PathJoin(o.Dir, dataDir), own, identityFile)
 	}
-	return false, nil
+	return certain, nil
+}
+
+// hasStrangeVolume reports whether a folder with no label at all cannot be this node's. A log is labelled before it is
+// written. A store is seeded or restored without one, but is labelled before the log is.
+func hasStrangeVolume(o Options) bool {
+	unlabelled := func(dir string) bool {
+		_, err := o.FS.Stat(o.FS.PathJoin(o.Dir, dir, labelFile))
+		return errors.Is(err, os.ErrNotExist)
+	}
+	if unlabelled(logDir) {
+		return wal.HasFormat1(o.FS, o.FS.PathJoin(o.Dir, logDir))
+	}
+	return unlabelled(storeDir) && !isEmpty(o, storeDir)
 }
 
 func isEmpty(o Options, dir string) bool {
 	names, err := o.FS.List(o.FS.PathJoin(o.Dir, dir))
-	return errors.Is(err, os.ErrNotExist) || err == nil && !slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
+	return errors.Is(err, os.ErrNotExist) || err == nil && !slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" && !strings.HasPrefix(name, labelFile) })
 }
 
 // claimData writes the labels that are missing, and then the identity's checksum if that is.

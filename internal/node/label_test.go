@@ -116,6 +116,14 @@ func TestANodeOpensOnlyItsOwnData(t *testing.T) {
 		t.Errorf("a damaged label became %q, want %q", got, sound)
 	}
 
+	succeed(t, os.Remove(label))
+	wantRefused(t, n1, "no sound label")
+	succeed(t, os.WriteFile(label, []byte(sound), 0o600), os.Remove(filepath.Join(n1, "data", "log", "owner")))
+	format1 := filepath.Join(n1, "data", "log", "0000000000000000.log")
+	succeed(t, os.WriteFile(format1, []byte("sum.size\x01"), 0o600))
+	wantRefused(t, n1, "no sound label")
+	succeed(t, os.Remove(format1), startAndStop(n1))
+
 	removeLabels(t, n1)
 	wantRefused(t, n1, "no sound label")
 	succeed(t, os.RemoveAll(filepath.Join(n1, "data")), startAndStop(n1), startAndStop(n1))

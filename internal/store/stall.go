@@ -11,7 +11,7 @@ import (
 // A disk can stop answering without an error. Whatever reads it then waits, perhaps with a group's write lock, while
 // heartbeats, which need no disk, go on. So the store keeps reading one sector past the system's cache, and times that.
 
-// LabelFile, in the store's folder, is for the caller to say whose store it is. It is also what is read to see that the disk answers.
+// LabelFile lies in the store's folder, for the caller to say whose store it is. It is also what is read to see that the disk answers.
 const LabelFile = "owner"
 
 // The disk is stalled once a read has outlasted stalledLooks looks. They are counted, so that a pause of the whole process is no stall.

@@ -49,7 +49,8 @@ func forge(nodeDir string, from, to []byte) error {
 			return errors.Join(err, forged.Checkpoint())
 		})
 	})
-	return errors.Join(err, log.Close(), os.RemoveAll(realDir), os.Rename(forgedDir, realDir))
+	return errors.Join(err, log.Close(), os.Rename(filepath.Join(realDir, store.LabelFile), filepath.Join(forgedDir, store.LabelFile)),
+		os.RemoveAll(realDir), os.Rename(forgedDir, realDir))
 }
 
 func withStore(dir string, groups []cluster.GroupID, use func(*store.Store) error) error {

@@ -98,6 +98,7 @@ func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn) error {
 	if node.State == cluster.Removed {
 		return errRemoved(node.Name)
 	}
+	t.endBackoff(node.ID)
 	l := t.ensureLink(ctx, node)
 	if l.dials() {
 		wait.Nudge(l.knocked)

@@ -167,6 +167,16 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 	return conn, err
 }
 
+// endBackoff is for a node that has just connected. Calls to it would otherwise go on failing until gRPC's next attempt.
+func (t *Transport) endBackoff(to cluster.NodeID) {
+	t.mu.Lock()
+	conn := t.conns[to]
+	t.mu.Unlock()
+	if conn != nil && conn.GetState() == connectivity.TransientFailure {
+		t.dropConn(to, conn)
+	}
+}
+
 // dropConn fails every call on a connection. The next call dials again.
 func (t *Transport) dropConn(to cluster.NodeID, conn *callConn) {
 	t.mu.Lock()

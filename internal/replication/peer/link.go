@@ -164,6 +164,7 @@ func (l *link) connect() {
 		return
 	}
 	defer conn.NetConn().Close()
+	l.transport.endBackoff(l.node.ID)
 	if l.dials() && l.transport.introduce(conn) == nil {
 		l.carry(conn, 0)
 	}

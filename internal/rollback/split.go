@@ -52,7 +52,9 @@ func (s *Splitter) Split(row store.Row) error {
 		return s.splitSkips(id, row)
 	}
 	switch p := (&pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true}))}); {
-	case under(table.TraceRows(p)), row.Key == table.FiledRow(p):
+	case under(table.OldIndexRows(p)), row.Key == table.OldFiledRow(p):
+		return nil
+	case under(table.TraceRows(p)), under(table.OldTraceRows(p)):
 		s.give(s.heirOf(record.Prefix+id), row)
 		return nil
 	case under(table.IndexRows(p)):

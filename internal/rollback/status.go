@@ -91,6 +91,8 @@ func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.R
 	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
 	status := s.describe(rec, sum.Totals, s.shardsDone(sum.Groups), traced)
 	status.Groups, status.Deciding = sum.Groups, decidingOf(rec, sum, traced, s.rt.Clock().Now())
+	// A pass that release 0.1.0 finished has to be traced again.
+	status.Behind = (rec.State == record.Planned || rec.State == record.Complete) && hlc.Timestamp(traced.GetThrough()) < rec.Cut
 	if rec.Started() && sum.Reverted > 0 {
 		undone, err := s.undone.By(ctx, rec.ID)
 		if err != nil {

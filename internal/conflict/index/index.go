@@ -32,8 +32,6 @@ type Index struct {
 	rt     *route.Router
 	budget *budget.Budget
 
-	file *route.Method[*pb.FileRequest, *pb.Stamp]
-
 	states term.Local[state]
 }
 
@@ -49,7 +47,7 @@ type state struct {
 	heads               review.Heads
 }
 
-// New registers the node's handler, and has its reads marked.
+// New has the node's reads marked.
 func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.Runner) *Index {
 	s := &Index{rt: rt, budget: b}
 	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
@@ -62,37 +60,8 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.
 		})
 		return st
 	})
-	s.file = route.Register(rt, "rollback.file", route.Leader, s.handleFile)
 	recs.MarkWith(s.markConflicts)
 	return s
-}
-
-// File adds rows to some groups' indexes. It can be repeated.
-func (s *Index) File(ctx context.Context, reqs map[cluster.GroupID]*pb.FileRequest) error {
-	_, err := s.file.CallAll(ctx, reqs)
-	return err
-}
-
-func (s *Index) handleFile(ctx context.Context, r *replica.Replica, req *pb.FileRequest) (*pb.Stamp, error) {
-	st, err := s.states.Of(r)
-	if err != nil {
-		return nil, err
-	}
-	p, through := req.GetPass(), hlc.Timestamp(req.GetThrough())
-	rows := make([]store.Row, len(req.GetRowKeys()))
-	for i := range rows {
-		rows[i] = store.Row{Key: string(req.GetRowKeys()[i]), Value: req.GetRowValues()[i]}
-	}
-	stored := table.SpaceOf(r, table.IndexRows(p))
-	if p.GetDry() {
-		return &pb.Stamp{}, stored.Save(ctx, rows)
-	}
-	marks := marker{st, p.GetId()}
-	if err := marks.Expect(ctx, through); err != nil {
-		return nil, err
-	}
-	marks.Set(through, req.GetOpen(), req.GetClosed())
-	return &pb.Stamp{}, stored.Save(ctx, rows)
 }
 
 // MarksFor returns what a real pass tells of its conflicts, in a group that this node leads.

@@ -50,8 +50,8 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 		return err
 	}
 	defer t.Follow(ended)()
-	// A cancelled rollback's trace may not have begun, or have been saved.
-	for rest, saved := time.Duration(0), rec.State == record.Complete; wait.Sleep(ctx, rest); {
+	// A cancelled rollback's trace may not have begun, or have been saved. Nor has that of one from release 0.1.0.
+	for rest, saved := time.Duration(0), rec.State == record.Complete && t.Progress().Through >= rec.Cut; wait.Sleep(ctx, rest); {
 		seen, busy := t.Progress(), s.decider.IdleFor() < quietFor
 		if rest = quietFor; busy && (!saved || seen.Targets+seen.Derived >= largeDamage) {
 			continue

@@ -170,92 +170,6 @@ func (x *ResolveOneRequest) GetRequestId() uint64 {
 	return 0
 }
 
-// FileRequest gives a group the spans of its keys from a trace that release 0.1.0 kept with its driver.
-type FileRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Pass      *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Through   uint64                 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
-	RowKeys   [][]byte               `protobuf:"bytes,3,rep,name=row_keys,json=rowKeys,proto3" json:"row_keys,omitempty"`
-	RowValues [][]byte               `protobuf:"bytes,4,rep,name=row_values,json=rowValues,proto3" json:"row_values,omitempty"`
-	// The keys whose rows these are, by whether they have an open conflict as of `through`.
-	Open          []string `protobuf:"bytes,5,rep,name=open,proto3" json:"open,omitempty"`
-	Closed        []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileRequest) Reset() {
-	*x = FileRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileRequest) ProtoMessage() {}
-
-func (x *FileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileRequest.ProtoReflect.Descriptor instead.
-func (*FileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *FileRequest) GetPass() *Pass {
-	if x != nil {
-		return x.Pass
-	}
-	return nil
-}
-
-func (x *FileRequest) GetThrough() uint64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
-func (x *FileRequest) GetRowKeys() [][]byte {
-	if x != nil {
-		return x.RowKeys
-	}
-	return nil
-}
-
-func (x *FileRequest) GetRowValues() [][]byte {
-	if x != nil {
-		return x.RowValues
-	}
-	return nil
-}
-
-func (x *FileRequest) GetOpen() []string {
-	if x != nil {
-		return x.Open
-	}
-	return nil
-}
-
-func (x *FileRequest) GetClosed() []string {
-	if x != nil {
-		return x.Closed
-	}
-	return nil
-}
-
 // Scope is the conflicts that pass a filter at one moment, up to which the trace has been saved.
 type Scope struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -270,7 +184,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +196,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +209,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{3}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Scope) GetPass() *Pass {
@@ -346,7 +260,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +272,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +285,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{4}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QueryRequest) GetScope() *Scope {
@@ -414,7 +328,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +340,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +353,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{5}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QueryResponse) GetConflicts() []*recantpb.Conflict {
@@ -479,7 +393,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +405,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +418,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettleRequest) GetScope() *Scope {
@@ -577,7 +491,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +503,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +516,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settled) GetNext() string {
@@ -679,7 +593,7 @@ type SettledRequest struct {
 
 func (x *SettledRequest) Reset() {
 	*x = SettledRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +605,7 @@ func (x *SettledRequest) String() string {
 func (*SettledRequest) ProtoMessage() {}
 
 func (x *SettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +618,7 @@ func (x *SettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledRequest.ProtoReflect.Descriptor instead.
 func (*SettledRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettledRequest) GetJob() string {
@@ -731,7 +645,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +657,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +670,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Skips) GetKeys() []*recantpb.Skip {
@@ -777,7 +691,7 @@ type SkipsRequest struct {
 
 func (x *SkipsRequest) Reset() {
 	*x = SkipsRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +703,7 @@ func (x *SkipsRequest) String() string {
 func (*SkipsRequest) ProtoMessage() {}
 
 func (x *SkipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +716,7 @@ func (x *SkipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipsRequest.ProtoReflect.Descriptor instead.
 func (*SkipsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SkipsRequest) GetJob() string {
@@ -836,7 +750,7 @@ type SkipsResponse struct {
 
 func (x *SkipsResponse) Reset() {
 	*x = SkipsResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +762,7 @@ func (x *SkipsResponse) String() string {
 func (*SkipsResponse) ProtoMessage() {}
 
 func (x *SkipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +775,7 @@ func (x *SkipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipsResponse.ProtoReflect.Descriptor instead.
 func (*SkipsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SkipsResponse) GetSkipped() []*recantpb.Skip {
@@ -889,7 +803,7 @@ type TaintRequest struct {
 
 func (x *TaintRequest) Reset() {
 	*x = TaintRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +815,7 @@ func (x *TaintRequest) String() string {
 func (*TaintRequest) ProtoMessage() {}
 
 func (x *TaintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +828,7 @@ func (x *TaintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintRequest.ProtoReflect.Descriptor instead.
 func (*TaintRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaintRequest) GetPass() *Pass {
@@ -948,7 +862,7 @@ type TaintResponse struct {
 
 func (x *TaintResponse) Reset() {
 	*x = TaintResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +874,7 @@ func (x *TaintResponse) String() string {
 func (*TaintResponse) ProtoMessage() {}
 
 func (x *TaintResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +887,7 @@ func (x *TaintResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintResponse.ProtoReflect.Descriptor instead.
 func (*TaintResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaintResponse) GetSince() []uint64 {
@@ -996,7 +910,7 @@ type ScanTaintRequest struct {
 
 func (x *ScanTaintRequest) Reset() {
 	*x = ScanTaintRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +922,7 @@ func (x *ScanTaintRequest) String() string {
 func (*ScanTaintRequest) ProtoMessage() {}
 
 func (x *ScanTaintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +935,7 @@ func (x *ScanTaintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTaintRequest.ProtoReflect.Descriptor instead.
 func (*ScanTaintRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanTaintRequest) GetPass() *Pass {
@@ -1063,7 +977,7 @@ type ScanTaintResponse struct {
 
 func (x *ScanTaintResponse) Reset() {
 	*x = ScanTaintResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +989,7 @@ func (x *ScanTaintResponse) String() string {
 func (*ScanTaintResponse) ProtoMessage() {}
 
 func (x *ScanTaintResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1002,7 @@ func (x *ScanTaintResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTaintResponse.ProtoReflect.Descriptor instead.
 func (*ScanTaintResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanTaintResponse) GetKey() string {
@@ -1117,7 +1031,7 @@ type RetraceRequest struct {
 
 func (x *RetraceRequest) Reset() {
 	*x = RetraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1043,7 @@ func (x *RetraceRequest) String() string {
 func (*RetraceRequest) ProtoMessage() {}
 
 func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1056,7 @@ func (x *RetraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceRequest.ProtoReflect.Descriptor instead.
 func (*RetraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetraceRequest) GetTargets() *Targets {
@@ -1186,7 +1100,7 @@ type RetraceResponse struct {
 
 func (x *RetraceResponse) Reset() {
 	*x = RetraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1112,7 @@ func (x *RetraceResponse) String() string {
 func (*RetraceResponse) ProtoMessage() {}
 
 func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1125,7 @@ func (x *RetraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetraceResponse.ProtoReflect.Descriptor instead.
 func (*RetraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetraceResponse) GetStep() *recantpb.PathStep {
@@ -1249,7 +1163,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1175,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1188,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SampleRequest) GetPass() *Pass {
@@ -1324,7 +1238,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1250,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_resolve_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1263,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SampleResponse) GetSamples() []*recantpb.Sample {
@@ -1396,15 +1310,7 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\v2\x1e.recant.rollback.DetailRequestR\x06detail\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xb8\x01\n" +
-	"\vFileRequest\x12)\n" +
-	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x19\n" +
-	"\brow_keys\x18\x03 \x03(\fR\arowKeys\x12\x1d\n" +
-	"\n" +
-	"row_values\x18\x04 \x03(\fR\trowValues\x12\x12\n" +
-	"\x04open\x18\x05 \x03(\tR\x04open\x12\x16\n" +
-	"\x06closed\x18\x06 \x03(\tR\x06closed\"\xc6\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xc6\x01\n" +
 	"\x05Scope\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
@@ -1509,86 +1415,84 @@ func file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP() []byte {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescData
 }
 
-var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_rollback_rollbackpb_resolve_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*DetailRequest)(nil),           // 0: recant.rollback.DetailRequest
 	(*ResolveOneRequest)(nil),       // 1: recant.rollback.ResolveOneRequest
-	(*FileRequest)(nil),             // 2: recant.rollback.FileRequest
-	(*Scope)(nil),                   // 3: recant.rollback.Scope
-	(*QueryRequest)(nil),            // 4: recant.rollback.QueryRequest
-	(*QueryResponse)(nil),           // 5: recant.rollback.QueryResponse
-	(*SettleRequest)(nil),           // 6: recant.rollback.SettleRequest
-	(*Settled)(nil),                 // 7: recant.rollback.Settled
-	(*SettledRequest)(nil),          // 8: recant.rollback.SettledRequest
-	(*Skips)(nil),                   // 9: recant.rollback.Skips
-	(*SkipsRequest)(nil),            // 10: recant.rollback.SkipsRequest
-	(*SkipsResponse)(nil),           // 11: recant.rollback.SkipsResponse
-	(*TaintRequest)(nil),            // 12: recant.rollback.TaintRequest
-	(*TaintResponse)(nil),           // 13: recant.rollback.TaintResponse
-	(*ScanTaintRequest)(nil),        // 14: recant.rollback.ScanTaintRequest
-	(*ScanTaintResponse)(nil),       // 15: recant.rollback.ScanTaintResponse
-	(*RetraceRequest)(nil),          // 16: recant.rollback.RetraceRequest
-	(*RetraceResponse)(nil),         // 17: recant.rollback.RetraceResponse
-	(*SampleRequest)(nil),           // 18: recant.rollback.SampleRequest
-	(*SampleResponse)(nil),          // 19: recant.rollback.SampleResponse
-	nil,                             // 20: recant.rollback.Settled.LostActorsEntry
-	nil,                             // 21: recant.rollback.Settled.LostFieldsEntry
-	nil,                             // 22: recant.rollback.SampleResponse.FieldsEntry
-	(*Targets)(nil),                 // 23: recant.rollback.Targets
-	(*ConflictResponse)(nil),        // 24: recant.rollback.ConflictResponse
-	(*recantpb.ResolveRequest)(nil), // 25: recant.v1.ResolveRequest
-	(*Author)(nil),                  // 26: recant.rollback.Author
-	(*Pass)(nil),                    // 27: recant.rollback.Pass
-	(*recantpb.ConflictFilter)(nil), // 28: recant.v1.ConflictFilter
-	(recantpb.Facet)(0),             // 29: recant.v1.Facet
-	(*recantpb.Conflict)(nil),       // 30: recant.v1.Conflict
-	(*recantpb.ConflictGroup)(nil),  // 31: recant.v1.ConflictGroup
-	(recantpb.ResolveAction)(0),     // 32: recant.v1.ResolveAction
-	(*recantpb.Skip)(nil),           // 33: recant.v1.Skip
-	(*recantpb.Ref)(nil),            // 34: recant.v1.Ref
-	(*recantpb.ScanRange)(nil),      // 35: recant.v1.ScanRange
-	(*recantpb.PathStep)(nil),       // 36: recant.v1.PathStep
-	(*recantpb.Sample)(nil),         // 37: recant.v1.Sample
+	(*Scope)(nil),                   // 2: recant.rollback.Scope
+	(*QueryRequest)(nil),            // 3: recant.rollback.QueryRequest
+	(*QueryResponse)(nil),           // 4: recant.rollback.QueryResponse
+	(*SettleRequest)(nil),           // 5: recant.rollback.SettleRequest
+	(*Settled)(nil),                 // 6: recant.rollback.Settled
+	(*SettledRequest)(nil),          // 7: recant.rollback.SettledRequest
+	(*Skips)(nil),                   // 8: recant.rollback.Skips
+	(*SkipsRequest)(nil),            // 9: recant.rollback.SkipsRequest
+	(*SkipsResponse)(nil),           // 10: recant.rollback.SkipsResponse
+	(*TaintRequest)(nil),            // 11: recant.rollback.TaintRequest
+	(*TaintResponse)(nil),           // 12: recant.rollback.TaintResponse
+	(*ScanTaintRequest)(nil),        // 13: recant.rollback.ScanTaintRequest
+	(*ScanTaintResponse)(nil),       // 14: recant.rollback.ScanTaintResponse
+	(*RetraceRequest)(nil),          // 15: recant.rollback.RetraceRequest
+	(*RetraceResponse)(nil),         // 16: recant.rollback.RetraceResponse
+	(*SampleRequest)(nil),           // 17: recant.rollback.SampleRequest
+	(*SampleResponse)(nil),          // 18: recant.rollback.SampleResponse
+	nil,                             // 19: recant.rollback.Settled.LostActorsEntry
+	nil,                             // 20: recant.rollback.Settled.LostFieldsEntry
+	nil,                             // 21: recant.rollback.SampleResponse.FieldsEntry
+	(*Targets)(nil),                 // 22: recant.rollback.Targets
+	(*ConflictResponse)(nil),        // 23: recant.rollback.ConflictResponse
+	(*recantpb.ResolveRequest)(nil), // 24: recant.v1.ResolveRequest
+	(*Author)(nil),                  // 25: recant.rollback.Author
+	(*Pass)(nil),                    // 26: recant.rollback.Pass
+	(*recantpb.ConflictFilter)(nil), // 27: recant.v1.ConflictFilter
+	(recantpb.Facet)(0),             // 28: recant.v1.Facet
+	(*recantpb.Conflict)(nil),       // 29: recant.v1.Conflict
+	(*recantpb.ConflictGroup)(nil),  // 30: recant.v1.ConflictGroup
+	(recantpb.ResolveAction)(0),     // 31: recant.v1.ResolveAction
+	(*recantpb.Skip)(nil),           // 32: recant.v1.Skip
+	(*recantpb.Ref)(nil),            // 33: recant.v1.Ref
+	(*recantpb.ScanRange)(nil),      // 34: recant.v1.ScanRange
+	(*recantpb.PathStep)(nil),       // 35: recant.v1.PathStep
+	(*recantpb.Sample)(nil),         // 36: recant.v1.Sample
 }
 var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
-	23, // 0: recant.rollback.DetailRequest.targets:type_name -> recant.rollback.Targets
-	24, // 1: recant.rollback.DetailRequest.entry:type_name -> recant.rollback.ConflictResponse
-	25, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
+	22, // 0: recant.rollback.DetailRequest.targets:type_name -> recant.rollback.Targets
+	23, // 1: recant.rollback.DetailRequest.entry:type_name -> recant.rollback.ConflictResponse
+	24, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
 	0,  // 3: recant.rollback.ResolveOneRequest.detail:type_name -> recant.rollback.DetailRequest
-	26, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
-	27, // 5: recant.rollback.FileRequest.pass:type_name -> recant.rollback.Pass
-	27, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
-	23, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
-	28, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
-	3,  // 9: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
-	29, // 10: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
-	30, // 11: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
-	31, // 12: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
-	3,  // 13: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
-	32, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
-	26, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
-	20, // 16: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
-	21, // 17: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
-	33, // 18: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
-	33, // 19: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
-	27, // 20: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
-	34, // 21: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
-	27, // 22: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
-	35, // 23: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
-	23, // 24: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
-	34, // 25: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
-	36, // 26: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
-	34, // 27: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
-	35, // 28: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
-	27, // 29: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
-	23, // 30: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
-	37, // 31: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
-	22, // 32: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
+	26, // 5: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
+	22, // 6: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
+	27, // 7: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
+	2,  // 8: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
+	28, // 9: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
+	29, // 10: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
+	30, // 11: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
+	2,  // 12: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
+	31, // 13: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
+	25, // 14: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
+	19, // 15: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
+	20, // 16: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
+	32, // 17: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
+	32, // 18: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
+	26, // 19: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
+	33, // 20: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
+	26, // 21: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
+	34, // 22: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
+	22, // 23: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
+	33, // 24: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
+	35, // 25: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
+	33, // 26: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
+	34, // 27: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
+	26, // 28: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
+	22, // 29: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
+	36, // 30: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
+	21, // 31: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_resolve_proto_init() }
@@ -1603,7 +1507,7 @@ func file_internal_rollback_rollbackpb_resolve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_resolve_proto_rawDesc), len(file_internal_rollback_rollbackpb_resolve_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

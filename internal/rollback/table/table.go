@@ -37,14 +37,22 @@ func DecisionRows(p *pb.Pass) string { return PassRows(p) + "d" }
 // TargetRows holds the versions of a plan's targets, by the cursor that passed them.
 func TargetRows(p *pb.Pass) string { return PassRows(p) + "v" }
 
-// TraceRows begins the rows of the trace's driver, in the group of the rollback's record. Release 0.1.0 kept all the spans there.
-func TraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
-
-// FiledRow is one that release 0.1.0 kept in the group of the rollback's record. Nothing reads it.
-func FiledRow(p *pb.Pass) string { return PassRows(p) + "f" }
+// TraceRows begins the rows of the trace's driver, in the group of the rollback's record.
+func TraceRows(p *pb.Pass) string { return PassRows(p) + "y" }
 
 // IndexRows begins the rows of a group's part of the trace, which are its conflict index.
-func IndexRows(p *pb.Pass) string { return PassRows(p) + "c" }
+func IndexRows(p *pb.Pass) string { return PassRows(p) + "i" }
+
+// Release 0.1.0 traced by other rules, so its traces are made again from history.
+
+// OldTraceRows begins its trace, in the group of the rollback's record. It matters only whether a plan has one.
+func OldTraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
+
+// OldFiledRow is another that it kept there. Nothing reads it.
+func OldFiledRow(p *pb.Pass) string { return PassRows(p) + "f" }
+
+// OldIndexRows begins its copy of a group's spans. Nothing reads it.
+func OldIndexRows(p *pb.Pass) string { return PassRows(p) + "c" }
 
 // IndexList holds, by rollback, the moment of the last save to its real conflict index.
 const IndexList = "docket/"

@@ -27,8 +27,6 @@ type Cluster interface {
 	Shared(after hlc.Timestamp) *Prepared
 	// Unshare says that some group no longer has it.
 	Unshare(w *Prepared)
-	// HandOut gives the groups the spans that an earlier release kept with the driver, up to a time.
-	HandOut(ctx context.Context, through hlc.Timestamp) error
 }
 
 // DriverConfig is what a driver works with.
@@ -39,8 +37,8 @@ type DriverConfig struct {
 	Pacer   Pacer
 	// Rows are in the driver's own group.
 	Rows Rows
-	// Plan is the driver's rows of the plan, for a real pass whose plan was finished before it was started.
-	Plan Rows
+	// Adopt is for a real pass whose plan was traced to its end before it was started.
+	Adopt bool
 	// LeastAllowance is what a search may cost however short the history. Tests set it, to have more searches.
 	LeastAllowance int64
 	// RoundBytes is the most for all the groups' windows together.
@@ -62,10 +60,7 @@ const (
 // Driver moves the parts of one pass's trace. It is for one goroutine at a time.
 type Driver struct {
 	DriverConfig
-	// inherited is the checkpoint of a trace that an earlier release kept in Rows. The parts count from there.
-	inherited checkpoint
-	adopt     bool
-	start     hlc.Timestamp // zero until it is needed
+	start hlc.Timestamp // zero until it is needed
 
 	// seen is the last checkpoint at which all the parts stood together, and saved the last at which they had saved.
 	seen, saved, stored checkpoint
@@ -89,18 +84,10 @@ type Driver struct {
 // NewDriver returns a driver that goes on from its checkpoint, if it has one.
 func NewDriver(c DriverConfig) (*Driver, error) {
 	d := &Driver{DriverConfig: c, patience: maxPatience, roundBytes: min(c.RoundBytes, firstRoundBytes)}
-	var errs [3]error
-	d.inherited, errs[0] = readCheckpoint(c.Rows, checkpointRow)
-	d.stored, errs[1] = readCheckpoint(c.Rows, settledRow)
-	if c.Plan != nil {
-		var plans checkpoint
-		plans, errs[2] = readCheckpoint(c.Plan, checkpointRow)
-		d.adopt = d.inherited.Through == 0 && plans.Through == 0
-	}
-	if d.seen, d.saved, d.settled = d.stored, d.stored, d.stored.Through; d.settled == 0 {
-		d.seen = d.inherited
-	}
-	return d, errors.Join(errs[:]...)
+	var err error
+	d.stored, err = readCheckpoint(c.Rows, settledRow)
+	d.seen, d.saved, d.settled = d.stored, d.stored, d.stored.Through
+	return d, err
 }
 
 // Progress returns how far the trace has come.
@@ -161,13 +148,7 @@ func (d *Driver) advance(ctx context.Context, upTo hlc.Timestamp, save bool, mov
 
 // open learns where the parts stand.
 func (d *Driver) open(ctx context.Context, groups Groups, save bool) (err error) {
-	if d.settled == 0 && d.inherited.Through != 0 {
-		if err := d.Cluster.HandOut(ctx, d.inherited.Through); err != nil {
-			return err
-		}
-		d.settled = d.inherited.Through
-	}
-	if d.settled == 0 && d.adopt {
+	if d.settled == 0 && d.Adopt {
 		d.settled = 1 // every part begins at the cut
 	}
 	if d.settled == 0 {
@@ -176,7 +157,7 @@ func (d *Driver) open(ctx context.Context, groups Groups, save bool) (err error)
 		}
 	}
 	d.groups, d.justAsked = groups, true
-	replies, err := d.newStep().ask(ctx, &pb.StepRequest{Do: pb.StepRequest_OPEN, Targets: d.Targets, Adopt: d.adopt, Save: save})
+	replies, err := d.newStep().ask(ctx, &pb.StepRequest{Do: pb.StepRequest_OPEN, Targets: d.Targets, Adopt: d.Adopt, Save: save})
 	if err != nil {
 		return err
 	}
@@ -196,7 +177,7 @@ func (d *Driver) startOf(ctx context.Context) (_ hlc.Timestamp, err error) {
 
 // takeReports adds up the parts' checkpoints, and stores the sum if they have all saved at one watermark.
 func (d *Driver) takeReports(ctx context.Context, replies Replies) error {
-	sum, settled := d.inherited.clone(), hlc.Max
+	sum, settled := checkpoint{}, hlc.Max
 	d.least, d.most = hlc.Max, 0
 	for _, g := range d.groups.IDs {
 		c, err := decodeCheckpoint(replies[g].GetCheckpoint())

@@ -103,11 +103,6 @@ func (e *runEncoder) each(h *History, yield func(name, value []byte) bool) bool 
 	return true
 }
 
-// Rows returns the rows that hold the key's spans.
-func (h *History) Rows() []store.Row {
-	return slices.Collect(loose(func(yield func(name, value []byte) bool) { new(runEncoder).each(h, yield) }))
-}
-
 // addRun appends those of a row's spans that are new and at or below asOf. A cause on the key itself is left with no key.
 func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) error {
 	r := codec.NewReader(value)

@@ -96,19 +96,6 @@ func TestPlansAndAdoptedPlansGiveTheOraclesSpans(t *testing.T) {
 	}
 }
 
-func TestATraceThatTheFirstReleaseKeptGoesOn(t *testing.T) {
-	for seed := range seeds(60) {
-		oracle, _, end := sparseWorld(seed)
-		w, _, _ := sparseWorld(seed)
-		w.packFrom = int(seed%2) * plenty
-		sweep(t, w, end*hlc.Timestamp(1+seed%4)/4)
-		w.length, w.failOneIn, w.loseOneIn = lengths[seed%3], 200, 200
-		if got, want := traced(t, w, end), swept(t, oracle, end); !slices.Equal(got, want) {
-			t.Fatalf("seed %d: got\n%v, want\n%v", seed, got, want)
-		}
-	}
-}
-
 // Before each request in turn, a group gets a new leader, or is divided, or is sent an old request again, or the driver is replaced.
 func TestAFaultInAnyPhaseOfAStepChangesNothing(t *testing.T) {
 	phases := map[string]int{}

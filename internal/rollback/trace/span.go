@@ -16,9 +16,6 @@ import (
 //
 // A key's trail is its line, except at another rollback's resolve that read a tainted version of the key. There it
 // goes on at that version, so that a conflict is judged by where its values came from.
-//
-// Invariant: listed and open never change their answer for a stored state, since the stored counts rest on them.
-// A new rule takes a new bit.
 type state uint16
 
 const (
@@ -30,7 +27,6 @@ const (
 	edited                      // the key's outcome is conflict
 	overtaken                   // ... because a later rollback went further back than a targeted revert
 	resolved                    // the trail has a resolve of this rollback
-	trailing                    // set only by release 0.1.0: there is no resolve, and a change made after a target that is off the line
 	reverted                    // the key's outcome is reverted
 	undone                      // the key's outcome is already_undone
 	returned                    // a target that this rollback found undone, and so left alone, is on the trail again
@@ -44,24 +40,11 @@ func (s state) has(bits state) bool { return s&bits != 0 }
 func (s state) listed() bool { return s.has(edited | flagged | returned) }
 
 func (s state) open() bool {
-	return s.has(unsettled) || s.has(edited) && s.has(trailing) || s.has(overtaken) && !s.has(resolved)
+	return s.has(unsettled) || s.has(overtaken) && !s.has(resolved)
 }
 
 // adrift reports whether the key is overtaken, and has had neither its target back nor a resolve.
 func (s state) adrift() bool { return s.has(overtaken) && !s.has(targeted|resolved) }
-
-// marker returns the bit that shows, on the trail of a key that is now in state s, that a version
-// is flagged for coming after the oldest target, unless it also comes after a resolve.
-func (s state) marker() state {
-	switch {
-	case !s.has(edited):
-		return 0
-	case s.has(targeted):
-		return targeted
-	default:
-		return trailing
-	}
-}
 
 // shape says how a span begins. The numbers are stored.
 type shape byte
@@ -187,7 +170,7 @@ func (h *History) Flagged(asOf hlc.Timestamp) []store.Range {
 	now := h.at(asOf)
 	var ranges []store.Range
 	for s, versions := range h.trail(asOf) {
-		if s.state.has(tainted) || s.state.has(now.marker()) && !s.state.has(resolved) {
+		if s.state.has(tainted) || now.has(edited) && s.state.has(targeted) && !s.state.has(resolved) {
 			ranges = append(ranges, versions)
 		}
 	}
@@ -224,7 +207,7 @@ func (h *History) Onset(asOf hlc.Timestamp) hlc.Timestamp {
 	var onset hlc.Timestamp
 	now := h.at(asOf)
 	for s := range h.trail(asOf) {
-		if s.state.has(unsettled | now.marker()&trailing) {
+		if s.state.has(unsettled) {
 			onset = s.from
 		} else if onset != 0 {
 			break
@@ -244,12 +227,8 @@ func (h *History) FirstTarget() hlc.Timestamp {
 	return 0
 }
 
-// Adrift reports whether the key's open conflict is not about anything that is on its trail. A restore
-// would then bring back what another rollback undid, or discard edits that were built on nothing bad.
-func (h *History) Adrift(asOf hlc.Timestamp) bool {
-	now := h.at(asOf)
-	return now.adrift() || !now.has(unsettled)
-}
+// Adrift reports whether the key is open for being overtaken. A restore would then bring back what another rollback undid.
+func (h *History) Adrift(asOf hlc.Timestamp) bool { return h.at(asOf).adrift() }
 
 // Counts are what a trace has met so far.
 type Counts struct {

@@ -12,9 +12,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// sweep is the oracle, and how release 0.1.0 traced: all the groups' events pass through one table, in
+// sweep is the oracle: all the groups' events pass through one table, in
 // version order. A change is above everything that it read, so each is settled the moment it is met.
-// It leaves its rows where that release did, with the driver.
+// It leaves its rows with the driver.
 func sweep(t *testing.T, w *world, upTo hlc.Timestamp) {
 	t.Helper()
 	var all []*entry

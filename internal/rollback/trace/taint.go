@@ -35,7 +35,7 @@ func (p *Part) take(number uint32, k hashed) error {
 		if s == nil || s.first == 0 {
 			return nil // only a listed key can be resolved, and a search finds the changes of no others
 		}
-		next.state = was&^(tainted|unsettled|trailing) | resolved
+		next.state = was&^(tainted|unsettled) | resolved
 	case Conflict:
 		next.state |= edited
 	case Overtaken:

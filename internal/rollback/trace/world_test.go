@@ -132,10 +132,7 @@ func (w *world) versionAt(key string, asOf hlc.Timestamp) hlc.Timestamp {
 // driver returns a new one, as a new leader of its group would have.
 func (w *world) driver(t testing.TB) *Driver {
 	t.Helper()
-	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes}
-	if w.plan != nil {
-		c.Plan = w.plan.rows
-	}
+	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil}
 	d, err := NewDriver(c)
 	if err != nil {
 		t.Fatal(err)
@@ -222,16 +219,9 @@ func (w *world) Shared(hlc.Timestamp) *Prepared { return nil }
 
 func (w *world) Unshare(*Prepared) {}
 
-func (w *world) HandOut(_ context.Context, through hlc.Timestamp) error {
-	for h, err := range Histories(w.rows, "", "", through) {
-		if err == nil {
-			err = w.groupOf(h.Key).rows.Save(context.Background(), h.Rows())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// Rows returns the rows that hold the key's spans.
+func (h *History) Rows() []store.Row {
+	return slices.Collect(loose(func(yield func(name, value []byte) bool) { new(runEncoder).each(h, yield) }))
 }
 
 // Call, when it fails, has reached only some of the groups.

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -22,7 +19,6 @@ type groups struct {
 	*Tracer
 	pass    *pb.Pass
 	targets *pb.Targets
-	rows    table.Space
 	// completed is the version that completed the rollback, once it is followed.
 	completed atomic.Uint64
 }
@@ -74,44 +70,3 @@ func (s *groups) Shared(after hlc.Timestamp) *trace.Prepared {
 }
 
 func (s *groups) Unshare(w *trace.Prepared) { s.recent.drop(w) }
-
-// handedAtOnce rows are in flight, over all groups.
-const handedAtOnce = 8192
-
-// HandOut can be repeated, since span rows never change.
-func (s *groups) HandOut(ctx context.Context, through hlc.Timestamp) error {
-	job := s.budget.Start(budget.Trace, s.pass.GetId())
-	defer job.Pause()
-	layout, reqs, rows := s.rt.Layout(), map[cluster.GroupID]*pb.FileRequest{}, 0
-	send := func() error {
-		job.Pause()
-		err := s.index.File(ctx, reqs)
-		reqs, rows = map[cluster.GroupID]*pb.FileRequest{}, 0
-		return err
-	}
-	for h, err := range trace.Histories(s.rows, "", "", through) {
-		if err == nil {
-			err = job.Step(ctx)
-		}
-		if err == nil && rows >= handedAtOnce {
-			err = send()
-		}
-		if err != nil {
-			return err
-		}
-		g := layout.GroupOf(h.Key)
-		if reqs[g] == nil {
-			reqs[g] = &pb.FileRequest{Pass: s.pass, Through: uint64(through)}
-		}
-		req := reqs[g]
-		for _, row := range h.Rows() {
-			req.RowKeys, req.RowValues, rows = append(req.RowKeys, []byte(row.Key)), append(req.RowValues, row.Value), rows+1
-		}
-		if h.Open(through) {
-			req.Open = append(req.Open, h.Key)
-		} else {
-			req.Closed = append(req.Closed, h.Key)
-		}
-	}
-	return send()
-}

@@ -59,14 +59,20 @@ func (n *news) tell(err error) *news {
 func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Trace, err error) {
 	t = &Trace{
 		tracer: s, lead: lead, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})},
-		groups: &groups{Tracer: s, pass: p, targets: rec.Targets(), rows: table.SpaceOf(lead.Replica, table.TraceRows(p))},
+		groups: &groups{Tracer: s, pass: p, targets: rec.Targets()},
 	}
 	c := trace.DriverConfig{
-		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: t.groups.rows,
+		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
 		LeastAllowance: s.leastAllowance, RoundBytes: int(min(max(s.memory.SearchBytes/2, leastBytes), mostRoundBytes)),
 	}
 	if !p.GetDry() && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
-		c.Plan = table.SpaceOf(lead.Replica, table.TraceRows(&pb.Pass{Id: p.GetId(), Dry: true}))
+		c.Adopt = true
+		for _, err := range table.SpaceOf(lead.Replica, table.OldTraceRows(&pb.Pass{Id: p.GetId(), Dry: true})).Scan("", "") {
+			if c.Adopt = false; err != nil {
+				return nil, err
+			}
+			break
+		}
 	}
 	t.driver, err = trace.NewDriver(c)
 	t.publish(nil)

@@ -10,10 +10,8 @@
 package tracer
 
 import (
-	"context"
 	"sync"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -29,7 +27,6 @@ import (
 
 // Index is the groups' conflict indexes.
 type Index interface {
-	File(ctx context.Context, reqs map[cluster.GroupID]*pb.FileRequest) error
 	MarksFor(lead *term.Term, id string) trace.Marks
 }
 

@@ -132,9 +132,26 @@ func spoil(s site, c *client.Client, b build, run string) string {
 	return plan.ID
 }
 
+// bringBack has two rollbacks name one change, and undoes the first. It returns the second, which the first release
+// traces as having nothing open.
+func bringBack(s site, c *client.Client) string {
+	ctx := s.t.Context()
+	undo := func(selector *pb.Selector) string {
+		return must(c.WaitRollback(ctx, must(c.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: selector})).Id, nil)).Id
+	}
+	check(c.Write(ctx, []client.Write{{Op: client.OpPut, Key: "twice", Value: []byte("999"), Actor: "job", Run: "twice"}})[0].Err)
+	first, second := undo(&pb.Selector{Run: "twice"}), undo(&pb.Selector{Run: "twice"})
+	undo(&pb.Selector{Rollback: first})
+	if open := must(c.Rollback(ctx, second)).Counts.Open; open != 0 {
+		s.t.Fatalf("the first release has %d open", open)
+	}
+	return second
+}
+
 func allNodes(s site, first, this build) {
 	t, ctx, c, kept := s.t, s.t.Context(), s.dial(s.Token), s.t.TempDir()
 	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
+	retraced := bringBack(s, c)
 	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
 	key := s.run(first, "checkpoint", "key")
 	checkpoint, export, backups := filepath.Join(kept, "checkpoint.json"), filepath.Join(kept, "export.jsonl"), filepath.Join(kept, "backups")
@@ -168,6 +185,10 @@ func allNodes(s site, first, this build) {
 		if edited := targets / 100; len(reverts) != targets-edited || counts.Conflict != uint64(edited) || after == 0 {
 			t.Errorf("%s: %d reverts, %d of them after the upgrade, and the counts %v", run, len(reverts), after, counts)
 		}
+	}
+
+	if status := must(c.WaitRollback(ctx, retraced, nil)); status.Counts.Open != 1 {
+		t.Errorf("an old rollback should be traced again, by this release's rules: %v", status)
 	}
 
 	must(s.dial(token).Get(ctx, "paused/1"))

@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -148,10 +150,31 @@ func bringBack(s site, c *client.Client) string {
 	return second
 }
 
+// reviewBills has the first release count, in a dry run, the conflicts that it says billing edited. It leaves out one that
+// billing only overwrote. The request that it returns runs what was counted.
+func reviewBills(s site, c *client.Client) *pb.CreateResolutionRequest {
+	ctx := s.t.Context()
+	put := func(actor, key string, reads ...client.Ref) client.Ref {
+		result := c.Write(ctx, []client.Write{{Op: client.OpPut, Key: key, Value: []byte("{}"), Actor: actor, Run: actor, Overwrite: true, Reads: reads}})[0]
+		check(result.Err)
+		return client.Ref{Key: key, Version: result.Version}
+	}
+	put("mailer", "bill", put("rates", "rate"))
+	put("billing", "bill")
+	id := must(c.WaitRollback(ctx, must(c.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: &pb.Selector{Run: "rates"}})).Id, nil)).Id
+	req := &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, Filter: &pb.ConflictFilter{Actors: []string{"billing"}}, DryRun: true}
+	counted := must(c.WaitResolution(ctx, id, must(c.CreateResolution(ctx, req)).Id, nil))
+	if counted.Counts.Matched != 0 {
+		s.t.Fatalf("the first release counts %v", counted)
+	}
+	req.AsOf, req.DryRun = counted.AsOf, false
+	return req
+}
+
 func allNodes(s site, first, this build) {
 	t, ctx, c, kept := s.t, s.t.Context(), s.dial(s.Token), s.t.TempDir()
 	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
-	retraced := bringBack(s, c)
+	retraced, reviewed := bringBack(s, c), reviewBills(s, c)
 	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
 	key := s.run(first, "checkpoint", "key")
 	checkpoint, export, backups := filepath.Join(kept, "checkpoint.json"), filepath.Join(kept, "export.jsonl"), filepath.Join(kept, "backups")
@@ -190,6 +213,11 @@ func allNodes(s site, first, this build) {
 	if status := must(c.WaitRollback(ctx, retraced, nil)); status.Counts.Open != 1 {
 		t.Errorf("an old rollback should be traced again, by this release's rules: %v", status)
 	}
+	var broken error
+	if job, err := c.CreateResolution(ctx, reviewed); err == nil && must(c.WaitResolution(ctx, reviewed.Id, job.Id, nil)).Counts.Resolved > 0 {
+		broken = errors.New("a job with the as_of of a dry run from before the upgrade restored a key that this had not counted")
+	}
+	knownbug.Shows(t, "review-before-upgrade-takes-more", broken)
 
 	must(s.dial(token).Get(ctx, "paused/1"))
 	s.run(this, "verify", checkpoint, "--signed-by", key)

@@ -27,14 +27,15 @@ type File interface {
 const unchecked hlc.Timestamp = 1
 
 // encode returns a line with the version and a checksum, and then the policy. Format 1 had the version alone on that line.
-func encode(version hlc.Timestamp, value []byte) []byte {
-	sum := crc32.Update(crc32.ChecksumIEEE([]byte(version.String())), crc32.IEEETable, value)
+// The checksum covers the cluster's ID, so another cluster's file is not believed.
+func encode(clusterID string, version hlc.Timestamp, value []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(clusterID+version.String())), crc32.IEEETable, value)
 	return fmt.Appendf(nil, "%s %08x\n%s", version, sum, value)
 }
 
-func decode(text []byte) (hlc.Timestamp, []byte, error) {
+func decode(clusterID string, text []byte) (hlc.Timestamp, []byte, error) {
 	first, value, _ := bytes.Cut(text, []byte("\n"))
-	if bytes.Equal(text, encode(0, nil)) {
+	if bytes.Equal(text, encode(clusterID, 0, nil)) {
 		return 0, nil, nil
 	}
 	stamp, _, summed := bytes.Cut(first, []byte(" "))
@@ -42,21 +43,22 @@ func decode(text []byte) (hlc.Timestamp, []byte, error) {
 	switch {
 	case err == nil && !summed && len(value) > 0:
 		return unchecked, value, nil
-	case err != nil || !bytes.Equal(text, encode(version, value)):
-		return 0, nil, errors.New("it does not match its checksum")
+	case err != nil || !bytes.Equal(text, encode(clusterID, version, value)):
+		return 0, nil, errors.New("it does not match its checksum, or is another cluster's")
 	}
 	return version, value, nil
 }
 
 // savedCopy keeps the signer's policy on disk. It saves in a goroutine of its own, so that a disk that hangs stops no poll.
 type savedCopy struct {
-	signer *auth.Signer
-	file   File
-	log    *slog.Logger
+	signer    *auth.Signer
+	clusterID string
+	file      File
+	log       *slog.Logger
 	// damaged says that the file could not be used at the start.
 	damaged bool
 	// whole says that the signer has every version that this node ever saved. Only then is the file written,
-	// so a node whose file is missing counts as a keeper again only once it has been sure.
+	// so a node whose file is missing counts as a keeper again only once it is sure of a moment after its start.
 	whole atomic.Bool
 	saved atomic.Pointer[saving]
 	dirty chan struct{}
@@ -68,8 +70,8 @@ type saving struct {
 	replaced chan struct{}
 }
 
-func loadCopy(signer *auth.Signer, file File, log *slog.Logger) *savedCopy {
-	c := &savedCopy{signer: signer, file: file, log: log, dirty: make(chan struct{}, 1)}
+func loadCopy(signer *auth.Signer, clusterID string, file File, log *slog.Logger) *savedCopy {
+	c := &savedCopy{signer: signer, clusterID: clusterID, file: file, log: log, dirty: make(chan struct{}, 1)}
 	version, err := c.load()
 	if c.damaged = err != nil && !errors.Is(err, os.ErrNotExist); c.damaged {
 		log.Warn("the saved sign-in policy is damaged, and will be fetched again", "error", err)
@@ -84,7 +86,7 @@ func (c *savedCopy) load() (hlc.Timestamp, error) {
 	if err != nil {
 		return 0, err
 	}
-	version, value, err := decode(text)
+	version, value, err := decode(c.clusterID, text)
 	if err != nil {
 		return 0, err
 	}
@@ -97,6 +99,13 @@ func (c *savedCopy) lost() bool { return c.damaged && !c.whole.Load() }
 func (c *savedCopy) adopt(version hlc.Timestamp, value []byte) error {
 	defer wait.Nudge(c.dirty)
 	return c.signer.Adopt(version, value)
+}
+
+// dropUnchecked is for a node that is sure. If no answer has replaced a file of format 1, the cluster has no policy.
+func (c *savedCopy) dropUnchecked() {
+	if version, _ := c.signer.Adopted(); version == unchecked {
+		_ = c.adopt(unchecked+1, nil) // there is nothing to decode
+	}
 }
 
 func (c *savedCopy) noteWhole() {
@@ -137,7 +146,7 @@ func (c *savedCopy) save() error {
 	if !whole || last.onDisk && last.version == version {
 		return nil
 	}
-	if err := c.file.Replace(encode(version, value)); err != nil {
+	if err := c.file.Replace(encode(c.clusterID, version, value)); err != nil {
 		return err
 	}
 	c.saved.Store(&saving{true, version, make(chan struct{})})

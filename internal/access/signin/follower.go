@@ -63,6 +63,7 @@ type Follower struct {
 	// confirmed takes the version that the asker has, and replies with a value only if there is a later one.
 	confirmed *route.Method[*wire.Stamp, *recantpb.Record]
 	hurry     chan struct{}
+	started   time.Time
 
 	// state is read without the lock, and replaced under it.
 	state atomic.Pointer[state]
@@ -97,17 +98,16 @@ func (s *state) age(now time.Time) time.Duration {
 // New registers the follower's methods, and gives the signer the saved policy.
 func New(signer *auth.Signer, rt *route.Router, peers *peer.Transport, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
 	f := &Follower{
-		signer: signer, router: rt, peers: peers, copy: loadCopy(signer, file, log), hurry: make(chan struct{}, 1),
+		signer: signer, router: rt, peers: peers, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
 		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{},
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})
 	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, readPolicy)
 	wire.RegisterSignInServer(peers.Services(), keeper{follower: f})
 	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, patient) }
-	started := time.Now()
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "recant_signin_age_seconds", Help: "Time since this node was sure that it knew of every revocation."},
-		func() float64 { return min(f.state.Load().age(time.Now()), time.Since(started)).Seconds() }))
+		func() float64 { return min(f.state.Load().age(time.Now()), time.Since(f.started)).Seconds() }))
 	return f
 }
 
@@ -170,7 +170,10 @@ func (f *Follower) change(edit func(*state)) {
 
 // noteSure says that the signer has every change that was acknowledged before a moment.
 func (f *Follower) noteSure(at time.Time) {
-	f.copy.noteWhole()
+	f.copy.dropUnchecked()
+	if at.After(f.started) { // older news may lack what this node saved in its last run
+		f.copy.noteWhole()
+	}
 	f.change(func(s *state) {
 		if at.After(s.sureAt) {
 			s.sureAt, s.inVain = at, 0
@@ -213,7 +216,7 @@ func (f *Follower) due() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.state.Load()
-	return s.age(time.Now()) >= pollEvery-tick || s.sureAt.Before(f.wanted)
+	return s.age(time.Now()) >= pollEvery-tick || s.sureAt.Before(f.wanted) || !f.copy.whole.Load()
 }
 
 // begin starts a call, unless the last one to that node is still under way. So none holds up another.

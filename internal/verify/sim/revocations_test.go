@@ -134,6 +134,9 @@ func TestANodeWithoutItsCopyDoesNotMakeAMajority(t *testing.T) {
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		holders, rest := s.policyHolders()
+		for _, m := range s.machines { // so each is sure when the cut comes, and can say so for a moment after it
+			s.write(m, 1)
+		}
 		heal := s.cut(holders, rest)
 		s.mustRevoke(holders[0], "leaked")
 		holders[2].lose("/signin")

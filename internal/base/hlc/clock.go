@@ -20,9 +20,10 @@ const (
 )
 
 // Clock is a node's hybrid logical clock. Its physical part is the agreed time: the monotonic
-// clock plus an offset that an Agreement sets. It never reads the node's own wall clock.
+// clock plus an offset that an Agreement sets. It never takes the time from the node's own wall clock.
 type Clock struct {
 	origin  time.Time
+	sleep   sleepCount
 	setting atomic.Pointer[setting] // nil until the time is known
 	stretch atomic.Pointer[stretch] // the same
 	why     atomic.Pointer[string]  // it is not known yet
@@ -45,7 +46,11 @@ type setting struct {
 func (s *setting) at(now time.Duration) Span { return s.span.aged(now-s.from, wanderPPM) }
 
 // NewClock returns a clock that does not know the time yet.
-func NewClock() *Clock { return &Clock{origin: time.Now()} }
+func NewClock() *Clock {
+	c := &Clock{origin: time.Now()}
+	c.sleep.start(c.origin)
+	return c
+}
 
 // Known reports whether the clock has learned the agreed time. Nothing is stamped before that.
 func (c *Clock) Known() bool { return c.setting.Load() != nil }
@@ -142,7 +147,12 @@ func (c *Clock) Doubt() time.Duration {
 	return max(span.doubt(), latest-now-span.Latest)
 }
 
-func (c *Clock) monotonic() time.Duration { return time.Since(c.origin) }
+// monotonic returns the time since the clock was made, with any for which the machine was suspended.
+func (c *Clock) monotonic() time.Duration {
+	now := time.Now()
+	awake := now.Sub(c.origin)
+	return awake + c.sleep.total(time.Duration(now.UnixNano()-c.origin.UnixNano())-awake)
+}
 
 // physical is the latest that the agreed time may be. In too much doubt it is the best guess, or
 // one node that is cut off would carry every version ahead when it returned.

@@ -216,6 +216,11 @@ func (c *Control) Configure(ctx context.Context, request string, req *recantpb.C
 	if err != nil {
 		return nil, err
 	}
+	if layout.Configured > 0 { // so that the caller can read it. If this fails, the control group's leader records it.
+		ctx, cancel := context.WithTimeout(ctx, recordPatience)
+		defer cancel()
+		_ = c.recordStates(ctx, []state{settingsState(layout)})
+	}
 	// A repeat gets its first answer, even if a later request has changed the same settings.
 	asked := *layout
 	if err := configure(&asked, s); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -19,18 +18,21 @@ import (
 
 const (
 	nodeKeyPrefix = recantpb.SystemPrefix + "cluster/node/"
+	settingsKey   = recantpb.SystemPrefix + "cluster/settings"
 	// actor is who history says made the changes that the cluster makes itself.
 	actor = "_cluster"
+	// recordPatience is how long a change of settings waits for its record.
+	recordPatience = 2 * time.Second
 )
 
-// record puts each change to a node in history. It follows the layout and never holds it up, since the
+// record puts each change to a node or to the settings in history. It follows the layout and never holds it up, since the
 // shard that takes the record may be waiting for that very change. Two changes that it cannot
 // record in time appear as the later one.
 func (c *Control) record(ctx context.Context, r *replica.Replica) {
 	for ctx.Err() == nil {
 		layout, newer := c.host.View.Watch()
 		if err := c.recordUpTo(ctx, r, layout); err != nil {
-			c.host.Log.Debug("could not record a change to a node yet", "error", err)
+			c.host.Log.Debug("could not record a change to the cluster yet", "error", err)
 			wait.Sleep(ctx, time.Second)
 			continue
 		}
@@ -47,12 +49,18 @@ func (c *Control) recordUpTo(ctx context.Context, r *replica.Replica, layout *cl
 		return err
 	}
 	recorded, _ := strconv.ParseUint(string(row), 10, 64) // no row is zero
-	changed := layout.Since(recorded).Nodes
-	if len(changed) == 0 {
+	var states []state
+	for _, n := range layout.Since(recorded).Nodes {
+		states = append(states, nodeState(layout, n))
+	}
+	if layout.Configured > recorded {
+		states = append(states, settingsState(layout))
+	}
+	if len(states) == 0 {
 		return nil
 	}
-	for nodes := range slices.Chunk(changed, 100) {
-		if err := c.recordNodes(ctx, nodes); err != nil {
+	for some := range slices.Chunk(states, 100) {
+		if err := c.recordStates(ctx, some); err != nil {
 			return err
 		}
 	}
@@ -62,24 +70,70 @@ func (c *Control) recordUpTo(ctx context.Context, r *replica.Replica, layout *cl
 	})
 }
 
-func (c *Control) recordNodes(ctx context.Context, nodes []cluster.Node) error {
+// age is the part of a record that says which layout made the change. A restored cluster numbers its layouts anew.
+type age struct {
+	Cluster string `json:"cluster"`
+	Changed uint64 `json:"changed"`
+}
+
+// state is what one record should say. Its value has the fields of its age.
+type state struct {
+	age
+	key   string
+	value any
+}
+
+func nodeState(layout *cluster.Layout, n cluster.Node) state {
+	n.State = cmp.Or(n.State, "active")
+	return state{age{layout.ID, n.Changed}, nodeKeyPrefix + n.Name, struct {
+		cluster.Node
+		Cluster string `json:"cluster"`
+	}{n, layout.ID}}
+}
+
+func settingsState(layout *cluster.Layout) state {
+	a, s := age{layout.ID, layout.Configured}, layout.Settings()
+	return state{a, settingsKey, struct {
+		ReplaceAfterS uint64 `json:"replace_after_s"`
+		Archive       string `json:"archive,omitzero"`
+		KeepLocalS    uint64 `json:"keep_local_s,omitzero"`
+		LeastGroups   uint32 `json:"least_groups,omitzero"`
+		age
+	}{s.ReplaceAfterS, s.Archive, s.KeepLocalS, s.LeastGroups, a}}
+}
+
+// recordStates replaces only older records, and only if they are still there. So no write that is late, or
+// that comes from a deposed leader, can undo a newer one.
+func (c *Control) recordStates(ctx context.Context, states []state) error {
+	req := &recantpb.GetRequest{}
+	for _, s := range states {
+		req.Keys = append(req.Keys, s.key)
+	}
+	found, err := c.records.Get(ctx, req)
+	if err != nil {
+		return err
+	}
 	var writes []*recantpb.Write
-	for _, n := range nodes {
-		n.State = cmp.Or(n.State, "active")
-		value, err := json.Marshal(n)
+	for i, s := range states {
+		var was age
+		record := found.Records[i]
+		if record.Error != nil && record.Error.Code != recantpb.Code_CODE_NOT_FOUND {
+			return record.Error
+		}
+		if json.Unmarshal(record.Value, &was) == nil && was.Cluster == s.Cluster && was.Changed >= s.Changed {
+			continue
+		}
+		value, err := json.Marshal(s.value)
 		if err != nil {
 			return err
 		}
-		writes = append(writes, &recantpb.Write{
-			Op: recantpb.Op_OP_PUT, Key: nodeKeyPrefix + n.Name, Value: value, Overwrite: true,
-			IdempotencyKey: fmt.Append(nil, n.Name, "@", n.Changed),
-		})
+		writes = append(writes, &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: s.key, Value: value, IfVersion: record.Version})
 	}
 	for i, result := range c.records.Write(ctx, records.Author{Subject: actor}, writes) {
 		if result.Error != nil {
 			return result.Error
 		}
-		c.host.Log.Info("a node has changed", "name", nodes[i].Name, "state", cmp.Or(nodes[i].State, "active"), "dead", nodes[i].Dead)
+		c.host.Log.Info("the cluster has changed", "key", writes[i].Key, "value", string(writes[i].Value))
 	}
 	return nil
 }

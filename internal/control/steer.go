@@ -16,8 +16,14 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// missedPulses make a node count as down, and unfit to receive a replica.
-const missedPulses = 3
+const (
+	// missedPulses make a node count as down, and unfit to receive a replica.
+	missedPulses = 3
+	// crampedFor is how long a node that filled during a move is sent nothing for the sake of balance.
+	crampedFor = 30 * time.Minute
+	// A node that has just started is called back callBackTries times, as the connection to it may be between two dials.
+	callBackTries = 3
+)
 
 // hearing is what the pulses have told this node while it led the control group.
 type hearing struct {
@@ -29,20 +35,44 @@ type hearing struct {
 type heardPulse struct {
 	*wire.Pulse
 	at time.Time
+	// reached is when the node last answered a call, and filled when it last said that it was full during a move to it.
+	reached, filled time.Time
 }
 
-func (c *Control) takePulse(_ context.Context, _ *replica.Replica, pulse *wire.Pulse) (*wire.LayoutVersion, error) {
-	h := &c.heard
+// takePulse ignores a node that can call but cannot be called, as behind a closed port. It is of no use to its groups.
+func (c *Control) takePulse(ctx context.Context, _ *replica.Replica, pulse *wire.Pulse) (*wire.LayoutVersion, error) {
+	h, id, layout := &c.heard, cluster.NodeID(pulse.Node), c.host.Layout()
+	h.mu.Lock()
+	heard := h.pulses[id]
+	h.mu.Unlock()
+	if id != c.host.Self && time.Since(heard.reached) > missedPulses*pulseEvery(layout) {
+		if !c.callBack(ctx, id) {
+			return &wire.LayoutVersion{Version: layout.Version}, nil
+		}
+		heard.reached = time.Now()
+	}
+	if heard.Pulse, heard.at = pulse, time.Now(); pulse.DiskFull && layout.IsJoining(id) {
+		heard.filled = heard.at
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.pulses == nil {
 		h.pulses, h.loads = map[cluster.NodeID]heardPulse{}, map[cluster.GroupID]float64{}
 	}
-	h.pulses[cluster.NodeID(pulse.Node)] = heardPulse{pulse, time.Now()}
+	h.pulses[id] = heard
 	for _, g := range pulse.Led {
 		h.loads[cluster.GroupID(g.Group)] = g.Load
 	}
 	return &wire.LayoutVersion{Version: c.host.Layout().Version}, nil
+}
+
+func (c *Control) callBack(ctx context.Context, id cluster.NodeID) (reached bool) {
+	for range callBackTries {
+		if reached = c.host.Peers.Ping(ctx, id) == nil; reached || !wait.Sleep(ctx, stepEvery/2) {
+			break
+		}
+	}
+	return reached
 }
 
 // steer plans for as long as this node leads the control group.
@@ -89,6 +119,7 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			Up:       time.Since(pulse.at) < downAfter,
 			Overdue:  min(time.Since(pulse.at), time.Since(watched[i])) > max(layout.ReplaceAfter, downAfter),
 			DiskFull: pulse.GetDiskFull(),
+			Cramped:  time.Since(pulse.filled) < crampedFor,
 			Format:   cluster.Format(pulse.GetFormat()),
 		}
 		for _, g := range pulse.GetPrepared() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -174,10 +175,15 @@ func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.
 	return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(nil) })
 }
 
+func isCallersWrite(w *recantpb.Write) bool { return !strings.HasPrefix(w.Key, recantpb.SystemPrefix) }
+
 // propose judges the writes and proposes their effects. What is left is the wait for the commit.
 func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Writes, batch store.Batch, priority replica.Priority, prefetch func()) writeRest {
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
+	if priority == replica.Foreground && !slices.ContainsFunc(req.Writes, isCallersWrite) {
+		priority = replica.Essential
+	}
 	proposal, err := r.ProposeAfter(ctx, priority, prefetch, func(w *store.Writer) error {
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.Outcomes(r, w))

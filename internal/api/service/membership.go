@@ -106,7 +106,7 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 				return nil, err
 			}
 		}
-		w, err := c.systemWrite(clusterKeyPrefix+"settings", settingsRecord{req.ReplaceAfterS, req.Archive, req.KeepLocalS, req.LeastGroups}, req.Reason)
+		w, err := c.systemWrite(clusterKeyPrefix+"request/_settings", settingsRecord{req.ReplaceAfterS, req.Archive, req.KeepLocalS, req.LeastGroups}, req.Reason)
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 	})
 }
 
-// settingsRecord has the settings that one request changed.
+// settingsRecord has the settings that one request asked for. The control group records those that are in force.
 type settingsRecord struct {
 	ReplaceAfterS uint64 `json:"replace_after_s,omitzero"`
 	Archive       string `json:"archive,omitzero"`

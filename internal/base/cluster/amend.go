@@ -15,8 +15,11 @@ func (l *Layout) Amend(edit func(draft *Layout) error) (*Layout, error) {
 	if err := edit(next); err != nil {
 		return nil, err
 	}
-	changed := next.ReplaceAfter != l.ReplaceAfter || next.Format != l.Format || !reflect.DeepEqual(next.Archive, l.Archive) ||
-		!slices.Equal(next.Planned, l.Planned) || !slices.Equal(next.Dividing, l.Dividing) || next.LeastGroups != l.LeastGroups ||
+	if next.ReplaceAfter != l.ReplaceAfter || !reflect.DeepEqual(next.Archive, l.Archive) || next.LeastGroups != l.LeastGroups {
+		next.Configured = next.Version
+	}
+	changed := next.Configured != l.Configured || next.Format != l.Format ||
+		!slices.Equal(next.Planned, l.Planned) || !slices.Equal(next.Dividing, l.Dividing) ||
 		!maps.EqualFunc(next.Moves, l.Moves, func(a, b Move) bool { return reflect.DeepEqual(a, b) })
 	for i := range next.Nodes {
 		if i >= len(l.Nodes) || next.Nodes[i] != l.Nodes[i] {
@@ -92,6 +95,7 @@ type Changes struct {
 	Dividing     []GroupID            `json:"dividing,omitempty"`
 	Planned      Ranges               `json:"planned,omitempty"`
 	LeastGroups  uint32               `json:"least_groups,omitempty"`
+	Configured   uint64               `json:"configured,omitempty"`
 	// Ranges and Former are whole, and are left out unless a group has been split since From.
 	Ranges Ranges `json:"ranges,omitempty"`
 	Former Ranges `json:"former,omitempty"`
@@ -101,7 +105,7 @@ type Changes struct {
 func (l *Layout) Since(version uint64) *Changes {
 	c := &Changes{
 		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
-		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups,
+		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
 	}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
@@ -130,7 +134,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 		return nil, errBadChanges
 	}
 	next := l.draft()
-	next.Version, next.ReplaceAfter, next.Format, next.Moves = c.Version, c.ReplaceAfter, c.Format, c.Moves
+	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
 	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
 	if len(c.Ranges) > 0 {
 		next.Ranges, next.Former = c.Ranges, c.Former

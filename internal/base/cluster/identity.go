@@ -16,8 +16,15 @@ import (
 	"time"
 )
 
-// Certificates are valid from long before to long after now, so that no wrong clock cuts a node off.
-const certificateYears = 30
+// A certificate's dates owe nothing to the clock of the machine that made it, and nodes check each
+// other's at CertificateTime. So no wrong clock cuts a node off.
+var (
+	certificatesBegin = time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC)
+	certificatesEnd   = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// CertificateTime is within the life of every certificate, those of format 1 included, which began 30 years before they were made.
+func CertificateTime() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC) }
 
 // Identity is everything that a node needs to be a member. It is secret.
 type Identity struct {
@@ -116,8 +123,7 @@ func nodeTemplate(n Node) *x509.Certificate {
 }
 
 func sign(template *x509.Certificate, key crypto.PublicKey, signer tls.Certificate) (string, error) {
-	template.NotBefore = time.Now().AddDate(-certificateYears, 0, 0)
-	template.NotAfter = time.Now().AddDate(certificateYears, 0, 0)
+	template.NotBefore, template.NotAfter = certificatesBegin, certificatesEnd
 	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key, signer.PrivateKey)
 	return toPEM("CERTIFICATE", der), err
 }

@@ -77,6 +77,8 @@ type Layout struct {
 	Archive      Archive       `json:"archive,omitzero"`
 	// LeastGroups has groups split beyond what growth calls for.
 	LeastGroups uint32 `json:"least_groups,omitempty"`
+	// Configured is the version that last changed those three settings, or zero for the first.
+	Configured uint64 `json:"configured,omitempty"`
 	// Nodes[i] has the ID i+1.
 	Nodes []Node `json:"nodes"`
 	// Ranges says which shards each group holds.
@@ -164,6 +166,16 @@ func (l *Layout) Holders(g GroupID) []NodeID {
 
 // Established returns the holders that had the group before the move that is under way, if any.
 func (l *Layout) Established(g GroupID) []NodeID { return Without(l.Holders(g), l.Moves[g].Joining...) }
+
+// IsJoining reports whether any group is moving to a node.
+func (l *Layout) IsJoining(id NodeID) bool {
+	for _, move := range l.Moves {
+		if slices.Contains(move.Joining, id) {
+			return true
+		}
+	}
+	return false
+}
 
 // GroupOf returns the group that holds key.
 func (l *Layout) GroupOf(key string) GroupID {

@@ -131,8 +131,10 @@ func (l *Layout) Add(n Node) (Node, error) {
 			return n, recantpb.Invalidf("the name %s is taken; not even a removed node's name is used again", n.Name)
 		}
 		for _, address := range n.addresses() {
-			if other.State != Removed && slices.Contains(other.addresses(), address) {
-				return n, recantpb.Invalidf("%s is the address of node %s", address, other.Name)
+			// Peers check a certificate's name, so nobody takes the new node for the dead one.
+			if other.State != Removed && !other.Dead && slices.Contains(other.addresses(), address) {
+				return n, recantpb.Invalidf("%s is the address of node %s; another node can take it once that one is removed, or has been down for long enough to be dead",
+					address, other.Name)
 			}
 		}
 	}

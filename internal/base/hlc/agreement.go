@@ -204,7 +204,7 @@ func (a *Agreement) Settle() {
 	default:
 		a.follow(now, best)
 	}
-	if a.voters.Trusted && !a.clock.Known() && now > trustPatience {
+	if (a.voters.Trusted || a.voters.Sole && len(a.peers) == 0) && !a.clock.Known() && now > trustPatience {
 		a.claim(now)
 		own := a.ownWall()
 		a.clock.set(&setting{exactly(own), now, own})

@@ -26,6 +26,8 @@ type Voters struct {
 	Central bool
 	// Trusted says that an operator has checked this node's clock, so that it may start the time alone.
 	Trusted bool
+	// Sole says that this node holds every shard by itself. If it hears no other clock, it is as a cluster of one.
+	Sole bool
 }
 
 func (v Voters) majority() int { return len(v.Zones)/2 + 1 }

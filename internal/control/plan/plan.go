@@ -41,6 +41,8 @@ type Facts struct {
 // NodeFacts is about one node. It may be neither up nor overdue.
 type NodeFacts struct {
 	Up, Overdue, DiskFull bool
+	// Cramped says that its disk has lately filled during a move to it. It has room again once that copy is deleted, but not enough.
+	Cramped bool
 	// Format is the newest that its build supports, or zero if it has not been heard.
 	Format cluster.Format
 }
@@ -179,7 +181,13 @@ func (p *planner) canImprove(g cluster.GroupID) bool {
 }
 
 func (p *planner) canReceive(id cluster.NodeID, copies int) bool {
-	return p.up(id) && !p.facts.Nodes[id-1].DiskFull && p.tallies[id].incoming < copies
+	return p.up(id) && p.hasRoom(id, copies) && p.tallies[id].incoming < copies
+}
+
+// hasRoom lets only a repair try a cramped node again.
+func (p *planner) hasRoom(id cluster.NodeID, copies int) bool {
+	heard := p.facts.Nodes[id-1]
+	return !heard.DiskFull && (!heard.Cramped || copies == repairCopies)
 }
 
 // target returns the best node to join some replicas, and its crowding with them. It returns zero
@@ -187,7 +195,7 @@ func (p *planner) canReceive(id cluster.NodeID, copies int) bool {
 func (p *planner) target(rest []cluster.NodeID, copies int) (best cluster.NodeID, least cluster.Crowding) {
 	least = math.MaxInt
 	for _, id := range p.usable {
-		if slices.Contains(rest, id) || p.facts.Nodes[id-1].DiskFull {
+		if slices.Contains(rest, id) || !p.hasRoom(id, copies) {
 			continue
 		}
 		crowding := p.CrowdingWith(rest, id)
@@ -202,6 +210,9 @@ func (p *planner) target(rest []cluster.NodeID, copies int) (best cluster.NodeID
 }
 
 func (p *planner) suitsBetter(a, b cluster.NodeID, rest []cluster.NodeID) bool {
+	if cramped := p.facts.Nodes[b-1].Cramped; cramped != p.facts.Nodes[a-1].Cramped {
+		return cramped
+	}
 	if held := p.tallies[a].held - p.tallies[b].held; held != 0 {
 		return held < 0
 	}

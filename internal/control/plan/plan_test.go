@@ -401,3 +401,27 @@ func BenchmarkThousandNodes(b *testing.B) {
 		})
 	}
 }
+
+func TestAMoveToADiskThatFillsGoesElsewhereAndIsNotRepeated(t *testing.T) {
+	w := newWorld(t, 3, 3, 3, 6)
+	w.add(1, 3)
+	plan := func(newcomer NodeFacts) {
+		facts := Facts{Nodes: []NodeFacts{{Up: true}, {Up: true}, {Up: true}, newcomer}, Arrived: map[cluster.GroupID]bool{}}
+		for g, move := range w.Moves {
+			facts.Arrived[g] = true
+			if slices.Contains(move.Joining, 4) {
+				delete(facts.Arrived, g)
+			}
+		}
+		w.Layout = Next(w.Layout, facts)
+	}
+	if plan(NodeFacts{Up: true}); !w.IsJoining(4) {
+		t.Fatalf("nothing moves to the new node: %v", w.Moves)
+	}
+	plan(NodeFacts{Up: true, DiskFull: true, Cramped: true})
+	for range 3 {
+		if plan(NodeFacts{Up: true, Cramped: true}); len(w.Moves) > 0 {
+			t.Fatalf("the moves are %v", w.Moves)
+		}
+	}
+}

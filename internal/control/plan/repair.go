@@ -18,12 +18,25 @@ func (p *planner) repair() {
 				replaceable = p.Wanted(g)
 			}
 			if i := slices.IndexFunc(replaceable, bad); i >= 0 {
-				rest := cluster.Without(p.Wanted(g), replaceable[i])
-				if id, _ := p.target(rest, repairCopies); id != 0 {
-					p.place(g, append(rest, id))
-				}
+				p.replace(g, replaceable[i])
 			}
 		}
+	}
+	full := func(id cluster.NodeID) bool { return p.facts.Nodes[id-1].DiskFull }
+	for _, g := range p.WithControl() { // nor would a move to a full disk
+		if move := p.Moves[g]; move.Since < p.Version {
+			if i := slices.IndexFunc(move.Joining, full); i >= 0 {
+				p.replace(g, move.Joining[i])
+			}
+		}
+	}
+}
+
+// replace may choose a node that the group is leaving, which calls the move off.
+func (p *planner) replace(g cluster.GroupID, old cluster.NodeID) {
+	rest := cluster.Without(p.Wanted(g), old)
+	if id, _ := p.target(rest, repairCopies); id != 0 {
+		p.place(g, append(rest, id))
 	}
 }
 

@@ -24,7 +24,7 @@ const handshakeTimeout = 5 * time.Second
 
 // serverTLS asks for a certificate unless the caller has come to join. That caller is shown the authority too.
 func (t *Transport) serverTLS() *tls.Config {
-	members, joiners := t.tls.Clone(), t.tls.Clone()
+	members, joiners := forPeers(t.tls), forPeers(t.tls)
 	members.ClientAuth = tls.RequireAndVerifyClientCert
 	members.SessionTicketsDisabled = true                    // nobody reads them on a link
 	authority, _ := pem.Decode([]byte(t.Identity.Authority)) // Identity.TLS has parsed it

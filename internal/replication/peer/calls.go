@@ -63,6 +63,14 @@ func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(conte
 	return t.callOn(ctx, to, conn, call)
 }
 
+// Ping fails unless a node can be called.
+func (t *Transport) Ping(ctx context.Context, to cluster.NodeID) error {
+	return t.Call(ctx, to, func(ctx context.Context, conn *grpc.ClientConn) error {
+		_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return err
+	})
+}
+
 func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callConn, call func(context.Context, *grpc.ClientConn) error) error {
 	if !t.awaitReady(ctx, conn.ClientConn) {
 		return UnreachableError{t.View.Layout().Node(to).Name}

@@ -53,7 +53,7 @@ func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node 
 
 // ServeGreetings answers members with a greeting, and with nothing else, until ctx ends. It closes the listener.
 func ServeGreetings(ctx context.Context, listener net.Listener, own *tls.Config, g Greeting) {
-	config := own.Clone()
+	config := forPeers(own)
 	config.ClientAuth, config.NextProtos, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, []string{greetProtocol}, true
 	var answering sync.WaitGroup
 	defer answering.Wait()

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // A join is one request and one reply, each ended by the end of its direction.
@@ -57,7 +59,7 @@ func AskToJoin(ctx context.Context, dial DialFunc, address string, authority [sh
 			if root := chain[len(chain)-1]; sha256.Sum256(root.Raw) == authority {
 				roots.AddCert(root)
 			}
-			if _, err := chain[0].Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+			if _, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, CurrentTime: cluster.CertificateTime()}); err != nil {
 				return ErrStranger
 			}
 			return nil

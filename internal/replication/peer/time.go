@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -10,6 +11,9 @@ import (
 
 func (t *Transport) voters(layout *cluster.Layout, isHub bool) hlc.Voters {
 	v := hlc.Voters{Zones: map[hlc.NodeID]string{}, Central: isHub, Trusted: t.TrustWall}
+	v.Sole = !slices.ContainsFunc(layout.AllGroups(), func(g cluster.GroupID) bool {
+		return !slices.Equal(layout.Established(g), []cluster.NodeID{t.Identity.Self})
+	})
 	for _, n := range layout.Living() {
 		v.Zones[hlc.NodeID(n.ID)] = n.Zone
 	}

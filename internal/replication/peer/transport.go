@@ -163,7 +163,7 @@ func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.
 	if err != nil {
 		return nil, err
 	}
-	config := own.Clone()
+	config := forPeers(own)
 	config.ServerName, config.NextProtos = node.TLSName(), protocols
 	conn := tls.Client(cork.Under(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -171,6 +171,13 @@ func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.
 		return nil, err
 	}
 	return conn, nil
+}
+
+// forPeers returns a copy of a node's configuration that does not look at the machine's clock.
+func forPeers(own *tls.Config) *tls.Config {
+	config := own.Clone()
+	config.Time = cluster.CertificateTime
+	return config
 }
 
 func corked(conn *tls.Conn) net.Conn { return cork.Over(conn, conn.NetConn()) }

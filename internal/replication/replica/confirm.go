@@ -27,13 +27,18 @@ func (r *Replica) AskForBeats() { r.host.beats.appliedBytes.Add(probeWork) }
 type probes struct {
 	// sent is the last probe's nonce. Nonces rise, and are the time since the host opened.
 	sent atomic.Uint64
-	// fullPeers holds the peers whose last answer said that their disk is nearly full.
+	// fullPeers holds the peers whose last answer said that their disk is nearly full, and whether it is spent.
 	fullPeers sync.Map
 }
 
 func (p *probes) diskFull(node cluster.NodeID) bool {
 	_, full := p.fullPeers.Load(node)
 	return full
+}
+
+func (p *probes) diskSpent(node cluster.NodeID) bool {
+	spent, _ := p.fullPeers.Load(node)
+	return spent == true
 }
 
 // Confirm checks with a majority that this replica leads its group. After it, the store covers every
@@ -137,7 +142,7 @@ func (h *Host) sendProbes() {
 }
 
 func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
-	answer := &wire.Terms{Nonce: probe.Nonce, DiskFull: h.disk.full()}
+	answer := &wire.Terms{Nonce: probe.Nonce, DiskFull: h.disk.full(), DiskSpent: h.disk.spent()}
 	for _, g := range probe.Groups {
 		r := h.Replica(cluster.GroupID(g.Group))
 		if r == nil {
@@ -155,7 +160,7 @@ func (h *Host) answerProbe(from cluster.NodeID, probe *wire.Terms) {
 func (h *Host) takeProbeAnswer(from cluster.NodeID, answer *wire.Terms) {
 	h.beats.noteAnswer(answer.Nonce, time.Since(h.opened)-time.Duration(answer.Nonce))
 	if answer.DiskFull {
-		h.probes.fullPeers.Store(from, nil)
+		h.probes.fullPeers.Store(from, answer.DiskSpent)
 	} else if h.probes.diskFull(from) {
 		h.probes.fullPeers.Delete(from)
 	}

@@ -22,6 +22,8 @@ import (
 
 const (
 	chunkBytes = 256 << 10
+	// maxCopies are fetched at once, so that some groups are whole soon, and not all of them late.
+	maxCopies = 2
 	// refetchTicks is the pause after a copy fails, in which the replica takes part as best it can.
 	refetchTicks = 40
 	// repairPatienceTicks is how long a damaged leader tries to hand over before it steps aside anyway.
@@ -74,6 +76,9 @@ func (r *Replica) sourceBeside(leader cluster.NodeID) cluster.NodeID {
 // committed entries, so it is safe from any member, and start then fits the log to it.
 func (r *Replica) startFetch(source cluster.NodeID) {
 	h := r.host
+	if r.awaitsTurn() {
+		return
+	}
 	r.stopRaft()
 	ctx, cancel := context.WithCancel(h.ctx)
 	r.fetch.cancel = cancel
@@ -115,6 +120,18 @@ func (r *Replica) startFetch(source cluster.NodeID) {
 	})
 }
 
+// awaitsTurn keeps an empty replica in its group, where it can vote, while others fetch their copies.
+func (r *Replica) awaitsTurn() bool {
+	needsCopy := func(r *Replica) bool { return r.id != cluster.ControlGroup && r.store.Applied().Index == 0 }
+	fetching := 0
+	for _, other := range r.host.Replicas() {
+		if other.fetch.cancel != nil && needsCopy(other) {
+			fetching++
+		}
+	}
+	return needsCopy(r) && fetching >= maxCopies
+}
+
 // prepareToLead gives a node that has been sent much data a start on its cache, before it asks for leadership.
 func (h *Host) prepareToLead() {
 	if h.Store.StoredBytes() >= leastPrepared {
@@ -126,6 +143,14 @@ func (h *Host) prepareToLead() {
 func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	if source == 0 {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no other replica is up")
+	}
+	if r.id != cluster.ControlGroup {
+		select {
+		case r.host.copyTurns <- struct{}{}:
+			defer func() { <-r.host.copyTurns }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	if r.host.disk.full() {
 		return r.host.errDiskFull()

@@ -73,6 +73,8 @@ type Host struct {
 	exports   exports
 	// firstCopies counts the empty replicas that are fetching a copy.
 	firstCopies atomic.Int32
+	// copyTurns holds a token for each copy of shards that is being fetched.
+	copyTurns chan struct{}
 
 	// The rest belongs to the loop.
 	ticks      int
@@ -101,6 +103,7 @@ func Open(c Config) (*Host, error) {
 	}
 	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, warm: map[*Replica]bool{}, inbox: newMailbox[func()]()}
 	h.applyTasks, h.mayDivide = make(chan *applyTask, queuedApplyTasks), make(chan struct{}, 1)
+	h.copyTurns = make(chan struct{}, maxCopies)
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())

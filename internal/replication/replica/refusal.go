@@ -33,7 +33,7 @@ type refusals struct {
 
 // takes reports whether Raft may see an append.
 func (r *Replica) takes(m *raftpb.Message) bool {
-	if !r.host.disk.refuses(m.Entries) {
+	if !r.refuses(m.Entries) {
 		return true
 	}
 	h, s := r.host, &r.election.refusals

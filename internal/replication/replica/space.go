@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// A disk is full once less than the reserve is free: a tenth of it, or at most maxReserveBytes.
-	// The reserve pays for writes in flight, checkpoints, elections and the barriers that reads need.
+	// The reserve pays for writes in flight, checkpoints, elections, the barriers that reads need, and essential writes.
 	maxReserveBytes = 1 << 30
 	// barrierBytes is more than an entry of barriers takes, and less than one with a change.
 	barrierBytes = 48
@@ -24,9 +25,14 @@ type diskSpace struct{ free, reserve atomic.Uint64 }
 
 func (d *diskSpace) full() bool { return d.free.Load() < d.reserve.Load() }
 
-// refuses reports whether a follower must leave entries to the others, having spent half its reserve.
-func (d *diskSpace) refuses(entries []*raftpb.Entry) bool {
-	return d.free.Load() < d.reserve.Load()/2 && bytesOf(entries) > len(entries)*(entryOverheadBytes+barrierBytes)
+// spent reports whether half of the reserve has gone too.
+func (d *diskSpace) spent() bool { return d.free.Load() < d.reserve.Load()/2 }
+
+// refuses reports whether a follower must leave entries to the others. It takes the control
+// group's, and changes of members, as those are what brings a node with room.
+func (r *Replica) refuses(entries []*raftpb.Entry) bool {
+	return r.host.disk.spent() && r.id != cluster.ControlGroup &&
+		slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return len(e.Data) > barrierBytes && !changesMembers(e) })
 }
 
 // DiskSpace returns the bytes that are free, and whether that is too few to take writes.
@@ -58,12 +64,19 @@ func (h *Host) errDiskFull() error {
 }
 
 // checkSpace refuses a write that no majority with this leader in it has room for.
-func (r *Replica) checkSpace() error {
+func (r *Replica) checkSpace(priority Priority) error {
+	if r.id == cluster.ControlGroup {
+		return nil
+	}
 	h := r.host
-	if h.disk.full() {
+	lacksRoom, peerLacksRoom := h.disk.full(), h.probes.diskFull
+	if priority == Essential {
+		lacksRoom, peerLacksRoom = h.disk.spent(), h.probes.diskSpent
+	}
+	if lacksRoom {
 		return h.errDiskFull()
 	}
-	if !r.members().hasQuorum(func(id cluster.NodeID) bool { return !h.probes.diskFull(id) }) {
+	if !r.members().hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) }) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
 	}
 	return nil

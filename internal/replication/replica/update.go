@@ -16,11 +16,13 @@ const (
 	Foreground Priority = iota
 	// Bulk goes after all Foreground transactions, and is refused first.
 	Bulk
+	// Essential is Foreground for the few bytes with which an operator runs the cluster. It may draw on the disks' reserve.
+	Essential
 )
 
 // Proposals in flight are bounded for the whole node, because a backlog only makes a slow cluster
 // slower. Bulk's bound holds the largest batch, and about a second of the peak.
-var maxProposedBytes = [...]int64{Foreground: 128 << 20, Bulk: 64 << 20}
+var maxProposedBytes = [...]int64{Foreground: 128 << 20, Bulk: 64 << 20, Essential: 128 << 20}
 
 const overloadRetryMs = 100
 
@@ -73,7 +75,7 @@ func (r *Replica) ProposeAfter(ctx context.Context, priority Priority, prepare f
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	if err := r.checkSpace(); err != nil {
+	if err := r.checkSpace(priority); err != nil {
 		return nil, err
 	}
 	if r.host.proposedBytes.Load() > maxProposedBytes[priority] {
@@ -81,7 +83,7 @@ func (r *Replica) ProposeAfter(ctx context.Context, priority Priority, prepare f
 		err.RetryAfterMs = overloadRetryMs
 		return nil, err
 	}
-	if priority == Foreground {
+	if priority != Bulk {
 		prepare()
 		return l.transact(ctx, fn)
 	}

@@ -67,6 +67,8 @@ type world struct {
 	callers  *simnet.Stack
 	machines []*machine
 	diary    diary
+	// closedPorts has the addresses that nodes cannot dial.
+	closedPorts sync.Map
 }
 
 var bubbles int

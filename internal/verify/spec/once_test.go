@@ -2,6 +2,7 @@ package spec
 
 import (
 	"net/url"
+	"strings"
 	"testing"
 )
 
@@ -88,8 +89,10 @@ func testLateSettings(c caller) {
 	set("first", 100)
 	set("second", 200)
 	set("first", 100)
-	same(c.T, "the settings in history", each(c.audit(filter{Keys: []string{"_cluster/settings"}}), func(c change) string { return string(c.Value) }),
-		[]string{`{"replace_after_s":100}`, `{"replace_after_s":200}`})
+	for _, key := range []string{"_cluster/request/_settings", "_cluster/settings"} {
+		first := func(c change) string { return strings.TrimSuffix(strings.Split(string(c.Value), ",")[0], "}") }
+		same(c.T, "the history of "+key, each(c.audit(filter{Keys: []string{key}}), first), []string{`{"replace_after_s":100`, `{"replace_after_s":200`})
+	}
 }
 
 func testRetryWithOtherReads(c caller) {

@@ -180,7 +180,7 @@ func (a *Archiver) upload(ctx context.Context, job archive.Job, r *replica.Repli
 func commit(ctx context.Context, r *replica.Replica, fn func(*store.Writer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	return r.Update(ctx, replica.Foreground, fn)
+	return r.Update(ctx, replica.Essential, fn)
 }
 
 // raiseFloor raises it if that lets a segment go. It also does so, and at once, for a replica that has

@@ -109,7 +109,8 @@ func (r *Replica) distrust() {
 }
 
 func (r *Replica) beginDoubt() {
-	self, known := r.host.Self, r.voter.incarnations
+	self := r.host.Self
+	known, _ := r.voter.incarnations.merge(incarnations(r.voter.known.GetBirth().GetIncarnations())) // an heir's go on from its parent's
 	r.setIncarnations(known.with(self, known.of(self).next()))
 	r.doubt, r.census = &doubt{nonce: rand.Uint64() | 1, term: r.voter.term, patientUntil: r.host.ticks + int(peer.FoundWithin/tickEvery)}, nil
 	if m := r.voter.known; known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil && len(m.Voters) == 1 { // a new cluster's first start

@@ -156,3 +156,15 @@ func TestAPollIgnoresAChangeThatCanNeverCommit(t *testing.T) {
 	r.answer(3, &wire.Standing{Known: later, Dropped: true})
 	requireWaiting(t, r, 2, 4)
 }
+
+// Otherwise a disk from the time of the seal, whose heir takes the seal's incarnations, would look newer than this one.
+func TestADoubtfulHeirOutnumbersItsParentsSeal(t *testing.T) {
+	r := rebooted(t)
+	sealed := incarnation(7 << 32)
+	first := membership(2, 1, 2, 3)
+	first.Birth = &wire.Seal{Incarnations: []byte(incarnations("").with(1, sealed))}
+	r.remember(members{first})
+	if r.distrust(); r.incarnations().of(1) <= sealed {
+		t.Errorf("it has the incarnation %x", r.incarnations().of(1))
+	}
+}

@@ -263,3 +263,20 @@ func TestADeposedLeadersLateRecordOfANodeChangesNothing(t *testing.T) {
 		s.awaitRest()
 	})
 }
+
+func TestFullDisksDrainToAnArchive(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		s.write(s.machines[0], 300)
+		before := s.machines[0].segments()
+		for _, m := range s.machines {
+			m.disk.SetFree(nearlyFull)
+		}
+		time.Sleep(time.Second)
+		s.useArchive(time.Second)
+		s.awaitEviction(before/2, s.machines...)
+		for _, m := range s.machines {
+			m.disk.SetFree(roomy)
+		}
+		time.Sleep(time.Second)
+	})
+}

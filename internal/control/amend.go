@@ -216,11 +216,9 @@ func (c *Control) Configure(ctx context.Context, request string, req *recantpb.C
 	if err != nil {
 		return nil, err
 	}
-	if layout.Configured > 0 { // so that the caller can read it. If this fails, the control group's leader records it.
-		ctx, cancel := context.WithTimeout(ctx, recordPatience)
-		defer cancel()
-		_ = c.recordStates(ctx, []state{settingsState(layout)})
-	}
+	recording, cancel := context.WithTimeout(ctx, recordPatience)
+	defer cancel()
+	_ = c.recordStates(recording, []state{settingsState(layout)}) // so that the caller can read it; the control group's leader does so too
 	// A repeat gets its first answer, even if a later request has changed the same settings.
 	asked := *layout
 	if err := configure(&asked, s); err != nil {

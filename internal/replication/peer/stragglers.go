@@ -22,12 +22,15 @@ import (
 const (
 	seekEvery = 500 * time.Millisecond
 	// soughtAtOnce bounds a round's calls on nodes that nobody misses, which include all that were ever removed.
-	soughtAtOnce = 16
+	soughtAtOnce = 32
 	// FoundWithin is how soon a node that starts with an old layout has been given a newer one, if a member can reach it.
 	FoundWithin = 2 * time.Second
 )
 
 func (t *Transport) seekStragglers(ctx context.Context) {
+	var calling sync.Map // so that an address that does not answer holds up no other
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for turn := 0; wait.Sleep(ctx, seekEvery); {
 		layout := t.View.Layout()
 		if layout.Version == 1 { // nobody has an older one
@@ -44,13 +47,17 @@ func (t *Transport) seekStragglers(ctx context.Context) {
 				sought[unmissed[turn%len(unmissed)]] = true
 			}
 		}
-		var calls sync.WaitGroup
 		for _, node := range layout.Nodes {
-			if sought[node.ID] {
-				calls.Go(func() { _ = t.bringLayout(ctx, node, layout) }) // it is most likely down
+			if !sought[node.ID] {
+				continue
+			}
+			if _, busy := calling.LoadOrStore(node.ID, nil); !busy {
+				calls.Go(func() {
+					defer calling.Delete(node.ID)
+					_ = t.bringLayout(ctx, node, layout) // it is most likely down
+				})
 			}
 		}
-		calls.Wait()
 	}
 }
 

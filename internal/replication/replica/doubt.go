@@ -35,9 +35,9 @@ import (
 // the incarnations that its sender knows. So any majority that would count an older incarnation has a
 // member that reveals the newer one. model_test.go checks these rules, and that each is needed.
 //
-// A replica can learn of a newer membership only from a member whose disk is sound. A sole voter has none to ask, and a group
-// whose disks are mostly empty may be the former members of one that has moved. Either waits for the cluster to
-// bring it a newer layout. The second also needs a vouch, unless one of its replicas is not doubtful.
+// A replica can learn of a newer membership only from a member whose disk is sound. So voters that are all doubtful,
+// or whose disks are mostly empty, may be the former members of a group that has moved. They wait for the cluster to
+// bring them a newer layout. If both are true, they also need a vouch.
 
 // A replica with no leader asks the others for news of the members every inquireTicks.
 const inquireTicks = 20
@@ -113,7 +113,7 @@ func (r *Replica) beginDoubt() {
 	known, _ := r.voter.incarnations.merge(incarnations(r.voter.known.GetBirth().GetIncarnations())) // an heir's go on from its parent's
 	r.setIncarnations(known.with(self, known.of(self).next()))
 	r.doubt, r.census = &doubt{nonce: rand.Uint64() | 1, term: r.voter.term, patientUntil: r.host.ticks + int(peer.FoundWithin/tickEvery)}, nil
-	if m := r.voter.known; known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil && len(m.Voters) == 1 { // a new cluster's first start
+	if m := r.voter.known; known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil { // a new cluster's first start
 		r.doubt.patientUntil = 0
 	}
 	r.restartPoll()
@@ -368,7 +368,7 @@ func (r *Replica) mayBeFormer() bool {
 	case d.mostlyEmpty():
 		return !d.tally.anySound() || r.host.ticks < d.patientUntil
 	}
-	return len(d.tally.voters()) == 0 && r.host.ticks < d.patientUntil
+	return !d.tally.anySound() && r.host.ticks < d.patientUntil
 }
 
 func (d *doubt) mostlyEmpty() bool {

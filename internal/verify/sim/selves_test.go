@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -127,5 +128,32 @@ func TestAReplacedDiskRefillsThoughItsNodeKnowsNoMember(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// Each has a log, and answers the others at once. The cluster must get to them before they elect a leader.
+func TestOldFoldersOfRemovedNodesServeNothing(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		founders, images := s.machines, map[*machine]simdisk.Image{}
+		for _, m := range founders {
+			images[m] = m.disk.Snapshot()
+		}
+		s.machines = set(s.grow(4, ""), s.grow(5, ""), s.grow(6, ""))
+		for _, m := range founders {
+			s.change(remove, m)
+			m.requireExit(nil)
+		}
+		heal := s.cut(founders, s.machines)
+		for _, m := range founders {
+			m.restore(images[m])
+		}
+		time.AfterFunc(time.Second, heal)
+		for range 20 {
+			_, _ = s.tryWrite(founders[0]) // the cluster must have any that is acknowledged
+			time.Sleep(pollEvery)
+		}
+		for _, m := range founders {
+			m.requireExit(nil)
+		}
 	})
 }

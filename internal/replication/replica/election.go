@@ -83,10 +83,13 @@ func (r *Replica) suspect(node cluster.NodeID) {
 			r.step(asked)
 			r.campaignIfAhead(asked)
 		}
-	} else if live := r.liveVoters(); len(live) > 0 && live[0] == r.host.Self && r.mayLead() {
+	} else if live := r.liveVoters(); len(live) > 0 && live[0] == r.host.Self && r.mayLead() && !r.awaitsVotes() {
 		_ = r.raft.Campaign()
 	}
 }
+
+// awaitsVotes reports whether a new campaign would throw away votes that may be on their way.
+func (r *Replica) awaitsVotes() bool { return r.raft.BasicStatus().RaftState == raft.StateCandidate }
 
 // campaignIfAhead has a replica that refuses a pre-vote for its shorter log not wait for its own turn.
 // With any more voters left, several might do so at once, and split the vote.
@@ -168,7 +171,7 @@ func (r *Replica) yieldIfDeaf(term uint64) {
 
 func (r *Replica) campaignInTurn() {
 	h, e := r.host, &r.election
-	if h.ticks > e.hurryUntil || r.Following() || !r.mayLead() || r.raft.BasicStatus().RaftState == raft.StateCandidate {
+	if h.ticks > e.hurryUntil || r.Following() || !r.mayLead() || r.awaitsVotes() {
 		return
 	}
 	live := r.liveVoters()

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,10 +20,16 @@ type bootMark struct {
 	buf  [24]byte
 }
 
+// errMarkHeld stops a start. The mark would speak for a copy of a hung node's folder, and both would run as one incarnation.
+var errMarkHeld = errors.New("another process on this machine is running as this node; end that one before you start a copy of its folder")
+
 func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
+	}
+	if file.Fd() != vfs.InvalidFd && heldByAnother(file.Fd()) {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, errMarkHeld), file.Close())
 	}
 	m := &bootMark{file: file}
 	if boot != "" {

@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"encoding/binary"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,5 +50,24 @@ func TestWithNoPlaceForTheMarkEachStartIsAReboot(t *testing.T) {
 	o.MarkPath = "/missing/mark"
 	if doubtful, l := restart(t, o, func(*Log, *Options) {}); !doubtful || l.MarkError() == nil {
 		t.Errorf("doubtful is %v, and the mark's error %v", doubtful, l.MarkError())
+	}
+}
+
+// The first process may only be hung. If the mark spoke for a copy of its folder, both would run as one incarnation.
+func TestAMarkSpeaksForOneProcessAtATime(t *testing.T) {
+	o := Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.Default, MarkPath: filepath.Join(t.TempDir(), "mark"), FileBytes: 500}
+	first, _, err := Open(o)
+	must(0, err)
+	add(t, first, 1, 1)
+	o.FS = vfs.NewMem()
+	must(vfs.Clone(first.FS, o.FS, o.Dir, o.Dir))
+	if _, _, err := Open(o); err == nil {
+		t.Fatal("a copy of the log was opened beside it")
+	}
+	must(0, first.Close())
+	second, groups, err := Open(o)
+	must(0, err)
+	if must(0, second.Close()); groups[7].State.Doubtful {
+		t.Error("once the first has ended, the mark is not believed")
 	}
 }

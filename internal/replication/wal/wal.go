@@ -93,7 +93,9 @@ func (l *Log) open(groups map[cluster.GroupID]*Group) (err error) {
 	if l.dir, err = openSyncedDir(l.FS, l.Dir); err != nil {
 		return err
 	}
-	l.mark, l.markErr = openMark(l.MarkFS, l.MarkPath, l.Boot)
+	if l.mark, l.markErr = openMark(l.MarkFS, l.MarkPath, l.Boot); errors.Is(l.markErr, errMarkHeld) {
+		return l.markErr
+	}
 	next, err := l.replay(groups)
 	if err != nil {
 		return err

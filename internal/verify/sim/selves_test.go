@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -155,5 +157,27 @@ func TestOldFoldersOfRemovedNodesServeNothing(t *testing.T) {
 		for _, m := range founders {
 			m.requireExit(nil)
 		}
+	})
+}
+
+// To the node this is a plain reboot, and nobody can tell it otherwise.
+func TestOldFoldersThatAreCutOffServeNothing(t *testing.T) {
+	runScenario(t, oneGroup(1), func(s *scenario) {
+		old := s.machines[0]
+		time.Sleep(time.Second)
+		image := old.disk.Snapshot()
+		s.machines = set(s.grow(2, ""))
+		s.change(drain, old)
+		s.write(old, 1)
+		s.cut(set(old), s.machines)
+		old.restore(image)
+		time.Sleep(10 * time.Second)
+		var broken error
+		if record, err := get(old, s.acked[len(s.acked)-1].Key); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
+			broken = errors.Join(fmt.Errorf("a read of an acknowledged write gave %v", record), err)
+		}
+		knownbug.Shows(t, "old-folders-cut-off-serve", broken)
+		old.kill()
+		old.wait()
 	})
 }

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package wal
+
+func heldByAnother(uintptr) bool { return false }

@@ -27,6 +27,8 @@ type judge struct {
 	previous uint64
 	// term is the leader's.
 	term uint64
+	// refusal is the caller's node's, if that has already refused the writes.
+	refusal *recantpb.Error
 
 	change change.Change
 	// delta leads from the old value to the new one, if hasDelta is set.
@@ -44,7 +46,7 @@ func newJudge(w *store.Writer, subject string, outcomes *Outcomes) *judge {
 }
 
 func (j *judge) release() {
-	j.writer, j.outcomes = nil, nil
+	j.writer, j.outcomes, j.refusal = nil, nil, nil
 	judges.Put(j)
 }
 
@@ -138,6 +140,9 @@ func Suspended(name string) *recantpb.Error {
 // weigh returns why a write does not suit its key's head, or else finds its delta. It keeps none of the head's value.
 func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error {
 	j.hasDelta = false
+	if j.refusal != nil {
+		return j.refusal
+	}
 	if write.IfChanged && j.leavesAsIs(write, head) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version)
 	}

@@ -26,6 +26,8 @@ type Author struct {
 	IdempotencyKey string
 	// Ticket gives a page its memory. It is nil for the node's own calls.
 	Ticket *admit.Ticket
+	// Refusal, if set, becomes the outcome of each write that has had none.
+	Refusal *recantpb.Error
 	// Places is set by Sending.
 	Places map[int]int
 }

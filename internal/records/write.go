@@ -117,7 +117,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
 	n := len(items)
 	req := &wire.Writes{
-		Subject: by.Subject, After: uint64(by.After),
+		Subject: by.Subject, After: uint64(by.After), Refusal: by.Refusal,
 		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
 	}
 	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
@@ -191,7 +191,7 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 		if err := s.sweep(r.ID(), j.outcomes); err != nil {
 			return err
 		}
-		j.previous, j.term = req.Previous, r.LeadTerm()
+		j.previous, j.term, j.refusal = req.Previous, r.LeadTerm(), req.Refusal
 		for i := 0; i < len(results) && w.HasTimeAfter(i); i++ {
 			batch.FetchValue(i + 1)
 			ids := requestIDs{req.RequestIds[i], req.RequestIds[i]}

@@ -158,19 +158,15 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 		if err := p.Refuses(c.claims); err != nil {
 			return nil, err
 		}
-		if err := edit(p); err != nil {
-			return nil, err
-		}
-		if p.Refuses(c.claims) != nil {
-			return nil, recantpb.Invalidf("this would void the token that asks for it; issue a new operator's token, and use that")
-		}
-		value, err := p.Encode(signer.Now())
-		if err != nil {
+		by := c.author()
+		value, err := s.edited(c, p, edit)
+		// A refusal goes to the policy's log too, so that a late attempt cannot be granted after it.
+		if by.Refusal = records.FinalRefusal(err); err != nil && (by.Refusal == nil || request.ID() == 0) {
 			return nil, err
 		}
 		w := c.systemPut(request, auth.PolicyKey, value, reason)
 		w.IfVersion = old.Version
-		switch result := s.deps.Records.Write(ctx, c.author(), []*recantpb.Write{w})[0]; result.Error.GetCode() {
+		switch result := s.deps.Records.Write(ctx, by, []*recantpb.Write{w})[0]; result.Error.GetCode() {
 		case recantpb.Code_CODE_UNSPECIFIED:
 			if request.ID() != 0 { // the version may be another attempt's, with a value of its own
 				written, err := s.systemRead(ctx, auth.PolicyKey, result.Version)
@@ -186,6 +182,17 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 		}
 	}
 	return nil, &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "others keep changing who may sign in", RetryAfterMs: 100}
+}
+
+// edited changes p, and returns it as it is stored.
+func (s *Service) edited(c Caller, p *auth.Policy, edit func(*auth.Policy) error) ([]byte, error) {
+	if err := edit(p); err != nil {
+		return nil, err
+	}
+	if p.Refuses(c.claims) != nil {
+		return nil, recantpb.Invalidf("this would void the token that asks for it; issue a new operator's token, and use that")
+	}
+	return p.Encode(s.deps.Signer.Now())
 }
 
 // adoptPolicy goes by a change, and returns once enough nodes have it that none can go on without it.

@@ -33,6 +33,8 @@ type Writes struct {
 	Bulk       bool     `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// For each write, the ID under which its outcome is remembered. Empty if those are the request_ids.
 	OutcomeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=outcome_ids,json=outcomeIds,proto3" json:"outcome_ids,omitempty"`
+	// The writes are to be rejected with this, unless they have had an outcome before.
+	Refusal *recantpb.Error `protobuf:"bytes,10,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// If the first write has if_previous: the version that the one before it made, or zero.
 	Previous      uint64 `protobuf:"fixed64,20,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -107,6 +109,13 @@ func (x *Writes) GetBulk() bool {
 func (x *Writes) GetOutcomeIds() []uint64 {
 	if x != nil {
 		return x.OutcomeIds
+	}
+	return nil
+}
+
+func (x *Writes) GetRefusal() *recantpb.Error {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -842,7 +851,7 @@ var File_internal_replication_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xda\x01\n" +
+	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x86\x02\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
@@ -851,7 +860,9 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"requestIds\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x1f\n" +
 	"\voutcome_ids\x18\t \x03(\x06R\n" +
-	"outcomeIds\x12\x1a\n" +
+	"outcomeIds\x12*\n" +
+	"\arefusal\x18\n" +
+	" \x01(\v2\x10.recant.v1.ErrorR\arefusal\x12\x1a\n" +
 	"\bprevious\x18\x14 \x01(\x06R\bpreviousJ\x04\b\x06\x10\t\"\xff\x02\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
@@ -944,22 +955,24 @@ var file_internal_replication_wire_records_proto_goTypes = []any{
 	(*AuditRows)(nil),             // 7: recant.wire.AuditRows
 	(*SummaryPart)(nil),           // 8: recant.wire.SummaryPart
 	(*recantpb.Write)(nil),        // 9: recant.v1.Write
-	(*recantpb.Record)(nil),       // 10: recant.v1.Record
-	(*recantpb.AuditRequest)(nil), // 11: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),       // 12: recant.v1.Change
+	(*recantpb.Error)(nil),        // 10: recant.v1.Error
+	(*recantpb.Record)(nil),       // 11: recant.v1.Record
+	(*recantpb.AuditRequest)(nil), // 12: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),       // 13: recant.v1.Change
 }
 var file_internal_replication_wire_records_proto_depIdxs = []int32{
 	9,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
-	10, // 1: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	11, // 2: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	12, // 3: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
-	12, // 4: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	11, // 5: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
+	11, // 2: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	12, // 3: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	13, // 4: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
+	13, // 5: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	12, // 6: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_records_proto_init() }

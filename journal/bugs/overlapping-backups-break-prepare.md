@@ -5,4 +5,4 @@
 - **Cause:** The prepared runs had to be the first runs of the last backup, but two backups cut the same history at different places.
 - **Fix:** A restore checks the chain at the place where each replica ends, and loads the rest of the run around it.
 - **Cost:** None.
-- **Test:** `TestAPreparedRestoreGoesOnFromABackupThatOverlappedAnother`.
+- **Test:** `TestAPreparedRestoreGoesOnFromABackupThatOverlappedAnotherOrIsFull`.

@@ -30,7 +30,7 @@ func unstarted(dir string, nodes int) node.InitOptions {
 	return o
 }
 
-func TestAPreparedRestoreGoesOnFromABackupThatOverlappedAnother(t *testing.T) {
+func TestAPreparedRestoreGoesOnFromABackupThatOverlappedAnotherOrIsFull(t *testing.T) {
 	original, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
 	original.put("loader", 300)
 	byHand := must(backup.Take(ctx, troubled{original.Backups(), func() {}, sync.OnceFunc(func() {
@@ -38,10 +38,12 @@ func TestAPreparedRestoreGoesOnFromABackupThatOverlappedAnother(t *testing.T) {
 		original.take(to)
 	})}, to, false, &backup.Progress{}))
 	original.put("staff", 300)
-	last, _ := original.take(to)
+	next, _ := original.take(to)
+	original.put("clerk", 300)
+	last := must(backup.Take(ctx, original.Backups(), to, true, &backup.Progress{}))
 	startWith(t, 3, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Groups = 8
-		if err := byHand.Prepare(ctx, o, &backup.Progress{}); err != nil {
+		if err := errors.Join(byHand.Prepare(ctx, o, &backup.Progress{}), next.Prepare(ctx, o, &backup.Progress{})); err != nil {
 			return nil, "", err
 		}
 		return last.Restore(ctx, o, &backup.Progress{})

@@ -101,6 +101,27 @@ func TestABackupBesideAFullOneDoesNotUndoIt(t *testing.T) {
 	}
 }
 
+func TestABackupThatOutlastsAFullOneIsNotTheNewest(t *testing.T) {
+	original, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
+	original.take(to)
+	var scheduled *backup.Backup
+	var running sync.WaitGroup
+	begun, fullEnded := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() {
+		running.Go(func() {
+			hold := sync.OnceFunc(func() { close(begun); <-fullEnded })
+			scheduled = must(backup.Take(ctx, troubled{original.Backups(), func() {}, hold}, to, false, &backup.Progress{}))
+		})
+		<-begun
+	})
+	must(backup.Take(ctx, troubled{original.Backups(), func() {}, begin}, to, true, &backup.Progress{}))
+	close(fullEnded)
+	running.Wait()
+	if newest := must(backup.Open(ctx, to, 0, "")); newest.Series == scheduled.Series {
+		t.Errorf("a restore picks %v, which is of the series that the full backup was to replace", newest.Cut())
+	}
+}
+
 func TestAFullBackupKeepsOutOfAPlaceThatItCannotRead(t *testing.T) {
 	original, other, dir := start(t, 1), start(t, 1), t.TempDir()
 	b, _ := original.take(folderShelf(dir))
@@ -220,13 +241,13 @@ func TestABackupIsTakenWhileVersionsAreAheadOfTheClocks(t *testing.T) {
 // released answers as release 0.1.0 does, which knows of no signed rows.
 type released struct{ recantpb.BackupsClient }
 
-func (r released) BeginBackup(ctx context.Context, _ *recantpb.BeginBackupRequest, _ ...grpc.CallOption) (*recantpb.BackupCut, error) {
-	return r.BackupsClient.BeginBackup(ctx, &recantpb.BeginBackupRequest{})
+func (released) BeginBackup(context.Context, *recantpb.BeginBackupRequest, ...grpc.CallOption) (*recantpb.BackupCut, error) {
+	return nil, recantpb.Invalidf("BeginBackupRequest has no field 1")
 }
 
 func TestAClusterOfTheFirstReleaseGetsNoBackupThatItCannotRestore(t *testing.T) {
 	dir := t.TempDir()
-	_, err := backup.Take(t.Context(), released{start(t, 1).Backups()}, folderShelf(dir), false, &backup.Progress{})
+	_, err := backup.Take(t.Context(), released{}, folderShelf(dir), false, &backup.Progress{})
 	if left := must(os.ReadDir(dir)); err == nil || !strings.Contains(err.Error(), "0.1.0") || len(left) > 0 {
 		t.Errorf("%v, leaving %v", err, left)
 	}

@@ -79,7 +79,8 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 	if err != nil {
 		return nil, err
 	}
-	if full && ids[len(ids)-1] != t.Cut() { // a restore would pick that one, which is of the old series
+	// A backup of the old series may have begun meanwhile, and need not have ended. A restore must not pick that one.
+	if full && len(ids) > 1 {
 		return Take(ctx, cluster, s, false, progress)
 	}
 	return t.Backup, nil
@@ -131,15 +132,14 @@ func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context,
 // begin fixes the cut, and starts each group from as much of the base's history as is still on the shelf.
 func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string, err error) {
 	cut, err := t.cluster.BeginBackup(ctx, &recantpb.BeginBackupRequest{SignRows: true})
-	if err != nil {
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID { // that release could not restore what this one writes
+		return nil, fmt.Errorf("%w; while the nodes run release 0.1.0, back them up with that release's program", err)
+	} else if err != nil {
 		return nil, err
 	}
 	t.Signed = cut.Checkpoint
 	if t.Checkpoint, err = evidence.OpenCheckpoint(t.Signed, t.Key()); err != nil {
 		return nil, err
-	}
-	if t.Checkpoint.Backup == nil { // and that release could not restore what this one writes
-		return nil, recantpb.Invalidf("the cluster's nodes still run release 0.1.0; until they are upgraded, back it up with that release's program")
 	}
 	if t.Groups = make([]group, len(t.Checkpoint.Groups)); len(cut.RowCursors) != len(t.Groups) {
 		return nil, fmt.Errorf("the cluster offers the rows of %d groups, and has %d", len(cut.RowCursors), len(t.Groups))

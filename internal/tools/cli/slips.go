@@ -17,7 +17,7 @@ var (
 	lastCounts = []string{"--retry-for", "--format", "recant node", "recant drill"}
 )
 
-// refuseSlips refuses two uses of flags that would pass in silence: the empty value that an unset shell
+// refuseSlips refuses uses of flags that would pass in silence: the empty or missing value that an unset shell
 // variable gives, and a second value that would take the place of the first.
 func refuseSlips(cmd *cobra.Command, args []string) error {
 	again, given := pflag.NewFlagSet("", pflag.ContinueOnError), map[string]string{}
@@ -28,12 +28,20 @@ func refuseSlips(cmd *cobra.Command, args []string) error {
 		switch given[flag.Name] = value; {
 		case value == "" && !slices.Contains(mayBeEmpty, flag.Name):
 			slip = recantpb.Invalidf("--%s: it is empty; leave the flag out if it should not apply", flag.Name)
+		case flag.Name != "node-arg" && slices.Contains(args, value) && isFlag(cmd, value): // an unset variable with no quotes
+			slip = recantpb.Invalidf("--%s has no value before %.40s; if that is its value, join them with =", flag.Name, value)
 		case repeated && value != first && !addsUp(flag) && !slices.Contains(lastCounts, "--"+flag.Name) && !slices.Contains(lastCounts, cmd.CommandPath()):
 			slip = recantpb.Invalidf("--%s is given twice, as %.40q and %.40q, and takes only one value", flag.Name, first, value)
 		}
 		return nil
 	})
 	return slip
+}
+
+func isFlag(cmd *cobra.Command, arg string) bool {
+	name, _, _ := strings.Cut(arg, "=")
+	name, dashed := strings.CutPrefix(name, "--")
+	return dashed && cmd.Flags().Lookup(name) != nil
 }
 
 // addsUp reports whether each use of a flag adds to the others, as its help then says.

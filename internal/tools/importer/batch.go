@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/api/service"
@@ -47,9 +48,8 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	looked := pick(batch, func(row *Outcome) bool {
 		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly()))
 	})
-	look(ctx, c, looked)
 	var deleted []*Outcome
-	for _, row := range looked {
+	for row := range withRecords(looked, func(rows []*Outcome) { look(ctx, c, rows) }) {
 		if row.pending() {
 			row.declareSource()
 		}
@@ -61,11 +61,32 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 		case o.DryRun, row.createsOnly() && row.found.Value != nil:
 			row.settle(row.foresee())
 		}
-		row.found.Value = nil
 	}
 	o.keepDeleted(ctx, c, deleted)
 	if !o.DryRun {
 		write(ctx, c, pick(batch, (*Outcome).pending))
+	}
+}
+
+// heldBytes is about how much of the records' values a batch holds at once.
+const heldBytes = 8 << 20
+
+// withRecords yields each row while it has its record. A row's size says nothing of its record's,
+// so it has look find them a slice at a time, each sized by the one before.
+func withRecords(rows []*Outcome, look func([]*Outcome)) iter.Seq[*Outcome] {
+	const growth = 16
+	return func(yield func(*Outcome) bool) {
+		for n := growth; len(rows) > 0; {
+			slice, bytes := rows[:min(n, len(rows))], 1
+			look(slice)
+			for _, row := range slice {
+				if bytes += len(row.found.Value); !yield(row) {
+					return
+				}
+				row.found.Value = nil
+			}
+			rows, n = rows[len(slice):], min(growth*n, 1+n*heldBytes/bytes)
+		}
 	}
 }
 

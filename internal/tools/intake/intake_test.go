@@ -38,6 +38,8 @@ func TestKeys(t *testing.T) {
 		{"a\nkey\nb\n", "", `["a" "key" "b"]`},
 		{"\"a,b\"\n", "", `["a,b"]`},
 		{"key\n'=a\n''=b\n'c\n", "", `["=a" "'=b" "'c"]`},
+		{"claim/1,x\nkey,note\npolicy/3,x\n", "", `line 1: "claim/1" is above the header`},
+		{"Made on,1 March\nkey,note\np/1,x\np/é,x\n", "", both},
 		{"cover|7|\n", "", `["cover|7|"]`},
 		{"p/1\np/2\nkey,note\np/3,x\n", "", `line 1: "p/1" is above the header`},
 		{"Claims 2027\npolicy 1\nkey,note\npolicy 3,x\n", "", `is above the header`},
@@ -225,5 +227,11 @@ func TestPeriods(t *testing.T) {
 	}
 	if p, err := ParsePeriod("2027-03", time.UTC); err != nil || p.End.Time().Sub(p.Start.Time()) != 31*24*time.Hour {
 		t.Errorf("March in UTC is %v (%v)", p, err)
+	}
+}
+
+func TestAnImportDropsNoRowAboveItsHeader(t *testing.T) {
+	if got := describe(strings.NewReader("claim/1,5\nkey,n\npolicy/1,6\n"), Options{}); !strings.HasPrefix(got, "stop:") || !strings.Contains(got, "above the header") {
+		t.Errorf("got %s", got)
 	}
 }

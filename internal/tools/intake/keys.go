@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -148,8 +147,10 @@ func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, 
 			if err = cmp.Or(row.err, h.fits(row.cells)); err == nil {
 				text, err = keys.read(row)
 			}
-			if title, found := h.titleLike(row.cells, keys.columns); err == nil && found {
-				row.line, err = title.line, recantpb.Invalidf("%.40q is above the header, and could be a title or a key; remove it, or move it into the table", title.cells[0].text)
+			if err == nil {
+				if title, found := h.titleLike(row); found {
+					row.line, err = title.line, errAboveHeader(title)
+				}
 			}
 			if err == nil && built {
 				if label := footers.label(row); label != "" {
@@ -165,19 +166,10 @@ func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, 
 	}
 }
 
-// titleLike returns a line above the header that could be a key like a row's: one cell, of as many words,
-// and likewise with or without digits and signs.
-func (h header) titleLike(cells []cell, keyColumns []int) (tableRow, bool) {
-	if len(keyColumns) != 1 || keyColumns[0] >= len(cells) {
-		return tableRow{}, false
-	}
-	key := cells[keyColumns[0]].text
-	plain := func(text string) bool {
-		return !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsSpace(r) })
-	}
+// titleLike returns a line of one cell, above the header, that could be a key like a row's.
+func (h header) titleLike(row tableRow) (tableRow, bool) {
 	for _, title := range h.titles {
-		text := title.cells[0].text
-		if (tableRow{cells: title.cells[1:]}).blank() && len(strings.Fields(text)) == len(strings.Fields(key)) && plain(text) == plain(key) {
+		if len(h.keyColumns) == 1 && (tableRow{cells: title.cells[1:]}).blank() && alike(title.cells[0], row.cells[h.keyColumns[0]]) {
 			return title, true
 		}
 	}

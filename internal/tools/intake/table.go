@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/harbor-mutual/recant/internal/readable"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -23,6 +24,8 @@ type header struct {
 	line      int
 	separator byte
 	names     []string
+	// keyColumns are the ones that it was found by.
+	keyColumns []int
 	// titles are the rows above it.
 	titles []tableRow
 }
@@ -51,7 +54,10 @@ func (t text) findHeader(wanted ...string) (header, bool) {
 			for _, c := range row.cells {
 				h.names = append(h.names, c.text)
 			}
-			if !slices.ContainsFunc(wanted, func(name string) bool { return h.column(name) < 0 }) {
+			for _, name := range wanted {
+				h.keyColumns = append(h.keyColumns, h.column(name))
+			}
+			if !slices.Contains(h.keyColumns, -1) {
 				return h, true
 			}
 			row.line = line
@@ -84,11 +90,38 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 			case !row.decoded():
 				row.err = t.badBytes
 			}
+			if title, found := h.rowAbove(row); found {
+				yield(title, atLine(title.line, errAboveHeader(title)))
+				return
+			}
 			if !yield(row, nil) {
 				return
 			}
 		}
 	}
+}
+
+// rowAbove returns a line above the header that fits it, and has a key like a row's. Sorting a file leaves those.
+func (h header) rowAbove(row tableRow) (tableRow, bool) {
+	for _, title := range h.titles {
+		differs := func(column int) bool { return !alike(title.cells[column], row.cells[column]) }
+		if !(tableRow{cells: title.cells[1:]}).blank() && h.fits(title.cells) == nil && h.fits(row.cells) == nil && !slices.ContainsFunc(h.keyColumns, differs) {
+			return title, true
+		}
+	}
+	return tableRow{}, false
+}
+
+// alike reports whether two cells have as many words, and both or neither have digits and signs.
+func alike(a, b cell) bool {
+	plain := func(text string) bool {
+		return !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsSpace(r) })
+	}
+	return !a.blank() && len(strings.Fields(a.text)) == len(strings.Fields(b.text)) && plain(a.text) == plain(b.text)
+}
+
+func errAboveHeader(title tableRow) error {
+	return recantpb.Invalidf("%.40q is above the header, and could be a title or a row; remove it, or put the header first", title.cells[0].text)
 }
 
 // repeatedBy reports whether a row is the header or a title again. With one column, it could be a key.

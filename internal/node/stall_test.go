@@ -10,24 +10,29 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// stallingFS holds up every read of a file while its gate is locked.
+// stallingFS holds up every read of the files with a suffix, while its gate is locked.
 type stallingFS struct {
 	vfs.FS
-	gate *sync.RWMutex
+	suffix string
+	gate   *sync.RWMutex
 }
 
 func (fs stallingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
+	if err != nil || !strings.HasSuffix(name, fs.suffix) {
+		return file, err
 	}
 	return stallingFile{file, fs.gate}, nil
 }
@@ -43,15 +48,15 @@ func (f stallingFile) ReadAt(data []byte, offset int64) (int, error) {
 	return f.File.ReadAt(data, offset)
 }
 
-func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {
+// startStalling returns a cluster with history on its disks, and the gate of n1's files with a suffix.
+func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *sync.RWMutex) {
 	gate := new(sync.RWMutex)
 	c := nodetest.StartWith(t, 3, node.Init, func(o *node.Options) {
 		if strings.HasSuffix(o.Dir, "n1") {
-			o.FS = stallingFS{vfs.Default, gate}
+			o.FS = stallingFS{vfs.Default, suffix, gate}
 		}
 	})
 	db := c.Dial()
-	service := db.Service()
 	var writes []client.Write
 	for i := range 5000 {
 		writes = append(writes, client.Write{Op: client.OpPut, Key: fmt.Sprint("policy/", i), Value: []byte("1")})
@@ -63,11 +68,39 @@ func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {
 	succeed(t, err)
 	_, err = db.Evidence().Verify(t.Context(), &recantpb.VerifyRequest{Checkpoint: checkpoint.Document}) // which puts history on the disks
 	succeed(t, err)
+	return c, gate
+}
+
+func audit(t *testing.T, c *nodetest.Cluster, conn *grpc.ClientConn, patience time.Duration) (*recantpb.AuditResponse, error) {
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token), patience)
+	defer cancel()
+	return recantpb.NewRecantClient(conn).Audit(ctx, &recantpb.AuditRequest{Prefix: "policy/", Limit: 10})
+}
+
+// Only segments stall here, so every read begins before the node knows of a stall.
+func TestAnAuditLeavesAReadThatHangs(t *testing.T) {
+	c, gate := startStalling(t, ".seg")
+	gate.Lock()
+	defer gate.Unlock()
+	conn := c.Conn(t, 0)
+	var broken error
+	eventually(t, "an audit to choose n1's own replicas", func() bool {
+		if _, err := audit(t, c, conn, 2*time.Second); status.Code(err) == codes.DeadlineExceeded {
+			broken = fmt.Errorf("two sound replicas could answer, and the audit gave: %w", err)
+		}
+		return broken != nil
+	})
+	knownbug.Shows(t, "hedged-audit-waits-for-stalled-disk", broken)
+}
+
+func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {
+	c, gate := startStalling(t, "")
+	service := c.Dial().Service()
 	leads := func(want bool) func() bool {
 		return func() bool {
-			status, err := service.Status(t.Context(), &recantpb.StatusRequest{})
-			return err == nil && status.ShardsAvailable == status.Shards &&
-				slices.ContainsFunc(status.Groups, func(g *recantpb.GroupStatus) bool { return g.Leader == "n1" }) == want
+			got, err := service.Status(t.Context(), &recantpb.StatusRequest{})
+			return err == nil && got.ShardsAvailable == got.Shards &&
+				slices.ContainsFunc(got.Groups, func(g *recantpb.GroupStatus) bool { return g.Leader == "n1" }) == want
 		}
 	}
 	eventually(t, "n1 to lead", leads(true))
@@ -75,9 +108,7 @@ func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {
 	defer gate.Unlock()
 	eventually(t, "n1 to hand over", leads(false))
 
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token), time.Minute)
-	defer cancel()
-	page, err := recantpb.NewRecantClient(c.Conn(t, 0)).Audit(ctx, &recantpb.AuditRequest{Prefix: "policy/", Limit: 10})
+	page, err := audit(t, c, c.Conn(t, 0), time.Minute)
 	if err != nil || len(page.Changes) != 10 {
 		t.Errorf("an audit through n1 gave %v, %v", page, err)
 	}

@@ -5,4 +5,4 @@
 - **Cause:** a node prefers its own replica, and cannot abandon a read that is under way.
 - **Fix:** while its disk is stalled, it asks the other replicas first, and its own refuse. Only to ask them first was not enough: a hedge came back to it in one run of twenty.
 - **Still open:** an audit that began to read in the second before the stall was noticed waits for the disk. The local attempt shares the caller's goroutine and memory, so it cannot be left behind.
-- **Test:** `TestANodeWhoseDiskStallsLeavesItsWorkToOthers`.
+- **Tests:** `TestANodeWhoseDiskStallsLeavesItsWorkToOthers`, and `TestAnAuditLeavesAReadThatHangs`, which is expected to fail.

@@ -7,4 +7,4 @@ Also `old-clusters-disk-overwrites-majority`.
 - **Cause:** nothing in `data/` said whose it was, and a doubtful replica takes its own log for a part of the group's.
 - **Fix:** `data/`, the store and the log each have a label with the cluster and the node, and a start refuses any other (`internal/node/label.go`). Unlabelled data is taken only beside a `node.json` from the release. A damaged replica now also has its copy's source check its chain.
 - **Cost:** three small files. A folder from the release that is the wrong one at the very first start of this build is still opened, and is then stopped by the contradiction rule, which cannot tell two logs apart while their terms agree.
-- **Test:** `TestANodeOpensOnlyItsOwnData`.
+- **Tests:** `TestANodeOpensOnlyItsOwnData`. `TestTheFirstStartAfterAnUpgradeRefusesAnotherClustersData` shows what is left, as `release-data-believed-once`, and is expected to fail.

@@ -92,13 +92,13 @@ func TestOverTLSWithAProvidersToken(t *testing.T) {
 	b.typeInto("reason", "Wrong rate table"+kb.Enter)
 	b.press("Start…")
 	b.press("Start the rollback")
-	b.see("2 conflicts still open", "Started by ann@example.com")
+	b.see("2 conflicts still open", "Started by oidc:ann@example.com")
 	b.open("record?key=" + policyKey(0))
 	b.press("open conflict")
 	b.press("Merge…")
 	b.keys(kb.Enter)
 	b.see("edited resolved")
-	if got := call[struct{ Actor string }](s, "GET", "/v1/records/"+policyKey(0), nil).Actor; got != "ann@example.com" {
+	if got := call[struct{ Actor string }](s, "GET", "/v1/records/"+policyKey(0), nil).Actor; got != "oidc:ann@example.com" {
 		t.Errorf("the resolve is by %q", got)
 	}
 	s.wantIn(policyKey(0), `"premium":1,`, `"phone"`)
@@ -106,7 +106,7 @@ func TestOverTLSWithAProvidersToken(t *testing.T) {
 	b.see("Nodes up 3 of 3", "Waits on "+publicName)
 	b.inspect("cluster-tls")
 
-	call[object](s, "POST", "/v1/revocations", object{"subject": "ann@example.com"})
+	call[object](s, "POST", "/v1/revocations", object{"subject": "oidc:ann@example.com"})
 	b.see("Not signed in", "revoked")
 }
 

@@ -134,7 +134,9 @@ type countedFile struct {
 
 func (fs *countingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, opts...)
-	fs.open.Add(1)
+	if err == nil {
+		fs.open.Add(1)
+	}
 	return countedFile{file, fs}, err
 }
 

@@ -170,10 +170,12 @@ func (f *Follower) change(edit func(*state)) {
 
 // noteSure says that the signer has every change that was acknowledged before a moment.
 func (f *Follower) noteSure(at time.Time) {
-	f.copy.dropUnchecked()
-	if at.After(f.started) { // older news may lack what this node saved in its last run
-		f.copy.noteWhole()
+	// Older news may lack what was revoked just before the start, or what this node saved in its last run.
+	if !at.After(f.started) {
+		return
 	}
+	f.copy.dropUnchecked()
+	f.copy.noteWhole()
 	f.change(func(s *state) {
 		if at.After(s.sureAt) {
 			s.sureAt, s.inVain = at, 0
@@ -216,7 +218,7 @@ func (f *Follower) due() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.state.Load()
-	return s.age(time.Now()) >= pollEvery-tick || s.sureAt.Before(f.wanted) || !f.copy.whole.Load()
+	return s.age(time.Now()) >= pollEvery-tick || s.sureAt.Before(f.wanted)
 }
 
 // begin starts a call, unless the last one to that node is still under way. So none holds up another.

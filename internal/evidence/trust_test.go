@@ -65,15 +65,16 @@ func TestVerifyNoticesFilesThatWereDeletedWhileOpen(t *testing.T) {
 	h.fill(0, 6000)
 	checkpoint := h.checkpoint(nil)
 	h.await("a verification of sound files", func() bool { return h.verify(checkpoint).Intact })
-	var files []string
-	h.await("the files to be written", func() bool {
-		files = must(filepath.Glob(filepath.Join(h.Dir, "*", "data", "store", "history", "0", "meta-*.seg")))
-		return len(files) == 3
-	})
-	for _, path := range files {
+	files := func() []string {
+		return must(filepath.Glob(filepath.Join(h.Dir, "*", "data", "store", "history", "0", "meta-*.seg")))
+	}
+	h.await("the files to be written", func() bool { return len(files()) == 3 })
+	for _, path := range files() {
 		must(0, os.Remove(path))
 	}
-	if v := h.verify(checkpoint); v.Intact || len(v.Unchecked) != 3 {
-		t.Errorf("with every replica's file gone: %v", v)
+	// The first replica to notice may be mended from a peer that still has its file open, and then mend the rest.
+	v := h.verify(checkpoint)
+	if gone := 3 - len(files()); len(v.Unchecked) < gone || v.Intact != (len(v.Unchecked) == 0) {
+		t.Errorf("with %d replicas' files gone: %v", gone, v)
 	}
 }

@@ -148,7 +148,8 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 			return nil, err
 		}
 		if matcher.Matches(c) {
-			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, c.Key)
+			// The key is a part of its record, which may hold a megabyte of reads.
+			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, strings.Clone(c.Key))
 			size := len(c.Key)
 			if bareBytes < int(req.RowBytes) {
 				row := c.Proto(nil)

@@ -2,7 +2,7 @@
 
 - **Found by:** A model tester, on release 0.1.0.
 - **How it showed:** A page of changes that each declared 1,000 long keys took gigabytes, on the replicas that were hedged to as well.
-- **Cause:** Every wanted change was read and converted before its bytes were counted.
-- **Fix:** `buildRows` reads each change inside the loop that counts bytes, and stops at the page's room. This came with the bounds on large reads.
-- **Cost:** None.
-- **Test:** The tester's script passes. `TestAPageEndsBeforeTheRowThatWouldPassItsBytes` and `TestAFloodOfLargeReadsTakesBoundedMemory` hold the same bound for large values; no test has large lists of reads.
+- **Cause:** There were two. Every wanted change was read and converted before its bytes were counted. And each match's key was a part of its whole record, which it kept in memory.
+- **Fix:** `buildRows` reads each change inside the loop that counts bytes, and the search copies each key. With only the first, the tester's script killed nodes in three runs of four, and peaked at 2.2 GiB in the other. With both, its one run peaked at 584 MiB.
+- **Cost:** One small copy for each match. Not timed.
+- **Test:** The tester's script. No test in the project has large lists of reads yet; `TestAFloodOfLargeReadsTakesBoundedMemory` holds only large values.

@@ -108,6 +108,8 @@ type Write struct {
 	Unconditional bool
 	// IfChanged makes the write fail with CodeUnchanged, and add no version, if the value would stay the same.
 	IfChanged bool
+	// IfNew makes a put that only creates fail with CodeVersionMismatch if the record was deleted.
+	IfNew bool
 	// Reads are the versions of other records that the change was built on. A rollback of one of
 	// them flags this change.
 	Reads []Ref

@@ -90,7 +90,7 @@ func itemsOf(writes []Write, actor string) []item {
 		w, m := &writes[i], &items[i].message
 		m.Op, m.Key, m.Value = w.Op, w.Key, w.Value
 		m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
-		m.Run, m.Reason, m.Actor = w.Run, w.Reason, cmp.Or(w.Actor, actor)
+		m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
 		m.IdempotencyKey = random[i*recantpb.SingleUseKeyBytes:][:recantpb.SingleUseKeyBytes]
 		copy(m.IdempotencyKey, recantpb.SingleUsePrefix)
 		if w.IdempotencyKey != "" {

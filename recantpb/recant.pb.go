@@ -1363,6 +1363,8 @@ type Write struct {
 	IfPrevious bool `protobuf:"varint,21,opt,name=if_previous,json=ifPrevious,proto3" json:"if_previous,omitempty"`
 	// Ends a turn from a Get with for_update. The write gets CODE_VERSION_MISMATCH if the leader has changed since.
 	Turn uint64 `protobuf:"fixed64,22,opt,name=turn,proto3" json:"turn,omitempty"`
+	// For a put with no other condition: a deleted record gets CODE_VERSION_MISMATCH, and is not created again.
+	IfNew bool `protobuf:"varint,23,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
 	// The scans that the change was built on. Ranges that meet are joined, and each then counts as one read.
 	Scans []*ScanRange `protobuf:"bytes,30,rep,name=scans,proto3" json:"scans,omitempty"`
 	// The read_set of earlier replies, from any node. What they stand for is added to reads and scans.
@@ -1497,6 +1499,13 @@ func (x *Write) GetTurn() uint64 {
 		return x.Turn
 	}
 	return 0
+}
+
+func (x *Write) GetIfNew() bool {
+	if x != nil {
+		return x.IfNew
+	}
+	return false
 }
 
 func (x *Write) GetScans() []*ScanRange {
@@ -7617,7 +7626,7 @@ func (x *NodeStatus) GetArchiveProblem() string {
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// leader, follower, candidate, doubtful, catching_up, healing, repairing, contradicted, joining, left or down.
+	// leader, follower, candidate, doubtful, catching_up, healing, repairing, contradicted, disputed, joining, left or down.
 	// One that is healing votes, and may lead, but is still fetching history.
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -8665,7 +8674,7 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"completeTo\x12\x18\n" +
 	"\areceipt\x18\v \x01(\tR\areceipt\x12'\n" +
 	"\x0ftakes_witnesses\x18\f \x01(\bR\x0etakesWitnesses\x12\x19\n" +
-	"\bread_set\x18\x1e \x01(\tR\areadSet\"\xdd\x03\n" +
+	"\bread_set\x18\x1e \x01(\tR\areadSet\"\xf4\x03\n" +
 	"\x05Write\x12\x1d\n" +
 	"\x02op\x18\x01 \x01(\x0e2\r.recant.v1.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -8684,7 +8693,8 @@ const file_recantpb_recant_proto_rawDesc = "" +
 	"if_changed\x18\x14 \x01(\bR\tifChanged\x12\x1f\n" +
 	"\vif_previous\x18\x15 \x01(\bR\n" +
 	"ifPrevious\x12\x12\n" +
-	"\x04turn\x18\x16 \x01(\x06R\x04turn\x12*\n" +
+	"\x04turn\x18\x16 \x01(\x06R\x04turn\x12\x15\n" +
+	"\x06if_new\x18\x17 \x01(\bR\x05ifNew\x12*\n" +
 	"\x05scans\x18\x1e \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x12\x1b\n" +
 	"\tread_sets\x18\x1f \x03(\tR\breadSets\"8\n" +
 	"\fWriteRequest\x12(\n" +

@@ -520,6 +520,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.IfNew {
+		i--
+		if m.IfNew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Turn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Turn))
@@ -7391,6 +7403,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.Turn != 0 {
 		n += 10
 	}
+	if m.IfNew {
+		n += 3
+	}
 	if len(m.Scans) > 0 {
 		for _, e := range m.Scans {
 			l = e.SizeVT()
@@ -11622,6 +11637,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Turn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNew = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scans", wireType)

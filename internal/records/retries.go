@@ -147,7 +147,7 @@ func (j *judge) isFirstAttempt(write *recantpb.Write, head hlc.Timestamp) bool {
 // bodyOf adds the other conditions to a write's digest, as they bear on its rejection.
 func bodyOf(write *recantpb.Write, digest change.Digest) uint32 {
 	body := digest.Body
-	for bit, set := range [...]bool{write.Overwrite, write.Unconditional, write.IfChanged} {
+	for bit, set := range [...]bool{write.Overwrite, write.Unconditional, write.IfChanged, write.IfNew} {
 		if set {
 			body ^= 1 << bit
 		}

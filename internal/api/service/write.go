@@ -121,6 +121,9 @@ func checkOp(w *recantpb.Write) error {
 	if w.IfVersion != 0 && (w.Overwrite || w.Unconditional) {
 		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
 	}
+	if w.IfNew && (w.Op != recantpb.Op_OP_PUT || w.IfVersion != 0 || w.Overwrite) {
+		return recantpb.Invalidf("if_new is for a put with neither if_version nor overwrite")
+	}
 	switch w.Op {
 	case recantpb.Op_OP_PUT:
 		return cmp.Or(

@@ -60,6 +60,8 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 		// A creation that was sent to a live record would go through if someone deleted that first.
 		case o.DryRun, row.createsOnly() && row.found.Value != nil:
 			row.settle(row.foresee())
+		default:
+			row.Write.IfNew = row.createsOnly() && !o.Recreate // it may be created and deleted before the write arrives
 		}
 	}
 	o.keepDeleted(ctx, c, deleted)
@@ -159,5 +161,6 @@ func write(ctx context.Context, c *client.Client, rows []*Outcome) {
 	}
 	for i, result := range c.Write(ctx, writes) {
 		rows[i].settle(result.Err)
+		rows[i].Deleted = writes[i].IfNew && client.CodeOf(result.Err) == client.CodeVersionMismatch
 	}
 }

@@ -195,6 +195,18 @@ func TestARecordDeletedDuringARerunStaysDeleted(t *testing.T) {
 	wantValueOfA(t, clerk, "")
 }
 
+func TestARecordThatComesAndGoesDuringAnImportStaysDeleted(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	clerk := cluster.Dial()
+	c := dialTapped(t, cluster, time.Minute, func(*recantpb.WriteRequest) bool {
+		change(t, clerk, client.OpPut, "a", "1")
+		change(t, clerk, client.OpDelete, "a", "")
+		return false
+	})
+	wantLoad(t, c, rowA+`{"key":"b","value":2}`, intake.Options{}, importer.Options{}, "deleted written")
+	wantValueOfA(t, clerk, "")
+}
+
 func TestADryRunJudgesRowsAsTheImportDoes(t *testing.T) {
 	c := nodetest.Start(t, 1).Dial()
 	for _, key := range []string{"same", "other", "stale"} {

@@ -29,6 +29,23 @@ func Decode(body []byte, form any, opts ...json.Options) error {
 	return nil
 }
 
+// decodeChoosing is Decode for a request whose filter, in the named field, chooses what is changed.
+// A null there is refused, as it is what a script's unset variable gives.
+func decodeChoosing(body []byte, form any, field string) error {
+	if err := Decode(body, form); err != nil {
+		return err
+	}
+	for dec := jsontext.NewDecoder(bytes.NewBuffer(body)); ; {
+		token, err := dec.ReadToken()
+		if err != nil {
+			return nil // the end, as it has been decoded once
+		}
+		if token.Kind() == 'n' && jsontext.Pointer("/"+field).Contains(dec.StackPointer()) {
+			return recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", dec.StackPointer())
+		}
+	}
+}
+
 // explain rewords a decoding error for someone who sees the JSON and not the Go types.
 func explain(err error) *recantpb.Error {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {

@@ -22,6 +22,7 @@ var decoders = map[string]func([]byte) error{
 	"read":     errorOf(apijson.DecodeRead),
 	"audit":    errorOf(apijson.DecodeAudit),
 	"rollback": errorOf(apijson.DecodeCreateRollback),
+	"bulk":     errorOf(func(body []byte) (*pb.CreateResolutionRequest, error) { return apijson.DecodeCreateResolution("r", body) }),
 	"token":    errorOf(apijson.DecodeIssueToken),
 	"reason":   errorOf(apijson.DecodeReason),
 }
@@ -54,6 +55,10 @@ var refusals = []struct{ decoder, body, want string }{
 	{"audit", `{"actor":[]}`, "/actor: is empty"},
 	{"rollback", `{"select":{"actor":"job","keys":[],"all_time":true}}`, "/select/keys: is empty"},
 	{"rollback", `{"select":{"actor":"job","run":"","all_time":true}}`, "/select/run: is empty"},
+	{"rollback", `{"reason":null,"select":{"run":"7","prefix":null}}`, "/select/prefix: is null"},
+	{"rollback", `{"select":{"actor":"job","from":"2027-03-09T02:00:00Z","to":null}}`, "/select/to: is null"},
+	{"bulk", `{"action":"restore","reason":null,"filter":{"actor":null}}`, "/filter/actor: is null"},
+	{"bulk", `{"action":"restore","filter":null}`, "/filter: is null"},
 	{"rollback", `{"select":{"limit":1}}`, `unknown field "select/limit"`},
 	{"token", `{"prefixes":[]}`, "is empty"},
 }

@@ -40,7 +40,7 @@ func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) 
 		DryRun       bool     `json:"dry_run"`
 		SuspendActor bool     `json:"suspend_actor"`
 	}
-	err := Decode(body, &form)
+	err := decodeChoosing(body, &form, "select")
 	f := form.Select.Filter
 	return &recantpb.CreateRollbackRequest{
 		Select: &recantpb.Selector{

@@ -94,7 +94,7 @@ func DecodeCreateResolution(id string, body []byte) (*recantpb.CreateResolutionR
 		DryRun bool                           `json:"dry_run"`
 		Reason string                         `json:"reason"`
 	}
-	err := Decode(body, &form)
+	err := decodeChoosing(body, &form, "filter")
 	return &recantpb.CreateResolutionRequest{
 		Id: id, Filter: form.Filter.proto(), Action: form.Action.value, AsOf: uint64(form.AsOf), DryRun: form.DryRun, Reason: form.Reason,
 	}, err

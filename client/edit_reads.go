@@ -17,12 +17,14 @@ type declared struct {
 	// base is what a save of each key must find: its first read of the present, or our own last save.
 	// A read of the past is no base, as a save on it could fail however often the edit ran.
 	base map[string]Version
+	// appeared has the keys that were absent at their first read, and there at a later one.
+	appeared map[string]bool
 	// moments are those of the snapshots that this run took of the present.
 	moments map[Version]bool
 }
 
 func newDeclared() declared {
-	return declared{seen: map[Ref]bool{}, base: map[string]Version{}, moments: map[Version]bool{}}
+	return declared{seen: map[Ref]bool{}, base: map[string]Version{}, appeared: map[string]bool{}, moments: map[Version]bool{}}
 }
 
 func (d *declared) addRecords(records []Record, present bool) {
@@ -37,7 +39,10 @@ func (d *declared) addRecords(records []Record, present bool) {
 }
 
 func (d *declared) addBase(record Record) {
-	if _, known := d.base[record.Key]; !known {
+	switch base, known := d.baseOf(record.Key); {
+	case known && base == 0 && record.Value != nil:
+		d.appeared[record.Key] = true
+	case !known:
 		d.base[record.Key] = record.Version
 	}
 }

@@ -123,3 +123,30 @@ func TestASaveIsConditionalOnAScanAndNotOnThePast(t *testing.T) {
 		t.Errorf("the edit ran %d times, want 3", runs)
 	}
 }
+
+func TestAnEditRunsAgainIfAnAbsentRecordAppearsBetweenItsReads(t *testing.T) {
+	t.Parallel()
+	_, c := startReal(t)
+	reads := map[string]func(e *client.Editor, key string){
+		"get":  func(e *client.Editor, key string) { _, _ = e.Get(key) },
+		"scan": func(e *client.Editor, key string) { collect(t, e.Scan(client.ScanQuery{Prefix: key})) },
+	}
+	saves := map[string]func(*client.Editor, string, []byte) (client.Version, error){"put": (*client.Editor).Put, "patch": (*client.Editor).Patch}
+	for readName, read := range reads {
+		for saveName, save := range saves {
+			key, runs := readName+"/"+saveName, 0
+			err := c.Edit(t.Context(), func(e *client.Editor) error {
+				read(e, key)
+				if runs++; runs == 1 {
+					mustPut(t, c, key, "{}")
+				}
+				_, _ = e.Get(key)
+				_, err := save(e, key, []byte(`{"n":1}`))
+				return err
+			})
+			if err != nil || runs != 2 {
+				t.Errorf("%s: %d runs: %v", key, runs, err)
+			}
+		}
+	}
+}

@@ -90,9 +90,9 @@ func (e *Editor) proveOffer() error {
 	return err
 }
 
-// send makes a save, with the run's turn if that is for its key.
+// send makes a save, with the run's turn if it builds on the record that came with that.
 func (e *Editor) send(w Write) (Version, error) {
-	if e.offer == nil || e.offer.Key != w.Key {
+	if e.offer == nil || e.offer.Key != w.Key || Version(e.offer.Version) != w.IfVersion {
 		if err := e.proveOffer(); err != nil {
 			return 0, err
 		}

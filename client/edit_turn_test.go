@@ -182,3 +182,20 @@ func BenchmarkBusyRecord(b *testing.B) {
 		})
 	}
 }
+
+func TestAPatchBuildsOnARecordThatWasCreatedDuringItsTurn(t *testing.T) {
+	f := startFake(t)
+	c := dial(t, f.config())
+	loseOnce(t, c, "n")
+	f.with(func() { f.lostOffer = &recantpb.Record{Key: "n", Turn: lostTurn + 1} })
+	runs := 0
+	wantCode(t, c.Edit(t.Context(), func(e *client.Editor) error {
+		runs++
+		_, _ = e.GetMany([]string{"n", "other"})
+		_, err := e.Patch("n", []byte("12"))
+		return err
+	}), 0)
+	if runs != 1 {
+		t.Errorf("it ran %d times", runs)
+	}
+}

@@ -36,6 +36,8 @@ _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
 _CONNECT_TIMEOUT_S = 2
+# A node refuses a larger request without reading it, and the broken connection would leave the outcome in doubt.
+_MOST_PATH_BYTES, _MOST_BODY_BYTES, _MOST_BATCH_BYTES = 32 << 10, 16 << 20, 64 << 20
 _PAGE_ROWS = 1000
 _FEED_WAIT_MS = 2000
 _NAMED_SAVES = 10
@@ -456,6 +458,9 @@ class Client:
         if parameters := {name: value for name, value in (query or {}).items() if value is not None}:
             path += "?" + urllib.parse.urlencode(parameters, doseq=True)
         data = None if body is None else _encode(body).encode()
+        most = _MOST_BATCH_BYTES if path == "/v1/write" else _MOST_BODY_BYTES
+        if len(path) > _MOST_PATH_BYTES or len(data or b"") > most:
+            raise Error("too_large", f"this call's path is limited to {_MOST_PATH_BYTES} bytes, and its body to {most}")
         retry, doubted = _Retry(self._retry_for), False
         while True:
             try:
@@ -530,6 +535,8 @@ class Client:
             reply = None
         if not _from_node(response, reply):
             connection.close()
+            if response.status in (413, 414, 431):  # whoever says so has not taken the whole request
+                raise Error("too_large", f"{self._urls[node].netloc} refused the request: {response.status} {response.reason}")
             raise Error("outcome_unknown", f"{self._urls[node].netloc} gave a reply that is not a node's: {response.status} {text[:200]!r}")
         self._note_token(after, response.headers["Recant-After"], reply.get("error", {}))
         if not response.will_close:
@@ -580,6 +587,7 @@ class Editor:
         # What a save of each key must find: its first read of the present, or this edit's last save.
         # A read of the past is no base, as a save on it could fail however often the edit ran.
         self._base: dict[str, str | None] = {}
+        self._appeared: set[str] = set()  # absent at their first read, and there at a later one
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
         self._unknown: list[str] = []  # the keys of saves that may have been applied
@@ -594,9 +602,9 @@ class Editor:
             record = self._client.get(key, as_of=as_of) if as_of or not self._needs_turn(key) else self._take_turn(key)
         except Error as error:
             if error.code == "not_found":
-                self._note(key, error.version, present)
+                self._note(Record(key, error.version, None, None, False), present)
             raise
-        self._note(key, record.version, present)
+        self._note(record, present)
         return record
 
     def read(self, keys: Iterable[str], *, as_of: str | None = None) -> Snapshot:
@@ -605,7 +613,7 @@ class Editor:
         if not as_of:
             self._moments.add(snapshot.as_of)
         for record in snapshot:
-            self._note(record.key, record.version, snapshot.as_of in self._moments)
+            self._note(record, snapshot.as_of in self._moments)
         return snapshot
 
     def scan(self, prefix: str = "", *, as_of: str | None = None) -> Iterator[Record]:
@@ -624,9 +632,9 @@ class Editor:
             if not as_of:
                 self._moments.add(page.as_of)
             for record in page:
-                reach(page, record.key)
                 if page.as_of in self._moments:
-                    self._base.setdefault(record.key, record.version)
+                    self._note_base(record)
+                reach(page, record.key)
                 yield record
             if page.cursor is None:
                 reach(page, None)
@@ -658,11 +666,17 @@ class Editor:
         finally:
             self._began = time.monotonic()
 
-    def _note(self, key: str, version: str | None, present: bool) -> None:
+    def _note(self, record: Record, present: bool) -> None:
         if present:
-            self._base.setdefault(key, version)
-        if version:
-            self._reads[key, version] = None
+            self._note_base(record)
+        if record.version:
+            self._reads[record.key, record.version] = None
+
+    def _note_base(self, record: Record) -> None:
+        if record.key not in self._base and not self._scanned(record.key):
+            self._base[record.key] = record.version
+        elif self._base.get(record.key) is None and record.exists:
+            self._appeared.add(record.key)
 
     def _scanned(self, key: str) -> bool:
         """Tell whether a scan of the present has passed over a key. Code points sort as UTF-8 does."""
@@ -673,6 +687,9 @@ class Editor:
         known, base = key in self._base or self._scanned(key), self._base.get(key)
         if method != "PUT" and not known:
             raise Error("invalid", f"the edit must read the present version of {key!r} before it patches or deletes it")
+        if method != "PUT" and base is None and key in self._appeared:
+            self._outrun = key
+            raise Error("version_mismatch", f"{key!r} was created after the edit found it absent")
         if method != "PUT" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
         reads = [{"key": k, "version": v} for k, v in self._reads if (k, v) != (key, base)]
@@ -684,7 +701,8 @@ class Editor:
             if error.code == "outcome_unknown":
                 self._unknown.append(key)
             elif error.code in _RACED:
-                self._note(key, error.version, present=False)  # the function has learned of it, and may build on that
+                if error.version:  # the function has learned of it, and may build on that
+                    self._reads[key, error.version] = None
                 if known:
                     self._outrun = key
             raise

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import itertools
 import json
 import multiprocessing
 import os
@@ -144,6 +145,29 @@ class Calm(WithClient):
 
         self.client.edit(add)
         self.assertEqual((len(runs), self.client.get("base/b").value), (3, {"n": 4}))
+
+    def test_an_edit_runs_again_if_an_absent_record_appears_between_its_reads(self):
+        reads = {"read": lambda edit, key: edit.read([key]), "scan": lambda edit, key: list(edit.scan(key))}
+        for read, save in itertools.product(reads, ("put", "patch")):
+            key, runs = f"appears/{read}/{save}", []
+
+            def change(edit):
+                runs.append(reads[read](edit, key))
+                if len(runs) == 1:
+                    self.client.put(key, {})
+                edit.get(key)
+                getattr(edit, save)(key, {"n": 1})
+
+            with self.subTest(key):
+                self.client.edit(change)
+                self.assertEqual(len(runs), 2)
+
+    def test_a_request_past_a_limit_is_refused_and_not_left_in_doubt(self):
+        with connect(retry_for=0) as client:
+            self.assert_fails("too_large", client.put, "huge", "x" * (17 << 20))
+            self.assert_fails("too_large", client.put, "k" * 100_000, 1)
+        with proxy(lambda _: (413, {}, b"<html>Request Entity Too Large</html>")) as url, recant.Client(url, "t", retry_for=0) as client:
+            self.assert_fails("too_large", client.put, "k", 1)
 
     def test_read_sets_carry_reads_to_another_client(self):
         self.client.put("web/rate", 1, run="bad-web")

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,8 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 type reply struct {
 	socket net.Conn
 	header http.Header
+	// last says that no request will be served after this one.
+	last *atomic.Bool
 	// held is nil until the status has been written.
 	held *[]byte
 	// unwritten is how much of the declared length is yet to come.
@@ -42,6 +45,9 @@ func (r *reply) WriteHeader(status int) {
 	r.held = buffers.Get().(*[]byte)
 	text := strconv.AppendInt(append((*r.held)[:0], "HTTP/1.1 "...), int64(status), 10)
 	text = append(append(append(append(text, ' '), http.StatusText(status)...), "\r\nDate: "...), r.date...)
+	if r.last.Load() { // or the client's next write would go down a closing connection, and be left in doubt
+		r.header.Set("Connection", "close")
+	}
 	for name, values := range r.header {
 		for _, value := range values {
 			text = append(append(append(append(text, "\r\n"...), name...), ": "...), value...)

@@ -124,7 +124,7 @@ func (s *Server) hijack(w http.ResponseWriter) *conn {
 	if again, ok := socket.(*returned); ok {
 		c.socket, c.input = again.Conn, append(c.input, again.unread...)
 	}
-	c.header, c.reply.header, c.reply.socket = http.Header{}, http.Header{}, c.socket
+	c.header, c.reply = http.Header{}, reply{socket: c.socket, header: http.Header{}, last: &s.stopping}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken[c.socket] = struct{}{}

@@ -180,7 +180,11 @@ func TestShutdownAnswersWhatHasStartedAndWaitsForNothingElse(t *testing.T) {
 		}
 		wantReply(t, idleReplies, plainGet)
 		wantReply(t, busyReplies, plainGet)
-		wantReply(t, busyReplies, slow)
+		last, _ := io.ReadAll(busyReplies)
+		wantReply(t, bufio.NewReader(bytes.NewReader(last)), slow)
+		if !bytes.Contains(last, []byte("\r\nConnection: close\r\n")) {
+			t.Errorf("the last reply does not say that it is: %.200q", last)
+		}
 	})
 }
 

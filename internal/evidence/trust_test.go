@@ -74,7 +74,7 @@ func TestVerifyNoticesFilesThatWereDeletedWhileOpen(t *testing.T) {
 	}
 	// The first replica to notice may be mended from a peer that still has its file open, and then mend the rest.
 	v := h.verify(checkpoint)
-	if gone := 3 - len(files()); len(v.Unchecked) < gone || v.Intact != (len(v.Unchecked) == 0) {
+	if gone := 3 - len(files()); len(v.Unchecked) < gone || len(v.Unchecked) > 3 || v.Intact != (len(v.Unchecked) == 0) {
 		t.Errorf("with %d replicas' files gone: %v", gone, v)
 	}
 }

@@ -5,4 +5,4 @@
 - **Cause:** There were two. Every wanted change was read and converted before its bytes were counted. And each match's key was a part of its whole record, which it kept in memory.
 - **Fix:** `buildRows` reads each change inside the loop that counts bytes, and the search copies each key. With only the first, the tester's script killed nodes in three runs of four, and peaked at 2.2 GiB in the other. With both, its one run peaked at 584 MiB.
 - **Cost:** One small copy for each match. Not timed.
-- **Test:** The tester's script. No test in the project has large lists of reads yet; `TestAFloodOfLargeReadsTakesBoundedMemory` holds only large values.
+- **Test:** `TestAnAuditOfChangesWithManyReadsTakesBoundedMemory` in `internal/api/service`: the heap grows by under 10 MiB, and by 257 without the copy.

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -121,6 +123,44 @@ func TestAFloodOfLargeReadsTakesBoundedMemory(t *testing.T) {
 		l.await("all the memory is given back", func() bool {
 			return l.metric("recant_request_bytes_in_flight")+l.metric("recant_read_bytes_reserved")+l.metric("recant_replica_read_bytes_reserved") == 0
 		})
+	}
+}
+
+func TestAnAuditOfChangesWithManyReadsTakesBoundedMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 300 MB of reads")
+	}
+	// Beside a running collector, all that is allocated counts as live.
+	if exact := "gcstoptheworld=1"; os.Getenv("GODEBUG") != exact {
+		runAgain(t, "^"+t.Name()+"$", "GODEBUG="+exact)
+		return
+	}
+	const changes, mostMiB = 300, 150
+	l := startAlone(t)
+	reads := make([]*pb.Ref, pb.MaxReads)
+	versions := l.writeAll(len(reads), func(i int) *pb.Write {
+		reads[i] = &pb.Ref{Key: fmt.Sprintf("%01000d", i)}
+		return &pb.Write{Op: pb.Op_OP_PUT, Key: reads[i].Key, Value: []byte("1")}
+	})
+	for i, version := range versions {
+		reads[i].Version = version
+	}
+	l.writeAll(changes, func(i int) *pb.Write {
+		return &pb.Write{Op: pb.Op_OP_PUT, Key: fmt.Sprint("sum/", i), Value: []byte("1"), Reads: reads, Run: "sums"}
+	})
+	liveMiB := func() int {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		heapMiB()
+		metrics.Read(live)
+		return int(live[0].Value.Uint64() >> 20)
+	}
+	before, peak := liveMiB(), 0
+	l.flood(l.Token, `POST /v1/audit {"run":"sums","limit":10000}`, 1, func() {
+		peak = max(peak, liveMiB()-before)
+		time.Sleep(20 * time.Millisecond) // the node stands still for each sample
+	})
+	if peak > mostMiB {
+		t.Errorf("the heap grew by %d MiB", peak)
 	}
 }
 
@@ -261,8 +301,13 @@ func TestEveryPageFitsAStockClient(t *testing.T) {
 
 // The limits follow the process's, so the tests run again in one that has next to nothing to spare.
 func TestLargeRecordsOnASmallHeap(t *testing.T) {
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=TestEveryPageFitsAStockClient|TestBatchesOfAnySizesAreReadWhole")
-	again.Env = append(os.Environ(), "GOMEMLIMIT=384MiB")
+	runAgain(t, "TestEveryPageFitsAStockClient|TestBatchesOfAnySizesAreReadWhole", "GOMEMLIMIT=384MiB")
+}
+
+// runAgain runs tests in a process of their own, with one more variable in its environment.
+func runAgain(t *testing.T, tests, variable string) {
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+tests)
+	again.Env = append(os.Environ(), variable)
 	if output, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
 	}

@@ -35,15 +35,13 @@ func decodeChoosing(body []byte, form any, field string) error {
 	if err := Decode(body, form); err != nil {
 		return err
 	}
-	for dec := jsontext.NewDecoder(bytes.NewBuffer(body)); ; {
-		token, err := dec.ReadToken()
-		if err != nil {
-			return nil // the end, as it has been decoded once
-		}
+	dec := jsontext.NewDecoder(bytes.NewBuffer(body))
+	for token, end := dec.ReadToken(); end == nil; token, end = dec.ReadToken() {
 		if token.Kind() == 'n' && jsontext.Pointer("/"+field).Contains(dec.StackPointer()) {
 			return recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", dec.StackPointer())
 		}
 	}
+	return nil
 }
 
 // explain rewords a decoding error for someone who sees the JSON and not the Go types.

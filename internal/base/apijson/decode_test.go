@@ -22,9 +22,11 @@ var decoders = map[string]func([]byte) error{
 	"read":     errorOf(apijson.DecodeRead),
 	"audit":    errorOf(apijson.DecodeAudit),
 	"rollback": errorOf(apijson.DecodeCreateRollback),
-	"bulk":     errorOf(func(body []byte) (*pb.CreateResolutionRequest, error) { return apijson.DecodeCreateResolution("r", body) }),
-	"token":    errorOf(apijson.DecodeIssueToken),
-	"reason":   errorOf(apijson.DecodeReason),
+	"bulk": errorOf(func(body []byte) (*pb.CreateResolutionRequest, error) {
+		return apijson.DecodeCreateResolution("r", body)
+	}),
+	"token":  errorOf(apijson.DecodeIssueToken),
+	"reason": errorOf(apijson.DecodeReason),
 }
 
 var refusals = []struct{ decoder, body, want string }{

@@ -11,7 +11,11 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// maxCells is more than the fields that fit in a value.
+const maxCells = 200_000
+
 var (
+	errWideRow   = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a row has over %d cells", maxCells)
 	errBareQuote = recantpb.Invalidf(`a cell holds a quote; put the cell in quotes, and write the quote as ""`)
 	errOpenQuote = recantpb.Invalidf("a quoted cell is not closed, or text follows its closing quote")
 )
@@ -59,6 +63,9 @@ func (r *csvReader) read() (row tableRow, err error) {
 	row = tableRow{line: r.line + 1, cells: make([]cell, 0, r.width)}
 	rest, err := r.nextLine()
 	for size, more := len(rest), true; more && err == nil; {
+		if len(row.cells) == maxCells {
+			return row, errWideRow
+		}
 		var c cell
 		start := rest
 		c.text, rest, more = r.cut(rest)

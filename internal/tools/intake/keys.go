@@ -29,6 +29,14 @@ type KeyOptions struct {
 	Column string
 	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
 	Encoding string
+	// Stop, if set, is asked at each row. Its error ends the reading.
+	Stop func() error
+}
+
+// KeysMemory returns the most that Keys holds, beside the file, for one of size bytes.
+func KeysMemory(size int) int64 {
+	const perByte = 64 // each byte of the head may end a cell, and cells are kept in slices that grow
+	return int64(headBytes + perByte*min(size, headBytes) + min(size, recantpb.MaxBatchItems)*recantpb.MaxKeyBytes)
 }
 
 func (o KeyOptions) template() (template, error) {
@@ -39,9 +47,9 @@ func (o KeyOptions) template() (template, error) {
 	switch {
 	case err != nil:
 	case !strings.Contains(o.Template, "{"):
-		err = recantpb.Invalidf("the template %q is not like policy/{id}", o.Template)
+		err = recantpb.Invalidf("the template %.100q is not like policy/{id}", o.Template)
 	case o.Column != "" && len(key.fields) > 1:
-		err = recantpb.Invalidf("the template %q names its own columns, so leave out --keys-column", o.Template)
+		err = recantpb.Invalidf("the template %.100q names its own columns, so leave out --keys-column", o.Template)
 	case o.Column != "":
 		key.fields[0] = o.Column
 	}
@@ -59,6 +67,9 @@ func Keys(r io.Reader, o KeyOptions) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Stop != nil {
+		t.stop = o.Stop
+	}
 	list, needsHeader := t.keysByLine(key), o.Column != "" || len(key.fields) > 1
 	switch h, found := t.findHeader(key.fields...); {
 	case t.isJSON():
@@ -67,12 +78,12 @@ func Keys(r io.Reader, o KeyOptions) ([]string, error) {
 	case found && (needsHeader || len(h.names) > 1 || h.column(strings.Trim(string(t.firstLine()), `" `)) == 0):
 		list = t.keysInTable(h, key, o.Template != "")
 	case needsHeader:
-		return nil, recantpb.Invalidf("no header has the column %q; the first line is %.100q", strings.Join(key.fields, " and "), t.firstLine())
+		return nil, recantpb.Invalidf("no header has the column %.200q; the first line is %.100q", strings.Join(key.fields, " and "), t.firstLine())
 	}
 	var keys []string
 	seen := map[string]bool{}
 	for key, err := range list {
-		switch {
+		switch err = cmp.Or(err, t.stop()); {
 		case err != nil:
 			return nil, err
 		case seen[key]:

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"iter"
@@ -35,7 +36,8 @@ func (h header) column(name string) int {
 	if i := slices.Index(h.names, name); i >= 0 {
 		return i
 	}
-	return slices.IndexFunc(h.names, func(n string) bool { return strings.EqualFold(oneLine(n), oneLine(name)) })
+	name = oneLine(name)
+	return slices.IndexFunc(h.names, func(n string) bool { return strings.EqualFold(oneLine(n), name) })
 }
 
 func oneLine(name string) string { return strings.Join(strings.Fields(name), " ") }
@@ -79,7 +81,7 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 		}
 		for first := true; ; first = false {
 			row, err := reader.read()
-			switch {
+			switch err = cmp.Or(err, t.stop()); {
 			case errors.Is(err, io.EOF):
 				return
 			case err != nil:

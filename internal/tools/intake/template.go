@@ -11,6 +11,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// maxFields bounds the work of looking for a template's columns.
+const maxFields = 32
+
 // template builds a key from a row's fields, as "policy/{id}" does.
 type template struct {
 	fields []string
@@ -29,12 +32,14 @@ func parseTemplate(text string) (t template, err error) {
 		before, after, opened := strings.Cut(rest, "{")
 		field, after, closed := strings.Cut(after, "}")
 		if strings.Contains(before, "}") || opened && (!closed || field == "") {
-			return t, recantpb.Invalidf("the key %q is not like policy/{id}", text)
+			return t, recantpb.Invalidf("the key %.100q is not like policy/{id}", text)
 		}
 		if t.between = append(t.between, before); !opened {
 			return t, nil
 		}
-		t.fields, rest = append(t.fields, field), after
+		if t.fields, rest = append(t.fields, field), after; len(t.fields) > maxFields {
+			return t, recantpb.Invalidf("a key is built from at most %d fields", maxFields)
+		}
 	}
 }
 
@@ -47,9 +52,11 @@ func (t template) fill(field func(i int) (string, error)) (string, error) {
 			return "", err
 		}
 		if text == "" {
-			return "", recantpb.Invalidf("the key needs text or a number in %q", name)
+			return "", recantpb.Invalidf("the key needs text or a number in %.100q", name)
 		}
-		key += text + t.between[i+1]
+		if key += text + t.between[i+1]; len(key) > recantpb.MaxKeyBytes && i+1 < len(t.fields) {
+			return "", recantpb.Invalidf("a key has at most %d bytes, and this has more", recantpb.MaxKeyBytes)
+		}
 	}
 	return key, nil
 }

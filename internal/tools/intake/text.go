@@ -31,11 +31,13 @@ type text struct {
 	badBytes error
 	// rewind opens the file again, if it can be.
 	rewind func() (text, error)
+	// stop returns an error once no more rows should be read.
+	stop func() error
 }
 
 // openText decodes r as its byte-order mark says or, if it has none, as charset. The default is UTF-8.
 func openText(r io.Reader, charset string) (t text, err error) {
-	t.rewind = rewinder(r, charset)
+	t.rewind, t.stop = rewinder(r, charset), func() error { return nil }
 	if r, t.badBytes, err = decode(r, cmp.Or(charset, defaultCharset)); err != nil {
 		return t, err
 	}

@@ -37,6 +37,7 @@ var mutating = map[string]bool{
 	recantpb.Recant_ChangeNode_FullMethodName:      true,
 	recantpb.Recant_Configure_FullMethodName:       true,
 	recantpb.Recant_Finalize_FullMethodName:        true,
+	recantpb.Backups_SetReadOnly_FullMethodName:    true,
 
 	recantpb.Recant_Resolve_FullMethodName:           true,
 	recantpb.Recant_CreateResolution_FullMethodName:  true,

@@ -561,6 +561,19 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/FinishedBackup"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/backups/read-only:
+    parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/actor_header"}, {$ref: "#/components/parameters/idempotency"}]
+    put:
+      operationId: setReadOnly
+      tags: [backups]
+      summary: Refuse every change, for a final backup, or take changes again
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SetReadOnly"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadOnlyState"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/suspensions:
     parameters: [{$ref: "#/components/parameters/after"}]
     get:
@@ -1445,6 +1458,18 @@ components:
       required: [newest]
       properties:
         newest: {$ref: "#/components/schemas/Version"}
+    SetReadOnly:
+      type: object
+      required: [read_only]
+      properties:
+        read_only: {type: boolean}
+        reason: {type: string}
+    ReadOnlyState:
+      type: object
+      required: [read_only]
+      properties:
+        read_only: {type: boolean}
+        version: {$ref: "#/components/schemas/Version"}
     ReadBackupRows:
       type: object
       required: [cursor]

@@ -438,6 +438,111 @@ func (x *FinishedBackup) GetNewest() uint64 {
 	return 0
 }
 
+type SetReadOnlyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadOnly      bool                   `protobuf:"varint,1,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReadOnlyRequest) Reset() {
+	*x = SetReadOnlyRequest{}
+	mi := &file_recantpb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReadOnlyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReadOnlyRequest) ProtoMessage() {}
+
+func (x *SetReadOnlyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReadOnlyRequest.ProtoReflect.Descriptor instead.
+func (*SetReadOnlyRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetReadOnlyRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *SetReadOnlyRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type ReadOnlyState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ReadOnly bool                   `protobuf:"varint,1,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Of the record that says so. Zero if the cluster has never been read-only.
+	Version       uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadOnlyState) Reset() {
+	*x = ReadOnlyState{}
+	mi := &file_recantpb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOnlyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOnlyState) ProtoMessage() {}
+
+func (x *ReadOnlyState) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOnlyState.ProtoReflect.Descriptor instead.
+func (*ReadOnlyState) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadOnlyState) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *ReadOnlyState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_recantpb_backup_proto protoreflect.FileDescriptor
 
 const file_recantpb_backup_proto_rawDesc = "" +
@@ -469,12 +574,19 @@ const file_recantpb_backup_proto_rawDesc = "" +
 	"\x13FinishBackupRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\"(\n" +
 	"\x0eFinishedBackup\x12\x16\n" +
-	"\x06newest\x18\x01 \x01(\x06R\x06newest2\xb7\x02\n" +
+	"\x06newest\x18\x01 \x01(\x06R\x06newest\"I\n" +
+	"\x12SetReadOnlyRequest\x12\x1b\n" +
+	"\tread_only\x18\x01 \x01(\bR\breadOnly\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
+	"\rReadOnlyState\x12\x1b\n" +
+	"\tread_only\x18\x01 \x01(\bR\breadOnly\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion2\xff\x02\n" +
 	"\aBackups\x12B\n" +
 	"\vBeginBackup\x12\x1d.recant.v1.BeginBackupRequest\x1a\x14.recant.v1.BackupCut\x12I\n" +
 	"\x0eReadBackupRows\x12 .recant.v1.ReadBackupRowsRequest\x1a\x15.recant.v1.BackupRows\x12R\n" +
 	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistory\x12I\n" +
-	"\fFinishBackup\x12\x1e.recant.v1.FinishBackupRequest\x1a\x19.recant.v1.FinishedBackupB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\fFinishBackup\x12\x1e.recant.v1.FinishBackupRequest\x1a\x19.recant.v1.FinishedBackup\x12F\n" +
+	"\vSetReadOnly\x12\x1d.recant.v1.SetReadOnlyRequest\x1a\x18.recant.v1.ReadOnlyStateB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_backup_proto_rawDescOnce sync.Once
@@ -488,7 +600,7 @@ func file_recantpb_backup_proto_rawDescGZIP() []byte {
 	return file_recantpb_backup_proto_rawDescData
 }
 
-var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_recantpb_backup_proto_goTypes = []any{
 	(*BeginBackupRequest)(nil),       // 0: recant.v1.BeginBackupRequest
 	(*BackupCut)(nil),                // 1: recant.v1.BackupCut
@@ -498,18 +610,22 @@ var file_recantpb_backup_proto_goTypes = []any{
 	(*BackupHistory)(nil),            // 5: recant.v1.BackupHistory
 	(*FinishBackupRequest)(nil),      // 6: recant.v1.FinishBackupRequest
 	(*FinishedBackup)(nil),           // 7: recant.v1.FinishedBackup
+	(*SetReadOnlyRequest)(nil),       // 8: recant.v1.SetReadOnlyRequest
+	(*ReadOnlyState)(nil),            // 9: recant.v1.ReadOnlyState
 }
 var file_recantpb_backup_proto_depIdxs = []int32{
 	0, // 0: recant.v1.Backups.BeginBackup:input_type -> recant.v1.BeginBackupRequest
 	2, // 1: recant.v1.Backups.ReadBackupRows:input_type -> recant.v1.ReadBackupRowsRequest
 	4, // 2: recant.v1.Backups.ReadBackupHistory:input_type -> recant.v1.ReadBackupHistoryRequest
 	6, // 3: recant.v1.Backups.FinishBackup:input_type -> recant.v1.FinishBackupRequest
-	1, // 4: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
-	3, // 5: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
-	5, // 6: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
-	7, // 7: recant.v1.Backups.FinishBackup:output_type -> recant.v1.FinishedBackup
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	8, // 4: recant.v1.Backups.SetReadOnly:input_type -> recant.v1.SetReadOnlyRequest
+	1, // 5: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
+	3, // 6: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
+	5, // 7: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
+	7, // 8: recant.v1.Backups.FinishBackup:output_type -> recant.v1.FinishedBackup
+	9, // 9: recant.v1.Backups.SetReadOnly:output_type -> recant.v1.ReadOnlyState
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -526,7 +642,7 @@ func file_recantpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_backup_proto_rawDesc), len(file_recantpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

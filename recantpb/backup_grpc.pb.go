@@ -23,6 +23,7 @@ const (
 	Backups_ReadBackupRows_FullMethodName    = "/recant.v1.Backups/ReadBackupRows"
 	Backups_ReadBackupHistory_FullMethodName = "/recant.v1.Backups/ReadBackupHistory"
 	Backups_FinishBackup_FullMethodName      = "/recant.v1.Backups/FinishBackup"
+	Backups_SetReadOnly_FullMethodName       = "/recant.v1.Backups/SetReadOnly"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -40,6 +41,8 @@ type BackupsClient interface {
 	ReadBackupHistory(ctx context.Context, in *ReadBackupHistoryRequest, opts ...grpc.CallOption) (*BackupHistory, error)
 	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
 	FinishBackup(ctx context.Context, in *FinishBackupRequest, opts ...grpc.CallOption) (*FinishedBackup, error)
+	// SetReadOnly makes the cluster refuse every change as unavailable, so that a backup can be final, or lifts that.
+	SetReadOnly(ctx context.Context, in *SetReadOnlyRequest, opts ...grpc.CallOption) (*ReadOnlyState, error)
 }
 
 type backupsClient struct {
@@ -90,6 +93,16 @@ func (c *backupsClient) FinishBackup(ctx context.Context, in *FinishBackupReques
 	return out, nil
 }
 
+func (c *backupsClient) SetReadOnly(ctx context.Context, in *SetReadOnlyRequest, opts ...grpc.CallOption) (*ReadOnlyState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadOnlyState)
+	err := c.cc.Invoke(ctx, Backups_SetReadOnly_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -105,6 +118,8 @@ type BackupsServer interface {
 	ReadBackupHistory(context.Context, *ReadBackupHistoryRequest) (*BackupHistory, error)
 	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
 	FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error)
+	// SetReadOnly makes the cluster refuse every change as unavailable, so that a backup can be final, or lifts that.
+	SetReadOnly(context.Context, *SetReadOnlyRequest) (*ReadOnlyState, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -126,6 +141,9 @@ func (UnimplementedBackupsServer) ReadBackupHistory(context.Context, *ReadBackup
 }
 func (UnimplementedBackupsServer) FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishBackup not implemented")
+}
+func (UnimplementedBackupsServer) SetReadOnly(context.Context, *SetReadOnlyRequest) (*ReadOnlyState, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetReadOnly not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -220,6 +238,24 @@ func _Backups_FinishBackup_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_SetReadOnly_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetReadOnlyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).SetReadOnly(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_SetReadOnly_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).SetReadOnly(ctx, req.(*SetReadOnlyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +278,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishBackup",
 			Handler:    _Backups_FinishBackup_Handler,
+		},
+		{
+			MethodName: "SetReadOnly",
+			Handler:    _Backups_SetReadOnly_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

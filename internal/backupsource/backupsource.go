@@ -70,21 +70,21 @@ func (s *Source) BeginBackup(ctx context.Context, by records.Author, req *recant
 }
 
 func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author, signRows bool) (*recantpb.BackupCut, error) {
-	var backup *evidence.Backup
-	if signRows {
-		backup = &evidence.Backup{Replicas: layout.Replicas()}
-	}
 	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
 		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
 		if err != nil {
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
-		cursors, err := s.pinAll(ctx, layout.AllGroups(), cut)
+		cursors, final, err := s.pinAll(ctx, layout.AllGroups(), cut)
 		if errors.Is(err, store.ErrMissed) {
 			continue
 		} else if err != nil {
 			return nil, err
+		}
+		var backup *evidence.Backup
+		if signRows {
+			backup = &evidence.Backup{Replicas: layout.Replicas(), Final: final}
 		}
 		checkpoint, err := s.notary.SignCut(ctx, layout, cut, backup)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
@@ -92,26 +92,28 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
 }
 
-func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.Timestamp) (cursors []string, err error) {
+// pinAll also reports whether all the groups were read-only at the cut.
+func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.Timestamp) (cursors []string, readOnly bool, err error) {
 	reqs := map[cluster.GroupID]*sourcepb.Position{}
 	for _, g := range groups {
 		reqs[g] = &sourcepb.Position{Cut: uint64(cut)}
 	}
 	pinned, err := s.pin.CallAll(ctx, reqs)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	readOnly = true
 	for i, g := range groups {
 		if pinned[g].Node == 0 {
-			return nil, store.ErrMissed
+			return nil, false, store.ErrMissed
 		}
 		cursor, err := s.cursor(&evidence.Rows{Cut: evidence.Stamp(cut), Group: i}, pinned[g])
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		cursors = append(cursors, cursor)
+		cursors, readOnly = append(cursors, cursor), readOnly && pinned[g].ReadOnly
 	}
-	return cursors, nil
+	return cursors, readOnly, nil
 }
 
 func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb.Position) (*sourcepb.Position, error) {
@@ -121,6 +123,10 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 	if err == nil {
 		err = pin.Settle()
 	}
+	readOnly := false
+	if err == nil {
+		readOnly, err = pin.ReadOnly()
+	}
 	if err != nil {
 		if pin.Close(); errors.Is(err, store.ErrMissed) {
 			return &sourcepb.Position{}, nil
@@ -128,7 +134,7 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
-	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self)}, nil
+	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly}, nil
 }
 
 // pass returns once the replica has applied a stamp above the cut. It waits out the notice, as a barrier

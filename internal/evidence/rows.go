@@ -11,6 +11,8 @@ const rowsKind documentKind = "recant-backup-rows-1"
 // is good only together with each group's signed Rows.
 type Backup struct {
 	Replicas int `json:"replicas"`
+	// Final says that every group was read-only at the cut.
+	Final bool `json:"final,omitzero"`
 }
 
 // Rows states what one group's rows were at a backup's cut, as far as they have been handed out.

@@ -28,6 +28,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/suspension"
 )
 
 // A clean stop spends at most handoverTime on moving leaders, and drainTime on requests in flight.
@@ -153,7 +154,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
-		Evidence: notary, Backups: backups{n.backups, finished}, Rollbacks: rollbacks,
+		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: overseer{n.host, n.control}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
 	})
 	n.control.CheckJoinToken = n.service.CheckJoinToken
@@ -164,6 +165,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 type backups struct {
 	*backupsource.Source
 	*backupsource.Finished
+	*suspension.Suspensions
 }
 
 // run keeps the replicas and the peers going until the last caller has been answered.

@@ -42,6 +42,8 @@ type appender struct {
 	encoded  [columnCount][]byte
 	outlines struct{ edit, older, folded, spare delta.Outline }
 	sharer   readSharer
+	// writable says that the open fragment has found its group not to be read-only.
+	writable bool
 
 	actor, value, payload, tip []byte
 }
@@ -70,6 +72,9 @@ func (w *Writer) append(c *change.Change, content Content, edits bool) error {
 	}
 	if len(c.Reads) >= borrowedReads {
 		return fmt.Errorf("a change cannot hold %d reads", len(c.Reads))
+	}
+	if err := w.checkWritable(c.Key); err != nil {
+		return err
 	}
 	k, err := w.openKey(c.Key)
 	if err != nil {

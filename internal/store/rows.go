@@ -27,7 +27,7 @@ type Table byte
 const (
 	// Retries remembers writes whose repeats history cannot recognize.
 	Retries Table = iota + 1
-	// Suspensions has a row for each actor that was ever suspended. It is held in memory.
+	// Suspensions has a row for each actor that was ever suspended, and one that says if the group is read-only. It is held in memory.
 	Suspensions
 	// Rollbacks holds each rollback's cursors, outcomes and taint.
 	Rollbacks

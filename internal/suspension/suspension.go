@@ -1,4 +1,4 @@
-// Package suspension stops an actor's writes, and lets them go on again.
+// Package suspension stops an actor's writes, and lets them go on again. It does the same for all changes, around a final backup.
 //
 // A suspension is a system record. Each group keeps a row that follows it, which package records
 // checks under the write lock. The request copies the record to every group, and the leader of the
@@ -30,14 +30,17 @@ type Suspensions struct {
 	records *records.Records
 	system  *system.Records
 
-	suspend *route.Method[*recantpb.Suspension, *pb.Stamp]
+	suspend  *route.Method[*recantpb.Suspension, *pb.Stamp]
+	readOnly *route.Method[*recantpb.ReadOnlyState, *pb.Stamp]
 }
 
-// New registers the node's handler and its task.
+// New registers the node's handlers and their tasks.
 func New(rt *route.Router, recs *records.Records, sys *system.Records, terms *term.Runner) *Suspensions {
 	s := &Suspensions{rt: rt, records: recs, system: sys}
 	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
 	terms.Watch(suspensionPrefix, s.enforce)
+	s.readOnly = route.Register(rt, "backup.ReadOnly", route.Leader, handleReadOnly)
+	terms.Watch(s.readOnlyKey(), s.enforceReadOnly)
 	return s
 }
 

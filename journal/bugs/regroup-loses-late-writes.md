@@ -1,8 +1,8 @@
-# A planned move by restore loses late writes (open)
+# A planned move by restore lost late writes
 
 - **Found by:** A model tester, on release 0.1.0.
-- **How it showed:** What the old cluster acknowledged after the last backup was missing from the new one.
-- **Cause:** Nothing makes the old cluster refuse changes.
-- **Fix:** None yet. It needs a replicated state in which every group refuses changes, set before the last cut. The manual now sends a move to more groups through splits, which lose nothing.
-- **Cost:** None.
-- **Test:** `TestAPlannedMoveLosesNoAcknowledgedWrite`, which is expected to fail.
+- **How it showed:** What the old cluster acknowledged after the last backup was missing from the new one, a suspension and a revocation included. The restore exited 0.
+- **Cause:** Nothing made the old cluster refuse changes, and the restore could not tell that it was behind.
+- **Fix:** `backup create --final` writes a system record that each group follows with a row. `store.Writer` then refuses every change, and the cluster signs a backup as final if every group had the row at the cut. `backup reopen` lifts it. The step after `--prepare` takes only a final backup, and a restore asks the old cluster what it has taken since, if the environment names it. `--accept-loss` overrides both. A restore does not stop the old cluster by itself, as a rehearsal would then stop production.
+- **Cost:** A new call, and one look-up in memory for each transaction. A script that finishes a prepared restore needs `--final` or `--accept-loss`.
+- **Test:** `TestAPlannedMoveLosesNoAcknowledgedWrite` and its neighbours, and `TestScripts/regroup` and `TestScripts/backup`.

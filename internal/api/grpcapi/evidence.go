@@ -30,6 +30,7 @@ func (a *api) describeBackups() *grpc.ServiceDesc {
 			unary(a, "ReadBackupRows", s.ReadBackupRows),
 			unary(a, "ReadBackupHistory", s.ReadBackupHistory),
 			unary(a, "FinishBackup", s.FinishBackup),
+			unary(a, "SetReadOnly", s.SetReadOnly),
 		},
 	}
 }

@@ -50,6 +50,7 @@ func (h *handler) calls() []route {
 		bind(h, post, "/v1/backups/rows", fromBody(maxBodyBytes, apijson.DecodeBackupRows), s.ReadBackupRows),
 		bind(h, post, "/v1/backups/history", fromBody(maxBodyBytes, apijson.DecodeBackupHistory), s.ReadBackupHistory),
 		bind(h, post, "/v1/backups/finish", fromBody(maxBodyBytes, apijson.DecodeFinishBackup), s.FinishBackup),
+		bind(h, put, "/v1/backups/read-only", fromBody(maxBodyBytes, apijson.DecodeSetReadOnly), s.SetReadOnly),
 
 		bind(h, get, "/v1/suspensions", noInput[recantpb.ListSuspensionsRequest], s.ListSuspensions),
 		bind(h, put, "/v1/suspensions/{name...}", suspensionRequest(true), s.SetSuspension),

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/records"
@@ -13,6 +14,7 @@ type Backups interface {
 	ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRowsRequest) (*recantpb.BackupRows, error)
 	ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error)
 	FinishBackup(ctx context.Context, req *recantpb.FinishBackupRequest) (*recantpb.FinishedBackup, error)
+	SetReadOnly(ctx context.Context, by records.Author, req *recantpb.SetReadOnlyRequest) (*recantpb.ReadOnlyState, error)
 }
 
 // serveBackup lets in those who could audit everything, which is all that a backup shows.
@@ -53,5 +55,15 @@ func (s *Service) ReadBackupHistory(ctx context.Context, c Caller, req *recantpb
 func (s *Service) FinishBackup(ctx context.Context, c Caller, req *recantpb.FinishBackupRequest) (*recantpb.FinishedBackup, error) {
 	return serveBackup(ctx, s, c, "finish_backup", func() (*recantpb.FinishedBackup, error) {
 		return s.deps.Backups.FinishBackup(ctx, req)
+	})
+}
+
+// SetReadOnly makes the cluster refuse every change, or lifts that.
+func (s *Service) SetReadOnly(ctx context.Context, c Caller, req *recantpb.SetReadOnlyRequest) (*recantpb.ReadOnlyState, error) {
+	return serve(ctx, s, c, rule{name: "set_read_only", anyOf: operators, changes: true}, func() (*recantpb.ReadOnlyState, error) {
+		if err := cmp.Or(c.checkUnlimited("making the cluster read-only"), checkReason(req.Reason)); err != nil {
+			return nil, err
+		}
+		return s.deps.Backups.SetReadOnly(ctx, c.author(), req)
 	})
 }

@@ -30,7 +30,9 @@ type Position struct {
 	Node uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
 	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
 	// Only hold the rows for longer.
-	Renew         bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
+	Renew bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
+	// In the answer to a pin: the group refused changes at the cut.
+	ReadOnly      bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Position) GetRenew() bool {
 	return false
 }
 
+func (x *Position) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -156,13 +165,14 @@ var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
-	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"p\n" +
+	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\x8d\x01\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
-	"\x05renew\x18\x05 \x01(\bR\x05renew\".\n" +
+	"\x05renew\x18\x05 \x01(\bR\x05renew\x12\x1b\n" +
+	"\tread_only\x18\x06 \x01(\bR\breadOnly\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"

@@ -72,3 +72,25 @@ func finishedBackupForm(f *recantpb.FinishedBackup) any {
 		Newest version `json:"newest"`
 	}{version(f.Newest)}
 }
+
+// DecodeSetReadOnly decodes an order to refuse changes, or to take them again.
+func DecodeSetReadOnly(body []byte) (*recantpb.SetReadOnlyRequest, error) {
+	var form struct {
+		ReadOnly *bool  `json:"read_only"`
+		Reason   string `json:"reason"`
+	}
+	if err := Decode(body, &form); err != nil {
+		return nil, err
+	}
+	if form.ReadOnly == nil {
+		return nil, recantpb.Invalidf("read_only must be true or false")
+	}
+	return &recantpb.SetReadOnlyRequest{ReadOnly: *form.ReadOnly, Reason: form.Reason}, nil
+}
+
+func readOnlyForm(s *recantpb.ReadOnlyState) any {
+	return struct {
+		ReadOnly bool    `json:"read_only"`
+		Version  version `json:"version,omitzero"`
+	}{s.ReadOnly, version(s.Version)}
+}

@@ -116,25 +116,6 @@ func TestARestoreKeepsFiveReplicas(t *testing.T) {
 	}
 }
 
-func TestAPlannedMoveLosesNoAcknowledgedWrite(t *testing.T) {
-	original, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
-	first, _ := original.take(to)
-	var late error
-	moved := startWith(t, 1, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
-		if err := first.Prepare(ctx, o, &backup.Progress{}); err != nil {
-			return nil, "", err
-		}
-		last, _ := original.take(to)
-		_, late = original.Put(ctx, client.Write{Key: "payment", Value: []byte("50")})
-		return last.Restore(ctx, o, &backup.Progress{})
-	})
-	var broken error
-	if _, err := moved.Get(ctx, "payment"); late == nil && client.CodeOf(err) == client.CodeNotFound {
-		broken = errors.New("the old cluster acknowledged a write after its last backup, and the new one lacks it")
-	}
-	knownbug.Shows(t, "regroup-loses-late-writes", broken)
-}
-
 func TestARevocationInTheBackupDoesNotCoverTheNewToken(t *testing.T) {
 	ahead := func(o *node.Options) { o.ClockOffset = 10 * time.Minute }
 	original, ctx := startWith(t, 1, node.Init, ahead), t.Context()

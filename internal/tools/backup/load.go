@@ -35,6 +35,8 @@ type loader struct {
 	// heirs has an element for each of the backup's groups, and stores one for each node.
 	heirs  [][]cluster.GroupID
 	stores []*store.Store
+	// planned is preparation.Planned.
+	planned bool
 }
 
 // open opens the store in each node's folder under dir.

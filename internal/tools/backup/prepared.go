@@ -35,6 +35,20 @@ type preparation struct {
 	Cluster   string             `json:"cluster"`
 	Placement map[string]placing `json:"placement"`
 	Groups    []group            `json:"groups"`
+	// Planned says that Prepare has run here, and not only a restore that was interrupted.
+	Planned bool `json:"planned,omitzero"`
+}
+
+func readPreparation(dir string) (*preparation, error) {
+	path, p := filepath.Join(dir, preparationFile), &preparation{}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, p, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
 }
 
 // placing is a node's place in a layout. Its store's groups and their members follow from all of these.
@@ -44,7 +58,7 @@ type placing struct {
 }
 
 func (l *loader) preparation() *preparation {
-	p := &preparation{Cluster: l.Checkpoint.Cluster, Placement: map[string]placing{}}
+	p := &preparation{Cluster: l.Checkpoint.Cluster, Placement: map[string]placing{}, Planned: l.planned}
 	for _, n := range l.layout.Nodes {
 		p.Placement[n.Name] = placing{n.ID, l.layout.GroupsOn(n.ID)}
 	}
@@ -108,14 +122,12 @@ func (l *loader) openPrepared(ctx context.Context, dir, staging string, finish b
 
 // resume opens the stores, and returns for each group the runs at which its replicas end.
 func (l *loader) resume(dir string) ([][]run, error) {
-	text, err := os.ReadFile(filepath.Join(dir, preparationFile))
+	was, err := readPreparation(dir)
 	if err != nil {
 		return nil, err
 	}
-	was, now := &preparation{}, l.preparation()
-	if err := json.Unmarshal(text, was, json.RejectUnknownMembers(true)); err != nil {
-		return nil, err
-	}
+	l.planned = l.planned || was.Planned
+	now := l.preparation()
 	if was.Cluster != now.Cluster {
 		return nil, fmt.Errorf("it is of cluster %s, and this backup of %s", was.Cluster, now.Cluster)
 	}

@@ -68,7 +68,7 @@ func exclusively(dir string, work func() error) error {
 
 // restore loads the history and, to finish, the rows.
 func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, finish bool) (_ *outcome, err error) {
-	l, dir := &loader{Backup: b}, o.Dir
+	l, dir := &loader{Backup: b, planned: !finish}, o.Dir
 	draft, prepared := filepath.Join(dir, stagingDir, finishedDir), filepath.Join(dir, PreparedDir)
 	o.Dir, o.Shards, o.Groups, o.Cut = draft, int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
 	if o.Ranges, l.heirs, err = b.heirsIn(o.Groups); err != nil {

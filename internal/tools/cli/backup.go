@@ -85,11 +85,12 @@ type backupForm struct {
 	Key     string `json:"key"`
 	Changes uint64 `json:"changes"`
 	Bytes   int64  `json:"bytes"`
+	Final   bool   `json:"final,omitzero"`
 }
 
 func formOfBackup(b *backup.Backup) backupForm {
 	changes, bytes := b.Size()
-	return backupForm{b.Cut().String(), timeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes}
+	return backupForm{b.Cut().String(), timeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes, b.Final()}
 }
 
 func (f backupForm) String() string {
@@ -97,7 +98,7 @@ func (f backupForm) String() string {
 }
 
 func (a *app) backupCommand() *cobra.Command {
-	return parent("backup", "Back up a running cluster to a folder or to S3", a.backupCreateCommand(), a.backupListCommand(), a.backupCheckCommand())
+	return parent("backup", "Back up a running cluster to a folder or to S3", a.backupCreateCommand(), a.backupListCommand(), a.backupCheckCommand(), a.backupReopenCommand())
 }
 
 func (a *app) backupCreateCommand() *cobra.Command {
@@ -108,14 +109,19 @@ func (a *app) backupCreateCommand() *cobra.Command {
 	}
 	p := placeFlags(cmd)
 	full := cmd.Flags().Bool("full", false, "send everything, even what the place seems to hold")
+	final := cmd.Flags().Bool("final", false, `make the cluster read-only first, until "backup reopen", so that a move loses nothing; needs the role operator too`)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		s, err := p.shelf(args[0])
 		if err != nil {
 			return err
 		}
+		take := backup.Take
+		if *final {
+			take = backup.TakeFinal
+		}
 		var b *backup.Backup
 		sent, err := a.counting("Copied", func(progress *backup.Progress) (err error) {
-			b, err = backup.Take(ctx, c.Backups(), s, *full, progress)
+			b, err = take(ctx, c.Backups(), s, *full, progress)
 			return err
 		})
 		if err != nil {
@@ -123,6 +129,9 @@ func (a *app) backupCreateCommand() *cobra.Command {
 		}
 		if _, err := c.Backups().FinishBackup(ctx, &recantpb.FinishBackupRequest{Cut: uint64(b.Cut())}); err != nil {
 			a.notef("The backup is whole, but the cluster could not be told so, and its alert goes by the one before: %s", err.Error())
+		}
+		if b.Final() {
+			a.notef("The backup is final: the cluster refuses every change. To call the move off, run: recant backup reopen")
 		}
 		form := struct {
 			Backup     backupForm `json:",embed"`
@@ -132,6 +141,21 @@ func (a *app) backupCreateCommand() *cobra.Command {
 		return a.result(form, func() {
 			a.printf("Backup %s. New: %s in %s.\n", form.Backup, counted(form.NewChanges, "change"), bytesText(uint64(form.NewBytes)))
 		})
+	})
+}
+
+func (a *app) backupReopenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "reopen", Short: "Have the cluster take changes again after a final backup, which then lacks them", Args: takes(0, 0),
+		Example: `  recant backup reopen --reason "the move is put off"`,
+	}
+	reason := cmd.Flags().String("reason", "", "why, as `text` for the record")
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		state, err := c.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{Reason: *reason})
+		if err != nil {
+			return err
+		}
+		return a.result(state, func() { a.printf("The cluster takes changes. Take a new final backup before a move.\n") })
 	})
 }
 

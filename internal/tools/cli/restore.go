@@ -27,6 +27,10 @@ With --groups it divides the backup's groups into more, unless they come of spli
 With --prepare it only loads the history, while the old cluster goes on serving. The same command without
 --prepare then needs only what a later backup adds. A restore that was interrupted goes on in the same way.
 
+Only a backup made with "backup create --final" is sure to hold all that the old cluster acknowledged. Without
+--accept-loss, the step after --prepare takes no other. If RECANT_ADDR or RECANT_DIR leads to the old cluster,
+the command says what that has taken since the backup, and with --node it then stops too.
+
 With --node it makes a folder to copy to each machine, as "recant init" does. With --local it starts
 the cluster on this machine, as "recant local up" does.`,
 		Example: `  recant restore /backups/harbor --dir /tmp/rehearsal --local 3
@@ -41,6 +45,7 @@ the cluster on this machine, as "recant local up" does.`,
 	countFlag(flags, &o.Replicas, "replicas", "the `number` of copies of each shard (default 3, or 5 if the backup's cluster kept 5)")
 	countFlag(flags, &o.Groups, "groups", "the `number` of replicated logs: a multiple of the backup's, or one for each shard (default: the backup's)")
 	prepare := flags.Bool("prepare", false, "load the history so far, and leave the rest to a later restore into the same folder")
+	acceptLoss := flags.Bool("accept-loss", false, "go on without what the old cluster has acknowledged since the backup")
 	countFlag(flags, &here.Nodes, "local", "start it on this machine, with this `number` of nodes")
 	flags.IntVar(&here.BasePort, "base-port", defaultPort, "with --local, the first `port`; 0 picks free ones")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -56,6 +61,9 @@ the cluster on this machine, as "recant local up" does.`,
 		}
 		if *prepare {
 			return a.prepareRestore(ctx, b, o)
+		}
+		if err := a.checkLoss(ctx, b, o.Dir, here.Nodes > 0, *acceptLoss); err != nil {
+			return err
 		}
 		replicas := 0
 		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
@@ -94,7 +102,7 @@ func (a *app) prepareRestore(ctx context.Context, b *backup.Backup, o node.InitO
 	}{formOfBackup(b), loaded.Changes.Load(), filepath.Join(o.Dir, backup.PreparedDir)}
 	return a.result(form, func() {
 		a.printf("Prepared backup %s. New: %s, in %s.\n", form.Backup, counted(form.NewChanges, "change"), form.Dir)
-		a.notef("To finish, stop the writes, take a last backup, and repeat this command without --prepare.")
+		a.notef("To finish, take a last backup with --final, which stops the writes, and repeat this command without --prepare.")
 	})
 }
 

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"strings"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// readOnlyRow is among the Suspensions, so it is held in memory and goes to every heir. No actor has this name.
+	// A backup leaves it out, since it is about the cluster that is being left.
+	readOnlyRow = ""
+	// ReadOnlyPrefix begins the keys of the records that order that row.
+	ReadOnlyPrefix = recantpb.SystemPrefix + "readonly/"
+	// ClusterPrefix begins the keys of the records of nodes and settings, which no restore goes by.
+	ClusterPrefix = recantpb.SystemPrefix + "cluster/"
+)
+
+// errReadOnly is no outcome of a write: the same attempt may succeed later, or in the restored cluster.
+var errReadOnly = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
+	"the cluster is read-only since its final backup; use the cluster that was restored from that, or have an operator run `recant backup reopen`")
+
+// SetReadOnly makes Append fail, or work again, in all later fragments.
+func (w *Writer) SetReadOnly(on bool) {
+	value := []byte{0}
+	if on {
+		value[0] = 1
+	}
+	w.SetRow(Suspensions, readOnlyRow, value)
+}
+
+func saysReadOnly(row string) bool { return row == "\x01" }
+
+// checkWritable lets a read-only cluster be reopened, and meanwhile look after its nodes.
+func (w *Writer) checkWritable(key string) error {
+	if w.writable && len(w.open.changes) > 0 {
+		return nil
+	}
+	row, err := w.Row(Suspensions, readOnlyRow)
+	w.writable = err == nil && !saysReadOnly(viewString(row))
+	if w.writable || err != nil || strings.HasPrefix(key, ReadOnlyPrefix) || strings.HasPrefix(key, ClusterPrefix) {
+		return err
+	}
+	return errReadOnly
+}
+
+// ReadOnly reports whether the group refused changes at the pin's stamp.
+func (p *Pin) ReadOnly() (bool, error) {
+	p.held <- struct{}{}
+	defer func() { <-p.held }()
+	if p.err != nil {
+		return false, p.err
+	}
+	key := Suspensions.rowKey(readOnlyRow)
+	on := p.rows.Seek(key) && p.rows.Key == key && saysReadOnly(p.rows.Value)
+	return on, p.group.notice(p.rows.Err())
+}

@@ -1,0 +1,136 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// impatient returns a client that makes one attempt at each call.
+func (s *site) impatient() *client.Client {
+	c := must(client.Dial(s.t.Context(), client.Config{Token: s.Token, Addrs: []string{s.Layout.Nodes[0].GRPC}, RetryFor: -1}))
+	s.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func isReadOnly(err error) bool {
+	return client.CodeOf(err) == client.CodeUnavailable && strings.Contains(err.Error(), "read-only")
+}
+
+// wantReadOnly tries until each call has been refused for that reason, as a group may lack a leader for a moment.
+func (s *site) wantReadOnly() {
+	s.t.Helper()
+	c, ctx := s.impatient(), s.t.Context()
+	calls := []func() error{
+		func() error {
+			_, err := c.Service().SetSuspension(ctx, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
+			return err
+		},
+		func() error {
+			_, err := c.Service().Revoke(ctx, &recantpb.RevokeRequest{Subject: "leaver"})
+			return err
+		},
+	}
+	for i := range 100 {
+		calls = append(calls, func() error {
+			_, err := c.Put(ctx, client.Write{Key: fmt.Sprint("late/", i), Value: []byte("1")})
+			return err
+		})
+	}
+	for i, call := range calls {
+		for err := call(); !isReadOnly(err); err = call() {
+			if code := client.CodeOf(err); code != client.CodeUnavailable && code != client.CodeOutcomeUnknown {
+				s.t.Fatalf("call %d to a read-only cluster: %v", i, err)
+			}
+		}
+	}
+}
+
+func TestAPlannedMoveLosesNoAcknowledgedWrite(t *testing.T) {
+	original, ctx, to := start(t, 3), t.Context(), folderShelf(t.TempDir())
+	if first, _ := original.take(to); first.Final() {
+		t.Error("an ordinary backup is final")
+	}
+	paid, c := make([][]string, 4), original.impatient()
+	paying, stop := context.WithCancel(ctx)
+	defer stop()
+	var payers sync.WaitGroup
+	for i := range paid {
+		payers.Go(func() {
+			for n := 0; paying.Err() == nil; n++ {
+				key := fmt.Sprintf("payment/%d/%d", i, n)
+				if _, err := c.Put(ctx, client.Write{Key: key, Value: []byte("50")}); err == nil {
+					paid[i] = append(paid[i], key)
+				}
+			}
+		})
+	}
+	last := must(backup.TakeFinal(ctx, original.Backups(), to, false, &backup.Progress{}))
+	original.wantReadOnly()
+	stop()
+	payers.Wait()
+
+	moved := regroup(t, last, 1, 2*len(last.Groups))
+	kept := map[string]bool{}
+	for _, change := range moved.history("payment/", 0) {
+		kept[change.Key] = true
+	}
+	for _, keys := range paid {
+		for _, key := range keys {
+			if !kept[key] {
+				t.Errorf("the old cluster acknowledged %s, and the new one lacks it", key)
+			}
+		}
+	}
+	moved.put("staff", 100)
+	if next, _ := moved.take(folderShelf(t.TempDir())); next.Final() {
+		t.Error("a backup of the new cluster is final")
+	}
+}
+
+func TestAClusterStaysReadOnlyThroughRestartsAndSplitsUntilItIsReopened(t *testing.T) {
+	s, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
+	s.put("loader", 100)
+	last := must(backup.TakeFinal(ctx, s.Backups(), to, false, &backup.Progress{}))
+	s.Kill(0)
+	s.Restart(0)
+	s.AwaitReady(0)
+	s.splitInto(2 * len(last.Groups))
+	s.wantReadOnly()
+	if lack := must(last.Lacks(ctx, s.Client, func() {})); lack.Changes+lack.SystemChanges > 0 {
+		t.Errorf("the final backup lacks %+v", lack)
+	}
+
+	must(s.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{}))
+	s.put("staff", 100)
+	if lack := must(last.Lacks(ctx, s.Client, func() {})); lack.Changes != 100 || lack.SystemChanges != 1 {
+		t.Errorf("after a reopening and 100 writes, the backup lacks %+v", lack)
+	}
+}
+
+func TestARollbackWaitsWhileTheClusterIsReadOnlyAndEndsInEitherCluster(t *testing.T) {
+	const keys = 20_000
+	original, ctx := start(t, 1), t.Context()
+	original.put("loader", keys)
+	original.put("job", keys)
+	id := must(original.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}})).Id
+	must(original.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{ReadOnly: true}))
+	last, _ := original.take(folderShelf(t.TempDir()))
+	moved := restore(t, last, 1)
+	if lack := must(last.Lacks(ctx, original.Client, func() {})); !last.Final() || lack.Changes+lack.SystemChanges > 0 {
+		t.Errorf("final: %v; the backup lacks %+v", last.Final(), lack)
+	}
+	must(original.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{}))
+	for _, s := range []*site{original, moved} {
+		status := must(s.WaitRollback(ctx, id, nil))
+		if reverts := all(s.Audit(ctx, &recantpb.AuditRequest{Rollback: id, Limit: recantpb.MaxPageRows})); len(reverts) != keys {
+			t.Errorf("%d reverts: %v", len(reverts), status)
+		}
+	}
+}

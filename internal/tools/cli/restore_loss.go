@@ -1,0 +1,69 @@
+//go:build unix
+
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+)
+
+// oldClusterPatience is how long a restore tries to reach a cluster that may well be gone.
+const oldClusterPatience = 5 * time.Second
+
+const howToLoseNothing = "take a last backup with `recant backup create --final` and restore that, or say --accept-loss"
+
+// checkLoss refuses a restore that would drop what the old cluster has acknowledged, or may yet, unless the operator
+// has accepted that. A rehearsal on this machine replaces nothing, and is only told.
+func (a *app) checkLoss(ctx context.Context, b *backup.Backup, dir string, rehearsal, accepted bool) error {
+	planned, err := backup.Planned(dir)
+	if err != nil {
+		return err
+	}
+	lacks := a.askOldCluster(ctx, b)
+	switch {
+	case accepted || rehearsal && !planned:
+	case lacks != "":
+		return fmt.Errorf("%s; %s", lacks, howToLoseNothing)
+	case planned && !b.Final():
+		return fmt.Errorf("backup %s is not final, so this move would lose whatever the old cluster has acknowledged since; %s", b.Cut(), howToLoseNothing)
+	}
+	if lacks != "" {
+		a.notef("The new cluster will be behind: %s.", lacks)
+	} else if !b.Final() {
+		a.notef("The backup is not final. The new cluster will lack any write, suspension or revocation after %s.", timeText(uint64(b.Cut())))
+	}
+	return nil
+}
+
+// askOldCluster says what the backup lacks, if the environment names its cluster and that has moved on. Otherwise it returns "".
+func (a *app) askOldCluster(ctx context.Context, b *backup.Backup) string {
+	if os.Getenv("RECANT_ADDR") == "" && os.Getenv("RECANT_DIR") == "" {
+		return ""
+	}
+	asking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	unanswered := time.AfterFunc(oldClusterPatience, giveUp)
+	var lack backup.Lack
+	err := target{retryFor: oldClusterPatience}.call(asking, func(ctx context.Context, c *client.Client, _ []string) (err error) {
+		lack, err = b.Lacks(ctx, c, func() { unanswered.Stop() })
+		return err
+	}, nil)
+	if err != nil && !errors.Is(err, backup.ErrOtherCluster) {
+		a.notef("The old cluster could not be asked what came after the backup: %s", err.Error())
+	}
+	if lack.Changes+lack.SystemChanges == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("since backup %s the old cluster has taken %s to records", b.Cut(), counted(lack.Changes, "change"))
+	if lack.SystemChanges > 0 {
+		text += fmt.Sprintf(", and %d to its own (%s)", lack.SystemChanges, strings.Join(lack.SystemKeys, ", "))
+	}
+	return text
+}

@@ -67,6 +67,18 @@ func (p *Paths) Add(path []string) (at *Paths, grown int) {
 	return p, grown
 }
 
+// Remove takes a path out of the set. Those inside or around it stay.
+func (p *Paths) Remove(path []string) {
+	if len(path) == 0 {
+		p.whole = false
+	} else if inner := p.member(path[0]); inner != nil {
+		if inner.Remove(path[1:]); inner.empty() {
+			delete(p.members, path[0])
+			p.last = nil
+		}
+	}
+}
+
 // At returns the part of the set from a path on, or nil if it has nothing there.
 func (p *Paths) At(path []string) *Paths {
 	for i := 0; i < len(path) && p != nil; i++ {

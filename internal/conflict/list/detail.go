@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -11,7 +12,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -41,13 +41,9 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 	if err != nil {
 		return nil, err
 	}
-	expand := &pb.ExpandRequest{Targets: l.Record.Targets(), Key: key, AsOf: asOf, Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller()}
-	for _, versions := range entry.GetFlagged() {
-		if after := max(versions.GetAfter(), uint64(l.At.Version)); after < versions.GetUpTo() {
-			expand.Ranges = append(expand.Ranges, &pb.Range{After: after, UpTo: versions.GetUpTo()})
-		}
-	}
-	page, err := s.expand.CallFor(ctx, key, expand)
+	page, err := s.expand.CallFor(ctx, key, &pb.ExpandRequest{
+		Targets: l.Record.Targets(), Key: key, AsOf: asOf, Entry: entry, After: uint64(l.At.Version), Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -82,17 +78,49 @@ func (s *Lists) entryOf(ctx context.Context, l *Position, key string) (*pb.Confl
 // longestExpansion ends a page early, well within a call's time limit, if the ranges hold millions of targets.
 const longestExpansion = 20 * time.Second
 
-// handleExpand turns ranges of a key's versions into the changes in them that are not targets.
+// flaggedRanges returns ascending ranges above the request's version, in which each change is a target or flagged.
+func flaggedRanges(e review.Reader, req *pb.ExpandRequest) ([]store.Range, error) {
+	head, err := e.Group.VersionAt(req.GetKey(), hlc.Timestamp(req.GetAsOf()))
+	if err != nil {
+		return nil, err
+	}
+	c, after := review.CaseOf(req.GetEntry(), head), hlc.Timestamp(req.GetAfter())
+	all := c.Flagged
+	if after < c.Onset-1 {
+		older, err := e.Stranded(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, version := range older {
+			all = append(all, store.Range{After: version - 1, UpTo: version})
+		}
+		slices.SortFunc(all, func(a, b store.Range) int { return cmp.Compare(a.After, b.After) })
+	}
+	var ranges []store.Range
+	for _, r := range all {
+		if r.UpTo > after {
+			ranges, after = append(ranges, store.Range{After: max(r.After, after), UpTo: r.UpTo}), r.UpTo
+		}
+	}
+	return ranges, nil
+}
+
+// handleExpand replies with a page of a conflict's flagged changes.
 func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.ExpandRequest) (*pb.ExpandResponse, error) {
 	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
 		return nil, err
 	}
 	job := s.budget.StartPage(budget.ListingOf(req.GetKey(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
-	g, set := r.Store(), target.SetOf(req.GetTargets())
+	e := review.NewReader(ctx, job, r.Store(), req.GetTargets())
+	ranges, err := flaggedRanges(e, req)
+	if err != nil {
+		return nil, err
+	}
+	g, set := e.Group, e.Targets
 	resp, valueBytes, began, looked := &pb.ExpandResponse{}, 0, time.Now(), false
-	for _, versions := range req.GetRanges() {
-		for found, err := range g.KeyVersions(req.GetKey(), store.Range{After: hlc.Timestamp(versions.GetAfter()), UpTo: hlc.Timestamp(versions.GetUpTo())}) {
+	for _, versions := range ranges {
+		for found, err := range g.KeyVersions(req.GetKey(), versions) {
 			if err := cmp.Or(err, job.Step(ctx)); err != nil {
 				return nil, err
 			}

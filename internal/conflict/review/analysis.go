@@ -1,6 +1,7 @@
 package review
 
 import (
+	"bytes"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -23,6 +24,9 @@ type analysis struct {
 	noMerge   string
 	edited    jsondoc.Paths
 	pathBytes int
+	// clash is an overlap that no resolve makes up for. removed says that a target removed a leaf, and omitted that
+	// a later change has left one of those out of its own accord.
+	clash, removed, omitted bool
 	// held has the values that targets found or left. It is nil unless the line has a resolve.
 	held map[heldValue]bool
 }
@@ -77,8 +81,15 @@ func (a *analysis) note(l link) {
 	}
 }
 
+// name takes the values of a link that bears on no merge.
+func (a *analysis) name(before, after []byte) {
+	for leaf := range jsondoc.EachLeaf(before, after) {
+		a.fields.addField(leaf)
+	}
+}
+
 // compare takes the values of the link that was noted last.
-func (a *analysis) compare(l link, before, after []byte) {
+func (a *analysis) compare(l link, before, after []byte) error {
 	if l.target && l.prev == a.Base {
 		a.buffers.base = append(a.buffers.base[:0], before...) // if it is absent, no merge needs it
 		a.baseValue = a.buffers.base
@@ -93,11 +104,42 @@ func (a *analysis) compare(l link, before, after []byte) {
 			a.takeEdited(field, l.resolve)
 		}
 	}
+	if l.target || !a.removed || a.noMerge != "" || a.omitted {
+		return nil
+	}
+	whole, err := a.replacesWhole(l, after)
+	a.omitted = whole && a.lacksSpoilt(after)
+	return err
+}
+
+// replacesWhole reports whether a link's value owes nothing to the targets: it is an overwrite's, or that of a version
+// from before them, which a resolve has brought back.
+func (a *analysis) replacesWhole(l link, value []byte) (bool, error) {
+	for _, version := range l.drawn {
+		if version > a.Base {
+			continue
+		}
+		if old, err := a.line.history.ValueIn(nil, version); err != nil || bytes.Equal(old, value) {
+			return err == nil, err
+		}
+	}
+	return l.overwrite, nil
+}
+
+// lacksSpoilt reports whether a value lacks a leaf that a merge would put back.
+func (a *analysis) lacksSpoilt(value []byte) bool {
+	for leaf := range jsondoc.EachLeaf(a.baseValue, value) {
+		if leaf.After == nil && a.spoilt.Touches(leaf.Path) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *analysis) takeSpoilt(field jsondoc.FieldChange) {
 	for leaf := range field.Leaves() {
 		a.targetFields.addField(leaf)
+		a.removed, a.clash = a.removed || leaf.After == nil, a.clash || a.edited.Touches(leaf.Path)
 		if at := a.addPath(&a.spoilt, leaf.Path); at != nil && a.held != nil {
 			had := len(a.held)
 			a.held[heldAt(at, leaf.Before)], a.held[heldAt(at, leaf.After)] = true, true
@@ -107,12 +149,15 @@ func (a *analysis) takeSpoilt(field jsondoc.FieldChange) {
 }
 
 // takeEdited counts an object that comes or goes as altered in whole, unless it is the record. A resolve that puts
-// back what a target found or left has made no decision of its own about that leaf.
+// back what a target found or left has made no decision of its own about that leaf, and has undone the edits of it since.
 func (a *analysis) takeEdited(field jsondoc.FieldChange, resolve bool) {
 	for leaf := range field.Leaves() {
 		a.fields.addField(leaf)
-		switch {
-		case resolve && a.held[heldAt(a.spoilt.At(leaf.Path), leaf.After)]:
+		switch held := a.held != nil && a.held[heldAt(a.spoilt.At(leaf.Path), leaf.After)]; {
+		case held && resolve:
+			a.edited.Remove(leaf.Path)
+		case held:
+			a.clash = true // a resolve that puts this value back may be putting back this edit
 		case len(field.Path) == 0:
 			a.addPath(&a.edited, leaf.Path)
 		default:
@@ -140,8 +185,10 @@ func (a *analysis) whyNoMerge() (string, error) {
 	switch {
 	case a.noMerge != "":
 		return a.noMerge, nil
-	case a.spoilt.Overlaps(&a.edited):
+	case a.clash || a.spoilt.Overlaps(&a.edited):
 		return overlap, nil
+	case a.omitted:
+		return omitted, nil
 	case len(a.Current)+len(a.baseValue) > recantpb.MaxValueBytes && len(a.Merged()) > recantpb.MaxValueBytes:
 		return tooLarge, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // link is a change on the line that is a target or is flagged.
@@ -15,6 +16,21 @@ type link struct {
 	version, prev   hlc.Timestamp
 	actor           string
 	target, resolve bool
+	// overwrite says that it did not read prev.
+	overwrite bool
+	// drawn are the older versions that it read, if it is a resolve and not a target.
+	drawn []hlc.Timestamp
+}
+
+func (l *line) linkOf(c *change.Change) link {
+	k := link{version: c.Version, prev: c.Prev, actor: c.Actor, target: l.isTarget(c), resolve: c.Op == change.Resolve}
+	k.overwrite = c.Overwrite && !slices.Contains(c.Reads, change.Ref{Key: c.Key, Version: c.Prev})
+	if k.resolve && !k.target {
+		for _, read := range c.Reads {
+			k.drawn = append(k.drawn, read.Version)
+		}
+	}
+	return k
 }
 
 // line is a conflict's line from the onset on.
@@ -64,17 +80,68 @@ func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, err
 		for len(flagged) > 0 && flagged[len(flagged)-1].After >= at.Version {
 			flagged = flagged[:len(flagged)-1]
 		}
-		next := link{at.Version, at.Prev, at.Actor, isTarget(at), at.Op == change.Resolve}
+		next := l.linkOf(at)
 		if next.target || len(flagged) > 0 && at.Version <= flagged[len(flagged)-1].UpTo {
 			l.links = append(l.links, next)
 		}
-		if next.resolve && !next.target {
-			for _, read := range at.Reads {
-				l.drawn = append(l.drawn, read.Version)
-			}
-		}
-		version = at.Prev
+		l.drawn, version = append(l.drawn, next.drawn...), at.Prev
 	}
+}
+
+func (l *line) holds(onset hlc.Timestamp) bool {
+	return len(l.links) > 0 && l.links[0].version == onset
+}
+
+// stranded returns the changes below the onset that a restore would discard, oldest first, apart from the targets.
+// There are some only if the onset is off the line: the value before it may then lack a part of the line's older end.
+// With errTooLong it returns the newest of them.
+func (l *line) stranded(c Case) (older []link, err error) {
+	if c.GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN || !l.whole || l.holds(c.Onset) {
+		return nil, nil
+	}
+	at, err := l.history.Change(c.Onset)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { slices.Reverse(older) }()
+	for present, restored, steps := l.below, at.Prev, l.stepsLeft; present != restored && present != 0; steps-- {
+		if steps <= 0 {
+			return older, errTooLong
+		}
+		if at, err = l.history.Change(max(present, restored)); err != nil {
+			return nil, err
+		}
+		next := at.Prev
+		if at.Op == change.Revert {
+			next = at.Restores
+		}
+		if at.Version == restored {
+			restored = next
+		} else if present = next; at.Op != change.Revert && !l.isTarget(at) {
+			older = append(older, l.linkOf(at))
+		}
+	}
+	return older, nil
+}
+
+// Stranded returns the flagged changes of a conflict that the trace does not know of, oldest first: those below the
+// onset that a restore would discard.
+func Stranded(h History, isTarget func(*change.Change) bool, c Case) (versions []hlc.Timestamp, _ error) {
+	if c.GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN {
+		return nil, nil
+	}
+	l, err := readLine(h, isTarget, c)
+	if err != nil {
+		return nil, err
+	}
+	older, err := l.stranded(c)
+	if err != nil && !errors.Is(err, errTooLong) {
+		return nil, err
+	}
+	for _, k := range older {
+		versions = append(versions, k.version)
+	}
+	return versions, nil
 }
 
 func (l *line) hasResolve() bool {
@@ -120,7 +187,7 @@ func (l *line) withdrawn(onset hlc.Timestamp) (versions []hlc.Timestamp, err err
 			versions = append(versions, k.prev)
 		}
 	}
-	if len(l.links) > 0 && l.links[0].version == onset {
+	if l.holds(onset) {
 		return versions, nil
 	}
 	c, err := l.history.Change(onset)

@@ -76,6 +76,11 @@ func (e Reader) Withdrawn(c Case) ([]hlc.Timestamp, error) {
 	return Withdrawn(e, e.Targets.Contains, c)
 }
 
+// Stranded is the function of that name.
+func (e Reader) Stranded(c Case) ([]hlc.Timestamp, error) {
+	return Stranded(e, e.Targets.Contains, c)
+}
+
 // CaseOf returns the case of an entry in the list, given its key's version.
 func CaseOf(entry *pb.ConflictResponse, head hlc.Timestamp) Case {
 	c := Case{Conflict: entry.GetConflict(), Head: head, Onset: hlc.Timestamp(entry.GetOnset())}

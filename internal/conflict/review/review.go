@@ -5,6 +5,8 @@ package review
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -35,7 +37,8 @@ type Case struct {
 
 // Profile is what many conflicts have in common. Its lists are sorted.
 type Profile struct {
-	// Actors and Fields are those of the flagged changes on the line from the onset on.
+	// Actors and Fields are those of the flagged changes on the line from the onset on, and of any older
+	// ones that a restore would discard.
 	Actors, Fields []string
 	TargetFields   []string
 	// NoMerge says why merge is not offered, and is empty if it is.
@@ -77,6 +80,7 @@ const (
 	noTarget   = "no target is left to undo since the last resolve"
 	notObjects = "the record has been absent, or not an object"
 	overlap    = "a later change touched a field that a target changed"
+	omitted    = "a later change replaced the whole record, and also left out a field that a target removed"
 	offLine    = "another resolve took values from a version that has been undone"
 	tooLong    = "the record has had 200,000 or more changes since the first target"
 	tooMuch    = "the record's versions since the first target are too large to compare"
@@ -95,7 +99,13 @@ func Analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) 
 	}
 	f, values := &Findings{line: l}, lastValue{history: h, buffers: b}
 	a := newAnalysis(f, c, b)
-	for _, link := range l.links {
+	older, err := l.stranded(c)
+	if errors.Is(err, errTooLong) {
+		a.actors.more, a.fields.more = true, true
+	} else if err != nil {
+		return nil, err
+	}
+	for _, link := range slices.Concat(older, l.links) {
 		if a.note(link); values.bytes > MaxValueBytes {
 			a.giveUp(tooMuch)
 			a.fields.more, a.targetFields.more = true, true
@@ -106,7 +116,11 @@ func Analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) 
 		if err := cmp.Or(beforeErr, afterErr); err != nil {
 			return nil, err
 		}
-		a.compare(link, before, after)
+		if link.version < c.Onset {
+			a.name(before, after)
+		} else if err := a.compare(link, before, after); err != nil {
+			return nil, err
+		}
 	}
 	if f.Current, err = values.at(c.Head); err != nil {
 		return nil, err

@@ -1377,13 +1377,15 @@ func (x *Range) GetUpTo() uint64 {
 }
 
 type ExpandRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Targets       *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	AsOf          uint64                 `protobuf:"fixed64,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	Caller        string                 `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Targets *Targets               `protobuf:"bytes,1,opt,name=targets,proto3" json:"targets,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	AsOf    uint64                 `protobuf:"fixed64,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The key's flagged changes are wanted, above a version.
+	Entry         *ConflictResponse `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	After         uint64            `protobuf:"fixed64,7,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32            `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Caller        string            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,11 +1441,18 @@ func (x *ExpandRequest) GetAsOf() uint64 {
 	return 0
 }
 
-func (x *ExpandRequest) GetRanges() []*Range {
+func (x *ExpandRequest) GetEntry() *ConflictResponse {
 	if x != nil {
-		return x.Ranges
+		return x.Entry
 	}
 	return nil
+}
+
+func (x *ExpandRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 func (x *ExpandRequest) GetLimit() uint32 {
@@ -2406,12 +2415,13 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04refs\x18\x01 \x03(\v2\x0e.recant.v1.RefR\x04refs\"2\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x13\n" +
-	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\"\xc8\x01\n" +
+	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\"\xe7\x01\n" +
 	"\rExpandRequest\x122\n" +
 	"\atargets\x18\x01 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x13\n" +
-	"\x05as_of\x18\x03 \x01(\x06R\x04asOf\x12.\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x16.recant.rollback.RangeR\x06ranges\x12\x14\n" +
+	"\x05as_of\x18\x03 \x01(\x06R\x04asOf\x127\n" +
+	"\x05entry\x18\x04 \x01(\v2!.recant.rollback.ConflictResponseR\x05entry\x12\x14\n" +
+	"\x05after\x18\a \x01(\x06R\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\"Q\n" +
 	"\x0eExpandResponse\x12+\n" +
@@ -2565,7 +2575,7 @@ var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
 	38, // 17: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
 	38, // 18: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
 	2,  // 19: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	17, // 20: recant.rollback.ExpandRequest.ranges:type_name -> recant.rollback.Range
+	30, // 20: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
 	39, // 21: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
 	3,  // 22: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
 	40, // 23: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error

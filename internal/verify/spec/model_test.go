@@ -36,6 +36,17 @@ func (h history) newest(key string) change {
 	return h[key][len(h[key])-1]
 }
 
+// makeup returns the changes that no revert had undone at a version, newest first.
+func (h history) makeup(key, version string) (changes []change) {
+	for version != "" {
+		c, _ := h.find(ref{key, version})
+		if version = c.Restores; c.Op != "revert" {
+			changes, version = append(changes, c), c.Prev
+		}
+	}
+	return changes
+}
+
 // readBy returns a change's reads and, for each key in each of its scans, the version that was current then.
 func (h history) readBy(c change) []ref {
 	reads := slices.Clone(c.Reads)
@@ -185,6 +196,7 @@ type finding struct {
 	firstTainted change   // of those on the trail, if any
 	onset        change   // of an open conflict
 	since        []change // the line from the onset on
+	stranded     []change // older changes that a restore would discard
 	adrift       bool     // it is open only because a later rollback went further back than a targeted revert
 }
 
@@ -220,8 +232,17 @@ func (m *model) finding(key string) (finding, bool) {
 	}
 	if f.onset.Version != "" {
 		f.state = "open"
-		f.since = slices.DeleteFunc(m.line(key, head), func(c change) bool { return c.Version < f.onset.Version })
-		f.flagged = append(f.flagged, m.others(f.since)...)
+		var below string
+		for _, c := range m.line(key, head) {
+			if c.Version < f.onset.Version {
+				below = c.Version
+			} else {
+				f.since = append(f.since, c)
+			}
+		}
+		restored := each(m.history.makeup(key, f.onset.Prev), change.ref)
+		f.stranded = slices.DeleteFunc(m.history.makeup(key, below), func(c change) bool { return slices.Contains(restored, c.ref()) })
+		f.flagged = slices.Concat(f.flagged, m.others(f.stranded), m.others(f.since))
 		slices.SortFunc(f.flagged, func(a, b change) int { return strings.Compare(a.Version, b.Version) })
 		f.flagged = slices.CompactFunc(f.flagged, func(a, b change) bool { return a.Version == b.Version })
 	}

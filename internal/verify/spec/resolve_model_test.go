@@ -8,7 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// This file is the meaning of a resolve, for the values that a world writes: objects with no object inside.
+// This file is the meaning of a resolve, for the values that a world writes: objects with the same fields, and no object inside.
 
 func fieldsOf(value raw) (fields map[string]raw) {
 	if value != nil && json.Unmarshal(value, &fields) != nil {
@@ -39,7 +39,7 @@ func (h history) touched(changes []change) []string {
 // later returns the changes that a restore of an open conflict would discard, apart from the targets.
 func (m *model) later(key string) []change {
 	f, _ := m.finding(key)
-	return m.others(f.since)
+	return m.others(slices.Concat(f.stranded, f.since))
 }
 
 func actorsOf(changes []change) []string {
@@ -61,10 +61,13 @@ func (m *model) merged(key string) raw {
 	for _, c := range f.since {
 		for _, name := range m.history.touched([]change{c}) {
 			before, after := string(fieldsOf(m.history.valueAt(key, c.Prev))[name]), string(fieldsOf(c.Value)[name])
-			if m.isTarget(c) {
+			switch back := slices.Contains(held[name], after); {
+			case m.isTarget(c) && !edited[name]:
 				held[name] = append(held[name], before, after)
-			} else if c.Op != "resolve" || !slices.Contains(held[name], after) {
-				edited[name] = true
+			case m.isTarget(c), back && c.Op != "resolve":
+				return nil
+			default:
+				edited[name] = !back
 			}
 		}
 	}

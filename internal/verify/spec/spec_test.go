@@ -34,7 +34,7 @@ func TestSpec(t *testing.T) {
 		"resolves":         testResolves,
 		"random resolves":  testRandomResolves,
 		"intent":           testIntent,
-		"known conflicts":  testKnownConflictBugs,
+		"reviews":          testReviews,
 		"random histories": testRandomHistories,
 		"wide history":     testWideHistory,
 		"racing histories": testRacingHistories,

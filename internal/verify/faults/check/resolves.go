@@ -146,6 +146,7 @@ func (u *undo) merged(head *entry) map[string]string {
 		return field{name, value, present}
 	}
 	var base map[string]string
+	var baseVersion uint64
 	spoilt, edited, held := map[string]bool{}, map[string]bool{}, map[field]bool{}
 	for _, e := range slices.Backward(line) {
 		if e.Version < onset.Version {
@@ -156,13 +157,21 @@ func (u *undo) merged(head *entry) map[string]string {
 			return nil
 		}
 		if base == nil && u.isTarget[e] {
-			base = before
+			base, baseVersion = before, e.Prev
 		}
 		for _, name := range altered(before, after) {
-			if u.isTarget[e] {
+			switch back := held[fieldOf(after, name)]; {
+			case u.isTarget[e] && !edited[name]:
 				spoilt[name], held[fieldOf(before, name)], held[fieldOf(after, name)] = true, true, true
-			} else if e.Op != pb.Op_OP_RESOLVE || !held[fieldOf(after, name)] {
-				edited[name] = true
+			case u.isTarget[e], back && e.Op != pb.Op_OP_RESOLVE:
+				return nil
+			default:
+				edited[name] = !back
+			}
+		}
+		for name := range base {
+			if _, has := after[name]; spoilt[name] && !has && !u.isTarget[e] && u.replacesWhole(e, baseVersion) {
+				return nil
 			}
 		}
 	}
@@ -181,6 +190,12 @@ func (u *undo) merged(head *entry) map[string]string {
 		}
 	}
 	return current
+}
+
+// replacesWhole reports whether a change is an overwrite, or a resolve that brought back a version no newer than base.
+func (u *undo) replacesWhole(e *entry, base uint64) bool {
+	return e.Op == pb.Op_OP_PUT && !hasRef(e.Reads, &pb.Ref{Key: e.Key, Version: e.Prev}) ||
+		slices.ContainsFunc(u.drawn(e), func(source *entry) bool { return source.Version <= base && bytes.Equal(source.Value, e.Value) })
 }
 
 // drewOnLine reports whether a change took no values from a version that is off a line.

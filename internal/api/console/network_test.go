@@ -23,6 +23,8 @@ type relay struct {
 	losing atomic.Bool
 	// hanging leaves every request unanswered, with its connection open.
 	hanging atomic.Bool
+	// misdating gives the next reply to a scan a causal token from the future.
+	misdating atomic.Bool
 
 	mu sync.Mutex
 	// keys has the idempotency key of each request that changes something, by the last part of its path.
@@ -39,6 +41,12 @@ func (s *site) signInByRelay(b *tab) *relay {
 	check(s.t, err)
 	proxy, r := httputil.NewSingleHostReverseProxy(node), &relay{keys: map[string][]string{}}
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	proxy.ModifyResponse = func(reply *http.Response) error {
+		if reply.Request.URL.Path == "/v1/records" && r.misdating.Swap(false) {
+			reply.Header.Set("Recant-After", "2aaaaaaaaaaaaaaa")
+		}
+		return nil
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if r.hanging.Load() {
 			_, _ = io.Copy(io.Discard, req.Body) // or the server would not notice that the browser has given up
@@ -216,4 +224,16 @@ func TestAHungNodeIsNoticed(t *testing.T) {
 	r.hanging.Store(false)
 	b.see("Nodes up 3 of 3", "99th percentile")
 	b.lacks("Out of date")
+}
+
+func TestACausalTokenFromTheFutureIsDropped(t *testing.T) {
+	b, s := open(t)
+	s.oddDay()
+	s.signInByRelay(b).misdating.Store(true)
+	b.keys("gr")
+	b.see("Key or key prefix")
+	b.keys("/policy/<img" + kb.Enter)
+	b.see(oddKey)
+	b.press(oddKey)
+	b.see("premium 100 → 1000")
 }

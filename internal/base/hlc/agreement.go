@@ -111,6 +111,7 @@ type Agreement struct {
 	// newsAt is when the keeper sent the news. followedAt is when it was last followed, or new to this node.
 	newsAt, followedAt time.Duration
 	keeper             *keeper // nil unless this node is it
+	creep              creep
 }
 
 type peerClock struct {
@@ -216,6 +217,7 @@ func (a *Agreement) Settle() {
 	if !a.clock.Known() {
 		a.clock.why.Store(new(a.whyUnknown()))
 	}
+	a.creep.step(a.clock, now)
 }
 
 // bestNews returns the freshest news of the best keeper, other than this node.

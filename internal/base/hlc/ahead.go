@@ -26,3 +26,21 @@ func (c *Clock) admitAhead(ctx context.Context, t Timestamp) error {
 	}
 	return nil
 }
+
+// creepDivisor is how many times slower than time the versions move while they run ahead of it.
+const creepDivisor = 16
+
+// creep moves versions that run ahead. A restart forgets the newest tokens, and one just above the stored versions
+// would otherwise be neither reached nor refused until the time had caught up.
+type creep struct {
+	// latest is the clock's, as of at. To build on that, and not on the present one, keeps nodes' steps from adding up.
+	latest Timestamp
+	at     time.Duration
+}
+
+func (p *creep) step(c *Clock, now time.Duration) {
+	if c.Known() && p.latest > c.physical().Add(maxLead) {
+		c.Observe(p.latest.Add((now - p.at) / creepDivisor))
+	}
+	p.latest, p.at = c.Latest(), now
+}

@@ -34,3 +34,28 @@ func TestANodeThatHasSleptCallsNoTokenInvalid(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestVersionsThatRunAheadReachATokenThatNoNodeRemembers(t *testing.T) {
+	withCluster(t, "abcabcabcabcabcabcabc", func(c *testCluster) {
+		c.start(c.nodes...)
+		c.talk(5 * time.Second)
+		stored := c.nodes[0].clock.Now().Add(time.Hour)
+		share := func() {
+			newest := stored
+			for _, n := range c.nodes {
+				newest = max(newest, n.clock.Latest())
+			}
+			for _, n := range c.nodes {
+				n.clock.Observe(newest)
+			}
+		}
+		c.talk(5*time.Second, share)
+		clock := c.nodes[0].clock
+		if err := clock.Admit(c.t.Context(), stored.Add(maxLead)); err != nil {
+			t.Error(err)
+		}
+		if gained := time.Duration(clock.Latest() - stored); gained > 5*time.Second/creepDivisor {
+			t.Errorf("they gained %v in 5 s", gained)
+		}
+	})
+}

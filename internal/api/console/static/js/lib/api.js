@@ -15,15 +15,21 @@ const CHANGE_LIMIT_MS = 30_000;
 const notANode = ({ status }) => new ApiError('unreachable', `${location.host} answered with status ${status}, and not as a node does`);
 
 async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_MS }) {
+  const sent = after;
   const { response, text } = await exchange(path, {
     method, signal, limitMs, body: body && stringify(body),
-    headers: { Authorization: `Bearer ${token()}`, ...(after && { 'Recant-After': after }), ...headers },
+    headers: { Authorization: `Bearer ${token()}`, ...(sent && { 'Recant-After': sent }), ...headers },
   });
   if (response.headers.get('Content-Type') !== 'application/json') throw notANode(response);
   const seen = response.headers.get('Recant-After');
   if (seen > after) after = seen;
   const reply = parseReply(text);
   if (response.ok) return reply;
+  // Even a node's own token can be from the future, after a restore or once clocks that ran ahead are put right.
+  if (sent && reply.error.code === 'invalid' && /^(the causal token|Recant-After)/.test(reply.error.message)) {
+    after = '';
+    return call(method, path, { body, signal, headers, limitMs });
+  }
   if (reply.error.code === 'unauthenticated') signOut(reply.error.message);
   throw new ApiError(reply.error.code, reply.error.message, reply);
 }

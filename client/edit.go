@@ -73,12 +73,12 @@ func (e *Editor) Delete(key string) (Version, error) { return e.save(OpDelete, k
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	base, known := e.read.baseOf(key)
 	switch {
+	case base == 0 && e.read.appeared[key]: // a creation would go through if it has been deleted again
+		e.outrunOn = cmp.Or(e.outrunOn, key)
+		return 0, recantpb.Errorf(CodeVersionMismatch, "%q was created after the edit found it absent", key)
 	case op == OpPut:
 	case !known:
 		return 0, recantpb.Invalidf("the edit must read the present version of %q before it patches or deletes it", key)
-	case base == 0 && e.read.appeared[key]:
-		e.outrunOn = cmp.Or(e.outrunOn, key)
-		return 0, recantpb.Errorf(CodeVersionMismatch, "%q was created after the edit found it absent", key)
 	case base == 0:
 		_, err := present(Record{Key: key})
 		return 0, err

@@ -39,10 +39,11 @@ func (d *declared) addRecords(records []Record, present bool) {
 }
 
 func (d *declared) addBase(record Record) {
+	_, read := d.base[record.Key]
 	switch base, known := d.baseOf(record.Key); {
 	case known && base == 0 && record.Value != nil:
 		d.appeared[record.Key] = true
-	case !known:
+	case !read && !d.appeared[record.Key]: // a scan does not tell a deletion's version
 		d.base[record.Key] = record.Version
 	}
 }

@@ -131,7 +131,9 @@ func TestAnEditRunsAgainIfAnAbsentRecordAppearsBetweenItsReads(t *testing.T) {
 		"get":  func(e *client.Editor, key string) { _, _ = e.Get(key) },
 		"scan": func(e *client.Editor, key string) { collect(t, e.Scan(client.ScanQuery{Prefix: key})) },
 	}
-	saves := map[string]func(*client.Editor, string, []byte) (client.Version, error){"put": (*client.Editor).Put, "patch": (*client.Editor).Patch}
+	saves := map[string]func(*client.Editor, string, []byte) (client.Version, error){
+		"put": (*client.Editor).Put, "patch": (*client.Editor).Patch, "put after a deletion": (*client.Editor).Put,
+	}
 	for readName, read := range reads {
 		for saveName, save := range saves {
 			key, runs := readName+"/"+saveName, 0
@@ -141,6 +143,10 @@ func TestAnEditRunsAgainIfAnAbsentRecordAppearsBetweenItsReads(t *testing.T) {
 					mustPut(t, c, key, "{}")
 				}
 				_, _ = e.Get(key)
+				if runs == 1 && saveName == "put after a deletion" {
+					_, err := c.Delete(t.Context(), client.Write{Key: key, Overwrite: true})
+					wantCode(t, err, 0)
+				}
 				_, err := save(e, key, []byte(`{"n":1}`))
 				return err
 			})

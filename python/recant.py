@@ -673,10 +673,11 @@ class Editor:
             self._reads[record.key, record.version] = None
 
     def _note_base(self, record: Record) -> None:
-        if record.key not in self._base and not self._scanned(record.key):
-            self._base[record.key] = record.version
-        elif self._base.get(record.key) is None and record.exists:
+        known = record.key in self._base or self._scanned(record.key)
+        if known and self._base.get(record.key) is None and record.exists:
             self._appeared.add(record.key)
+        elif record.key not in self._appeared:  # a scan does not tell a deletion's version
+            self._base.setdefault(record.key, record.version)
 
     def _scanned(self, key: str) -> bool:
         """Tell whether a scan of the present has passed over a key. Code points sort as UTF-8 does."""
@@ -687,7 +688,7 @@ class Editor:
         known, base = key in self._base or self._scanned(key), self._base.get(key)
         if method != "PUT" and not known:
             raise Error("invalid", f"the edit must read the present version of {key!r} before it patches or deletes it")
-        if method != "PUT" and base is None and key in self._appeared:
+        if base is None and key in self._appeared:  # a creation would go through if it has been deleted again
             self._outrun = key
             raise Error("version_mismatch", f"{key!r} was created after the edit found it absent")
         if method != "PUT" and base is None:

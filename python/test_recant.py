@@ -148,15 +148,17 @@ class Calm(WithClient):
 
     def test_an_edit_runs_again_if_an_absent_record_appears_between_its_reads(self):
         reads = {"read": lambda edit, key: edit.read([key]), "scan": lambda edit, key: list(edit.scan(key))}
-        for read, save in itertools.product(reads, ("put", "patch")):
+        for read, save in itertools.product(reads, ("put", "patch", "put after a deletion")):
             key, runs = f"appears/{read}/{save}", []
 
             def change(edit):
                 runs.append(reads[read](edit, key))
                 if len(runs) == 1:
                     self.client.put(key, {})
-                edit.get(key)
-                getattr(edit, save)(key, {"n": 1})
+                edit.read([key])
+                if len(runs) == 1 and save == "put after a deletion":
+                    self.client.delete(key, overwrite=True)
+                getattr(edit, save.split()[0])(key, {"n": 1})
 
             with self.subTest(key):
                 self.client.edit(change)

@@ -21,6 +21,8 @@ type relay struct {
 	url string
 	// losing drops the reply to each request that changes something, after the node has answered it.
 	losing atomic.Bool
+	// gateway puts an error of its own, in JSON, in the place of a reply that is lost.
+	gateway atomic.Bool
 	// hanging leaves every request unanswered, with its connection open.
 	hanging atomic.Bool
 	// misdating gives the next reply to a scan a causal token from the future.
@@ -59,8 +61,13 @@ func (s *site) signInByRelay(b *tab) *relay {
 			r.keys[call] = append(r.keys[call], req.Header.Get("Idempotency-Key"))
 			r.mu.Unlock()
 			if r.losing.Load() {
-				proxy.ServeHTTP(httptest.NewRecorder(), req)
-				panic(http.ErrAbortHandler)
+				if proxy.ServeHTTP(httptest.NewRecorder(), req); !r.gateway.Load() {
+					panic(http.ErrAbortHandler)
+				}
+				w.Header().Set("Content-Type", "application/json")
+				w.WriteHeader(http.StatusGatewayTimeout)
+				_, _ = io.WriteString(w, `{"message": "Endpoint request timed out"}`)
+				return
 			}
 		}
 		proxy.ServeHTTP(w, req)
@@ -236,4 +243,18 @@ func TestACausalTokenFromTheFutureIsDropped(t *testing.T) {
 	b.see(oddKey)
 	b.press(oddKey)
 	b.see("premium 100 → 1000")
+}
+
+func TestAGatewaysErrorCountsAsALostReply(t *testing.T) {
+	b, s := open(t)
+	s.contested(1)
+	r := s.signInByRelay(b)
+	r.gateway.Store(true)
+	b.open("plan?actor=job&run=bad")
+	b.typeInto("reason", "why")
+	r.pressTwice(b, "Create the plan")
+	b.see("planned")
+	if plans := call[struct{ Rollbacks []object }](s, "GET", "/v1/rollbacks", nil).Rollbacks; len(plans) != 1 {
+		t.Errorf("there are %d plans", len(plans))
+	}
 }

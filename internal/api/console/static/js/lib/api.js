@@ -14,16 +14,26 @@ const CHANGE_LIMIT_MS = 30_000;
 
 const notANode = ({ status }) => new ApiError('unreachable', `${location.host} answered with status ${status}, and not as a node does`);
 
+/** Tells a node's reply from a gateway's, which says nothing of what the node did. */
+function replyOf(response, text) {
+  try {
+    const reply = parseReply(text);
+    if (response.ok ? response.headers.get('Content-Type') === 'application/json' : response.headers.has('Recant-After') && reply.error.code) return reply;
+  } catch {
+    // It is not in a node's form.
+  }
+  throw notANode(response);
+}
+
 async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_MS }) {
   const sent = after;
   const { response, text } = await exchange(path, {
     method, signal, limitMs, body: body && stringify(body),
     headers: { Authorization: `Bearer ${token()}`, ...(sent && { 'Recant-After': sent }), ...headers },
   });
-  if (response.headers.get('Content-Type') !== 'application/json') throw notANode(response);
+  const reply = replyOf(response, text);
   const seen = response.headers.get('Recant-After');
   if (seen > after) after = seen;
-  const reply = parseReply(text);
   if (response.ok) return reply;
   // Even a node's own token can be from the future, after a restore or once clocks that ran ahead are put right.
   if (sent && reply.error.code === 'invalid' && /^(the causal token|Recant-After)/.test(reply.error.message)) {

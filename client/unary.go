@@ -100,6 +100,9 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 			return nil
 		case !mutating[method]:
 			return readError(ctx, e)
+		// A whole batch is too large by its own size, so no earlier attempt was applied either.
+		case isWrite && e.Code == CodeTooLarge:
+			return e
 		// A resolve that was applied gets its first result, and a wrong if_version stays wrong.
 		case unsure && (method != recantpb.Recant_Resolve_FullMethodName || e.Code != CodeVersionMismatch):
 			return callError(ctx, stillUnknown(e))

@@ -3,10 +3,10 @@ package route
 import (
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -62,6 +62,8 @@ type Method[Req, Resp Message] struct {
 	need   func(Req) Need
 	// A call through a relay takes longer, so each kind has its own pace.
 	directPace, relayedPace pace
+	// waveBytes is the size of the waves that are in flight.
+	waveBytes atomic.Int64
 }
 
 // Result is one group's answer. Err is a *recantpb.Error.
@@ -103,7 +105,7 @@ func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.Group
 	for g, req := range reqs {
 		calls = append(calls, NewCall[Resp](g, req))
 	}
-	for wave := range inWaves(calls) {
+	for wave := range inWaves(calls, &m.waveBytes) {
 		m.Run(ctx, wave)
 	}
 	results := make(map[cluster.GroupID]Result[Resp], len(reqs))
@@ -112,27 +114,6 @@ func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.Group
 		results[calls[i].task.group] = Result[Resp]{resp, err}
 	}
 	return results
-}
-
-// maxWaveBytes of requests fit in one message, even if they all go to one node.
-const maxWaveBytes = 48 << 20
-
-// inWaves yields runs of calls that are to be sent one after another. A large request for each of hundreds
-// of groups would otherwise be built all at once, and be refused as too large.
-func inWaves[Req Message, Resp any](calls []Call[Req, Resp]) iter.Seq[[]Call[Req, Resp]] {
-	return func(yield func([]Call[Req, Resp]) bool) {
-		first, bytes := 0, 0
-		for i := range calls {
-			size := calls[i].Request().SizeVT()
-			if bytes += size; bytes > maxWaveBytes && i > first {
-				if !yield(calls[first:i]) {
-					return
-				}
-				first, bytes = i, size
-			}
-		}
-		yield(calls[first:])
-	}
 }
 
 // Call is one group's request and, after Run, its result.

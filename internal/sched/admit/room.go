@@ -23,9 +23,20 @@ func GuessReply(req any) int64 {
 	return 0
 }
 
+// rollbackBytes is for the largest selector, as a call about a rollback loads it and then sends it on.
+const rollbackBytes = 2 * recantpb.MaxValueBytes
+
+func namesRollback(req any) bool {
+	_, named := req.(interface{ GetId() string })
+	_, token := req.(*recantpb.RevokeRequest)
+	return named && !token
+}
+
 // HoldCall counts a decoded request of size bytes, and a guess at its reply.
 func (t *Ticket) HoldCall(size int64, req any) error {
-	t.requestBytes = size
+	if t.requestBytes = size; namesRollback(req) {
+		t.requestBytes += rollbackBytes
+	}
 	return t.HoldRows(GuessReply(req))
 }
 

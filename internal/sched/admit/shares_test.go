@@ -67,3 +67,14 @@ func BenchmarkTicket(b *testing.B) {
 		ticket.Release()
 	}
 }
+
+func TestACallAboutARollbackCountsItsSelector(t *testing.T) {
+	var s Shares
+	ticket := s.Ticket("staff")
+	if err := ticket.HoldCall(20, &recantpb.GetRollbackRequest{Id: "rb-1"}); err != nil {
+		t.Fatal(err)
+	}
+	if _, bytes := s.InFlight(); bytes < recantpb.MaxValueBytes {
+		t.Errorf("it holds %d bytes", bytes)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -49,13 +50,13 @@ type driver struct {
 	planner   *plan.Planner
 	undone    *undone.Registry
 
-	// followTurn is held by the one ended rollback on this node that is catching up.
-	followTurn chan struct{}
+	// These are held by the ended rollbacks on this node that are catching up.
+	shortTurn, longTurns *semaphore.Weighted
 }
 
 // Register has the node drive the rollbacks of the groups that it comes to lead.
 func Register(d Deps) {
-	s := &driver{d.Router, d.Terms, d.System, d.Rollbacks, d.Decider, d.Trace, d.Planner, d.Undone, make(chan struct{}, 1)}
+	s := &driver{d.Router, d.Terms, d.System, d.Rollbacks, d.Decider, d.Trace, d.Planner, d.Undone, semaphore.NewWeighted(1), semaphore.NewWeighted(longAtOnce)}
 	s.terms.Watch(record.Prefix, s.drive)
 }
 
@@ -96,6 +97,7 @@ func (s *driver) finish(ctx context.Context, lead *term.Term, rec *record.Record
 	if err != nil {
 		return err
 	}
+	defer t.UnderWay()()
 	deciding, decided := context.WithCancel(ctx)
 	var tracing sync.WaitGroup
 	tracing.Go(func() { s.traceAlongside(deciding, lead, rec, t) })

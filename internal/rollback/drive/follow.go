@@ -20,8 +20,9 @@ const (
 	// the ones that are catching up, wait until no rollback has been deciding here for quietFor.
 	largeDamage = 100_000
 	quietFor    = 2 * time.Second
-	// longestTurn keeps a long catching up from holding back the short ones.
+	// A catching up that takes over longestTurn joins a queue of its own, so that it holds back no short ones.
 	longestTurn = 5 * time.Second
+	longAtOnce  = 2
 )
 
 // followCancelled is follow for a rollback that was started and cancelled. Every group has stopped deciding.
@@ -79,22 +80,25 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 
 func followTo(ctx context.Context, t *tracer.Trace, upTo hlc.Timestamp) (rest time.Duration, err error) {
 	began := time.Now()
-	err = t.Await(ctx, upTo, true)
+	err = t.Glance(ctx, upTo)
 	return min(followRest*time.Since(began), longestTurn), err
 }
 
 // catchUp is followTo for a rollback that has to read history by itself. Those take turns.
 func (s *driver) catchUp(ctx context.Context, t *tracer.Trace, upTo hlc.Timestamp) (rest time.Duration, err error) {
-	select {
-	case s.followTurn <- struct{}{}:
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	if err := s.shortTurn.Acquire(ctx, 1); err != nil {
+		return 0, err
 	}
-	giveBack := func() { <-s.followTurn }
-	timer := time.AfterFunc(longestTurn, giveBack)
-	rest, err = followTo(ctx, t, upTo)
-	if timer.Stop() {
-		giveBack()
+	brief, cancel := context.WithTimeout(ctx, longestTurn)
+	defer cancel()
+	// The present has moved on during the wait. To stop short of it would be to queue again.
+	rest, err = followTo(brief, t, max(upTo, t.LastWindowEnd()))
+	if s.shortTurn.Release(1); err == nil || brief.Err() == nil {
+		return rest, err
 	}
-	return rest, err
+	if err := s.longTurns.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.longTurns.Release(1)
+	return followTo(ctx, t, max(upTo, t.LastWindowEnd()))
 }

@@ -778,9 +778,11 @@ type StepRequest struct {
 	// For OPEN: a real pass may begin from its plan.
 	Adopt bool `protobuf:"varint,7,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	// For OPEN and CLOSE: save before reporting.
-	Save  bool   `protobuf:"varint,8,opt,name=save,proto3" json:"save,omitempty"`
-	After uint64 `protobuf:"fixed64,9,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo  uint64 `protobuf:"fixed64,10,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	Save bool `protobuf:"varint,8,opt,name=save,proto3" json:"save,omitempty"`
+	// The rollback is not planning or running. All such traces share one part of a node's time and memory.
+	AtRest bool   `protobuf:"varint,23,opt,name=at_rest,json=atRest,proto3" json:"at_rest,omitempty"`
+	After  uint64 `protobuf:"fixed64,9,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo   uint64 `protobuf:"fixed64,10,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// For READ: the most to hold, the most of that in declared reads, and the ranges of shards to sort those into.
 	WindowBytes uint32   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	ReadBytes   uint32   `protobuf:"varint,22,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
@@ -885,6 +887,13 @@ func (x *StepRequest) GetAdopt() bool {
 func (x *StepRequest) GetSave() bool {
 	if x != nil {
 		return x.Save
+	}
+	return false
+}
+
+func (x *StepRequest) GetAtRest() bool {
+	if x != nil {
+		return x.AtRest
 	}
 	return false
 }
@@ -2352,7 +2361,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\x8f\x06\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xa8\x06\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -2361,7 +2370,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04turn\x18\x05 \x01(\rR\x04turn\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x06R\asettled\x12\x14\n" +
 	"\x05adopt\x18\a \x01(\bR\x05adopt\x12\x12\n" +
-	"\x04save\x18\b \x01(\bR\x04save\x12\x14\n" +
+	"\x04save\x18\b \x01(\bR\x04save\x12\x17\n" +
+	"\aat_rest\x18\x17 \x01(\bR\x06atRest\x12\x14\n" +
 	"\x05after\x18\t \x01(\x06R\x05after\x12\x13\n" +
 	"\x05up_to\x18\n" +
 	" \x01(\x06R\x04upTo\x12!\n" +

@@ -687,6 +687,18 @@ func (m *StepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtRest {
+		i--
+		if m.AtRest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ReadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadBytes))
 		i--
@@ -2617,6 +2629,9 @@ func (m *StepRequest) SizeVT() (n int) {
 	}
 	if m.ReadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadBytes))
+	}
+	if m.AtRest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5157,6 +5172,26 @@ func (m *StepRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtRest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtRest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,9 @@ type DriverConfig struct {
 	LeastAllowance int64
 	// RoundBytes is the most for all the groups' windows together.
 	RoundBytes int
+	Memory     *Memory
+	// AtRest reports whether the rollback is neither planning nor running.
+	AtRest func() bool
 }
 
 const (
@@ -117,6 +120,15 @@ func (d *Driver) Advance(ctx context.Context, upTo hlc.Timestamp, save bool, mov
 		}
 	}
 	return nil
+}
+
+// DropStep is for after Advance has failed. It has the groups stop their work on the step, and free its memory.
+// Those that it does not reach do so later by themselves.
+func (d *Driver) DropStep(ctx context.Context) {
+	if d.settled != 0 {
+		_ = d.open(ctx, d.Cluster.Groups(), false)
+		d.groups = Groups{}
+	}
 }
 
 func (d *Driver) advance(ctx context.Context, upTo hlc.Timestamp, save bool, moved func()) error {
@@ -248,9 +260,19 @@ func (d *Driver) takeWindow(ctx context.Context, upTo hlc.Timestamp, save bool, 
 	shared := w != nil && slices.Equal(w.groups.IDs, d.groups.IDs)
 	begin := &pb.StepRequest{Do: pb.StepRequest_BEGIN}
 	if shared {
+		d.Pacer.Pause()
+		giveBack, err := d.Memory.takeShared(ctx, w)
+		if err != nil {
+			return err
+		}
+		defer giveBack()
 		begin.Shared = w.id
-	} else if w, err = s.read(ctx, store.Range{After: d.least, UpTo: d.least + min(*reach, upTo-d.least)}); err != nil {
-		return err
+	} else {
+		bytes, giveBack := d.Memory.takeWindows(d.AtRest(), d.roundBytes, len(d.groups.IDs))
+		defer giveBack()
+		if w, err = s.read(ctx, store.Range{After: d.least, UpTo: d.least + min(*reach, upTo-d.least)}, bytes); err != nil {
+			return err
+		}
 	}
 	end := min(w.UpTo, upTo)
 	begin.After, begin.UpTo, *reach = uint64(w.After), uint64(end), w.reach
@@ -283,6 +305,6 @@ func (d *Driver) close(ctx context.Context, s *rounds, save bool) error {
 
 func (d *Driver) newStep() *rounds {
 	s := newRounds(d.Cluster.Call, d.groups, d.Pacer, d.roundBytes)
-	s.pass, s.settled = d.Pass, d.settled
+	s.pass, s.settled, s.atRest = d.Pass, d.settled, d.AtRest
 	return s
 }

@@ -14,7 +14,7 @@ const (
 	keysPerWarming = 128
 	// A look-up in a pack takes as long as it takes to pass over rowsPerLookup of its rows.
 	rowsPerLookup = 50
-	// A part that holds under a 1,024th of the node's keys would free too little by dropping them.
+	// A part that holds under a 1,024th of the node's keys, or of its backlogs, would free too little by dropping them.
 	leastShare = 1 << 10
 )
 
@@ -26,13 +26,20 @@ func (p *Part) Unload() {
 	p.account()
 }
 
-// account returns how many keys the node's parts hold.
+// account counts what the part holds, and returns how many keys the node's parts hold.
 func (p *Part) account() int64 {
-	was := p.counted
-	if p.counted = 0; p.table != nil {
-		p.counted = p.table.used + p.scans.size()
+	keys, backlog := p.countedKeys, p.countedBacklog
+	if p.countedKeys, p.countedBacklog = 0, p.backlog.bytes(); p.table != nil {
+		p.countedKeys = p.table.used + p.scans.size()
 	}
-	return p.Memory.keys.Add(int64(p.counted - was))
+	p.Memory.backlogs.Add(int64(p.countedBacklog - backlog))
+	return p.Memory.keys.Add(int64(p.countedKeys - keys))
+}
+
+// mustSave reports whether the backlog is too long, for the part or for the node, as of the last account.
+func (p *Part) mustSave() bool {
+	own, most := p.backlog.bytes(), p.Memory.BacklogBytes
+	return own > p.MaxBacklogBytes || p.Memory.backlogs.Load() > most && int64(own) > most/leastShare
 }
 
 // load reads the saved keys, and holds as many as the node has room for.
@@ -67,7 +74,7 @@ func (p *Part) load(ctx context.Context) (err error) {
 func (p *Part) trim(ctx context.Context) error {
 	full := p.account() > p.Memory.Keys
 	evict, manyScanned := full && int64(p.table.used) > p.Memory.Keys/leastShare, full && p.scans.outgrows()
-	if !evict && !manyScanned && p.backlog.bytes() <= p.MaxBacklogBytes && !p.table.outgrown() {
+	if !evict && !manyScanned && !p.mustSave() && !p.table.outgrown() {
 		return nil
 	}
 	if err := p.save(ctx); err != nil {

@@ -52,16 +52,6 @@ type Marks interface {
 	Set(through hlc.Timestamp, open, closed []string)
 }
 
-// Memory bounds what all of a node's parts hold together.
-type Memory struct {
-	// Keys is how many keys' states are held. Others are read back from their rows as they come up.
-	Keys int64
-	// SearchBytes is for the events that searches have found. One that needs more gives up.
-	SearchBytes int64
-
-	keys, searches atomic.Int64
-}
-
 // Config is what a part works with.
 type Config struct {
 	Source Source
@@ -97,10 +87,11 @@ type Part struct {
 	// atCut is a plan's cutRow, from when the part is there until that is saved.
 	atCut *store.Row
 
-	// table is nil while the part is not in memory. counted is its share of Memory.keys.
+	// table is nil while the part is not in memory.
 	table     *table
-	counted   int
 	histories map[string]*History // saved spans that were needed lately
+	// These are its shares of Memory.keys and Memory.backlogs.
+	countedKeys, countedBacklog int
 	// scans is nil until a declared scan is met.
 	scans *scanIndex
 
@@ -152,7 +143,7 @@ func (p *Part) handle(ctx context.Context, req *pb.StepRequest) (*pb.StepRespons
 		return nil, ErrLost
 	case do == pb.StepRequest_READ:
 		p.DropStep()
-		p.window, p.windowID = spareWindows.Get().(*Window), req.GetStep()
+		p.window, p.windowID = spareWindow(int(req.GetWindowBytes())), req.GetStep()
 		return p.window.Read(ctx, p.Source, p.Pacer, req)
 	case do == pb.StepRequest_SEARCH, do == pb.StepRequest_BEGIN:
 		return p.begin(ctx, req)
@@ -218,7 +209,7 @@ func (p *Part) begin(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 	s := &step{part: p, id: req.GetStep(), turn: req.GetTurn(), Range: rangeOf(req), causes: map[uint32]cause{}}
 	if req.GetDo() == pb.StepRequest_SEARCH {
 		found := newEvents()
-		s.events, s.finder = &found, &search{step: s, numbers: map[hlc.Timestamp]uint32{}, allowance: req.GetAllowance()}
+		s.events, s.finder = &found, &search{step: s, numbers: map[hlc.Timestamp]uint32{}, allowance: req.GetAllowance(), room: p.Memory.searches.of(req.GetAtRest())}
 	} else {
 		w, err := p.window, error(nil)
 		switch {

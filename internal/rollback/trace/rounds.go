@@ -38,6 +38,7 @@ type rounds struct {
 	id      uint64
 	turns   uint32
 	settled hlc.Timestamp
+	atRest  func() bool // nil for no pass
 	// roundBytes is for all the groups together.
 	roundBytes int
 
@@ -72,6 +73,7 @@ func (s *rounds) askWith(ctx context.Context, req *pb.StepRequest, reads map[clu
 	s.turns++
 	groups := len(s.groups.IDs)
 	req.Pass, req.Step, req.Turn, req.Settled = s.pass, s.id, s.turns, uint64(s.settled)
+	req.AtRest = s.atRest != nil && s.atRest()
 	req.MaxTainted = uint32(min(s.roundBytes, maxSentBytes) / bytesPerMention / min(max(groups, windowsPart), manyGroups) / groups)
 	all, replies := make(Requests, groups), make(Replies, groups)
 	for _, g := range s.groups.IDs {
@@ -118,7 +120,7 @@ func (s *rounds) askWith(ctx context.Context, req *pb.StepRequest, reads map[clu
 func cloneWith(req *pb.StepRequest, reads []*pb.Reads) *pb.StepRequest {
 	return &pb.StepRequest{
 		Do: req.GetDo(), Pass: req.GetPass(), Step: req.GetStep(), Turn: req.GetTurn(), Settled: req.GetSettled(), MaxTainted: req.GetMaxTainted(),
-		After: req.GetAfter(), UpTo: req.GetUpTo(), Reads: reads,
+		After: req.GetAfter(), UpTo: req.GetUpTo(), AtRest: req.GetAtRest(), Reads: reads,
 	}
 }
 
@@ -170,9 +172,9 @@ type Prepared struct {
 	reach hlc.Timestamp
 }
 
-// read has the groups read as much of a range as fits in a round.
-func (s *rounds) read(ctx context.Context, r store.Range) (*Prepared, error) {
-	each := max(s.roundBytes/max(len(s.groups.IDs), windowsPart), 1)
+// read has the groups read as much of a range as fits in that many bytes, for all of them together.
+func (s *rounds) read(ctx context.Context, r store.Range, bytes int) (*Prepared, error) {
+	each := max(bytes/max(len(s.groups.IDs), windowsPart), 1)
 	replies, err := s.ask(ctx, &pb.StepRequest{
 		Do: pb.StepRequest_READ, After: uint64(r.After), UpTo: uint64(r.UpTo),
 		WindowBytes: uint32(each), ReadBytes: uint32(maxSentBytes / len(s.groups.IDs)), Shards: s.groups.Shards, FirstShards: s.groups.FirstShards,
@@ -209,7 +211,7 @@ func (s *rounds) read(ctx context.Context, r store.Range) (*Prepared, error) {
 // with the reads to deliver. Both name the window by their step.
 func Share(ctx context.Context, call Caller, groups Groups, pacer Pacer, r store.Range, roundBytes int) (*Prepared, error) {
 	s := newRounds(call, groups, pacer, roundBytes)
-	w, err := s.read(ctx, r)
+	w, err := s.read(ctx, r, roundBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -24,8 +25,9 @@ type search struct {
 	numbers map[hlc.Timestamp]uint32 // of changes and placeholders
 	// spent and allowance are in the unit of the cost constants.
 	spent, allowance int64
-	// held is its part of Memory.searches.
+	// held is its part of room, which is one of Memory.searches.
 	held int64
+	room *atomic.Int64
 }
 
 // What a search's work costs, where it costs 1 to take a change through a window: about 0.4 µs. They are
@@ -54,7 +56,7 @@ func (s *search) spend(ctx context.Context, cost int64) error {
 	if bytes := int64(s.bytes() + len(s.list)*bytesBesideEvent); bytes > s.held {
 		s.part.found.Store(int64(len(s.list)))
 		more := bytes - s.held + grain
-		if s.held += more; s.part.Memory.searches.Add(more) > s.part.Memory.SearchBytes {
+		if s.held += more; s.room.Add(more) > s.part.Memory.SearchBytes {
 			return errTooDear
 		}
 	}
@@ -62,7 +64,7 @@ func (s *search) spend(ctx context.Context, cost int64) error {
 }
 
 func (s *search) release() {
-	s.part.Memory.searches.Add(-s.held)
+	s.room.Add(-s.held)
 	s.part.found.Store(0)
 	s.held = 0
 }

@@ -172,7 +172,7 @@ func TestASearchWithNoRoomGivesWayToWindows(t *testing.T) {
 			windows++
 		}
 	}
-	if got, want := traced(t, w, end), swept(t, oracle, end); !slices.Equal(got, want) || windows == 0 || w.memory.searches.Load() != 0 {
-		t.Errorf("after %d windows, with %d bytes still held, got\n%v, want\n%v", windows, w.memory.searches.Load(), got, want)
+	if got, want := traced(t, w, end), swept(t, oracle, end); !slices.Equal(got, want) || windows == 0 || w.memory.searches.underWay.Load() != 0 {
+		t.Errorf("after %d windows, with %d bytes still held, got\n%v, want\n%v", windows, w.memory.searches.underWay.Load(), got, want)
 	}
 }

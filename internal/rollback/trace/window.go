@@ -79,6 +79,14 @@ func (w *Window) Read(ctx context.Context, source Source, pacer Pacer, req *pb.S
 // spareWindows are empty. To touch fresh memory would add half to the cost of reading one.
 var spareWindows = sync.Pool{New: func() any { return NewWindow() }}
 
+// spareWindow returns one that is not much larger than asked for, or a small window would hold a large one's memory.
+func spareWindow(bytes int) *Window {
+	if w := spareWindows.Get().(*Window); cap(w.list) <= 4*bytes/usualEventBytes {
+		return w
+	}
+	return NewWindow()
+}
+
 // reserve makes room for about that many changes.
 func (w *Window) reserve(changes int) {
 	const usualTextBytes = 56

@@ -50,6 +50,7 @@ type world struct {
 	memory                                *Memory
 	cut                                   hlc.Timestamp
 	plan                                  *world
+	atRest                                bool
 
 	// Any call may fail once in failOneIn. Before any request, a group may get a new leader once in loseOneIn. Zero is never.
 	failOneIn, loseOneIn int
@@ -65,7 +66,7 @@ func newWorld(groups, windowEvents int, seed uint64) *world {
 	w := &world{
 		shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, open: map[string]bool{},
 		roundBytes: min(windowEvents, 1<<20) * usualEventBytes * max(groups, windowsPart), maxBacklogBytes: plenty,
-		memory: &Memory{Keys: plenty, SearchBytes: 1 << 40}, rng: rand.New(rand.NewPCG(seed, 1)),
+		memory: &Memory{Keys: plenty, BacklogBytes: 1 << 40, SearchBytes: 1 << 40, WindowBytes: 1 << 40}, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
 	for g := range uint32(groups) {
 		w.groups = append(w.groups, w.newGroup(2*g))
@@ -132,7 +133,7 @@ func (w *world) versionAt(key string, asOf hlc.Timestamp) hlc.Timestamp {
 // driver returns a new one, as a new leader of its group would have.
 func (w *world) driver(t testing.TB) *Driver {
 	t.Helper()
-	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil}
+	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil, Memory: w.memory, AtRest: func() bool { return w.atRest }}
 	d, err := NewDriver(c)
 	if err != nil {
 		t.Fatal(err)

@@ -64,7 +64,7 @@ func (s *Tracer) handleProgress(ctx context.Context, r *replica.Replica, req *pb
 	defer cancel()
 	t, err := s.awaitTrace(r, req.GetPass(), func(t *Trace) error {
 		if req.GetGlance() {
-			return t.glance(brief, hlc.Timestamp(req.GetAsOf()))
+			return t.Glance(brief, hlc.Timestamp(req.GetAsOf()))
 		}
 		return t.Await(brief, hlc.Timestamp(req.GetAsOf()), true)
 	})

@@ -39,6 +39,7 @@ type parts struct {
 // the last reply, as a call may be repeated.
 type worker struct {
 	part *trace.Part
+	job  *budget.Job // the part's
 	// These are under the lock of the parts.
 	last    *turn
 	askedAt time.Time
@@ -98,7 +99,8 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 		if req.GetDo() != pb.StepRequest_OPEN {
 			return nil, nil
 		}
-		w = &worker{part: s.newPart(all, req), last: &turn{cancel: func() {}, done: make(chan struct{})}}
+		job := s.budget.Start(budget.Trace, "")
+		w = &worker{part: s.newPart(all, req, job), job: job, last: &turn{cancel: func() {}, done: make(chan struct{})}}
 		close(w.last.done)
 		if !all.lead.Go(func() { all.watch(name, w) }) {
 			return nil, nil
@@ -120,6 +122,7 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 		defer close(t.done)
 		defer cancel()
 		<-before.done
+		w.job.SetCaller(callerOf(req))
 		if t.err = s.rt.Reach(ctx, all.lead.Replica, hlc.Timestamp(req.GetUpTo())); t.err == nil {
 			t.resp, t.err = w.part.Handle(ctx, req)
 		}
@@ -159,9 +162,16 @@ func (all *parts) watch(name string, w *worker) {
 	w.part.Unload()
 }
 
-func (s *Tracer) newPart(all *parts, req *pb.StepRequest) *trace.Part {
+// callerOf gives each pass that is under way its own share of the time for tracing, and one to all the others together.
+func callerOf(req *pb.StepRequest) string {
+	if req.GetAtRest() {
+		return budget.CallerFor("rollbacks at rest", req.GetPass().GetId())
+	}
+	return req.GetPass().GetId()
+}
+
+func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trace.Part {
 	r, p, targets := all.lead.Replica, req.GetPass(), req.GetTargets()
-	job := s.budget.Start(budget.Trace, p.GetId())
 	source := &source{Group: r.Store(), pass: p, targets: targets, set: target.SetOf(targets), job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),

@@ -118,6 +118,12 @@ func (t *Trace) NextWindow(ctx context.Context) (upTo hlc.Timestamp, shared bool
 	return end, t.groups.Shared(through) != nil, nil
 }
 
+// LastWindowEnd returns where the node's last reading of new changes ended, or zero.
+func (t *Trace) LastWindowEnd() hlc.Timestamp {
+	end, _ := t.tracer.recent.state()
+	return end
+}
+
 // readAfter has the groups read from a time up to the present, which it returns. If that is far, it leaves a gap.
 func (s *Tracer) readAfter(ctx context.Context, end hlc.Timestamp) (hlc.Timestamp, error) {
 	next, err := s.lookup.NextChange(ctx, end)

@@ -3,6 +3,7 @@ package tracer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -17,8 +18,12 @@ import (
 	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
-// glanceLasts keeps a trace moving between the requests of somebody who watches its status.
-const glanceLasts = 2 * time.Second
+const (
+	// glanceLasts keeps a trace moving between the requests of somebody who watches its status.
+	glanceLasts = 2 * time.Second
+	// dropWithin is how long the groups get to hear that a step has been given up.
+	dropWithin = time.Second
+)
 
 // Trace drives one pass's trace in a goroutine of its own, as far as anybody has asked. So a long
 // trace outlives the request that began it, and all who wait share it.
@@ -29,6 +34,8 @@ type Trace struct {
 	woken  chan struct{}
 	// driver is only for run, apart from its Found.
 	driver *trace.Driver
+	// underWay counts the callers of UnderWay.
+	underWay atomic.Int32
 
 	mu              sync.Mutex
 	traceTo, saveTo hlc.Timestamp
@@ -37,10 +44,12 @@ type Trace struct {
 	savedThrough    hlc.Timestamp
 	news            *news
 	// needed says that more than a glance has asked for the present work. cancel ends that work.
-	needed  bool
-	cancel  context.CancelFunc
-	glanced *time.Timer
-	stint   stint
+	needed bool
+	cancel context.CancelFunc
+	// glancing counts the callers of Glance. glanced runs from when the last of them left.
+	glancing int
+	glanced  *time.Timer
+	stint    stint
 }
 
 // news tells those who wait that the trace has moved, or why it has not.
@@ -63,7 +72,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 	}
 	c := trace.DriverConfig{
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
-		LeastAllowance: s.leastAllowance, RoundBytes: int(min(max(s.memory.SearchBytes/2, leastBytes), mostRoundBytes)),
+		LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
 	if !p.GetDry() && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		c.Adopt = true
@@ -83,28 +92,40 @@ func (t *Trace) run() {
 	for ctx := t.lead.Ctx; ; {
 		select {
 		case <-t.woken:
-			t.publish(t.work(ctx))
+			ended, err := t.work(ctx)
+			if t.publish(err); !ended && ctx.Err() == nil {
+				brief, cancel := context.WithTimeout(ctx, dropWithin)
+				t.driver.DropStep(brief)
+				cancel()
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (t *Trace) work(ctx context.Context) error {
+// UnderWay puts the trace ahead of those of rollbacks at rest, until its result is called.
+func (t *Trace) UnderWay() (done func()) {
+	t.underWay.Add(1)
+	return func() { t.underWay.Add(-1) }
+}
+
+// work reports whether it did all that had been asked for.
+func (t *Trace) work(ctx context.Context) (ended bool, err error) {
 	wanted, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.mu.Lock()
 	traceTo, save := t.traceTo, t.saveTo > t.savedThrough
 	t.cancel, t.stint = cancel, stint{began: time.Now()}
 	t.mu.Unlock()
-	err := t.driver.Advance(wanted, traceTo, save, t.moved)
-	if wanted.Err() != nil {
+	err = t.driver.Advance(wanted, traceTo, save, t.moved)
+	if ended = err == nil; wanted.Err() != nil {
 		err = nil // whoever still waits will ask again
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.needed, t.stint = t.needed && (t.traceTo > traceTo || err != nil), stint{}
-	return err
+	return ended, err
 }
 
 func (t *Trace) stop() {
@@ -119,21 +140,28 @@ func (t *Trace) stopLocked() {
 	}
 }
 
-// glance is Await for one who can do without. Unless somebody needs it, the work stops soon after the last glance.
-func (t *Trace) glance(ctx context.Context, upTo hlc.Timestamp) error {
+// Glance is Await for one who may give up. Unless somebody needs it, the work stops soon after the last such call has returned.
+func (t *Trace) Glance(ctx context.Context, upTo hlc.Timestamp) error {
 	t.mu.Lock()
-	if t.glanced != nil {
+	t.glancing++
+	t.mu.Unlock()
+	defer t.endGlance()
+	return awaitNews(ctx, t.lead, func() *news { return t.ask(upTo, true, false) })
+}
+
+func (t *Trace) endGlance() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.glancing--; t.glanced != nil {
 		t.glanced.Stop()
 	}
 	t.glanced = time.AfterFunc(glanceLasts, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if !t.needed {
+		if !t.needed && t.glancing == 0 {
 			t.stopLocked()
 		}
 	})
-	t.mu.Unlock()
-	return awaitNews(ctx, t.lead, func() *news { return t.ask(upTo, true, false) })
 }
 
 func (t *Trace) publish(err error) {

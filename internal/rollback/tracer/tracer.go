@@ -32,7 +32,7 @@ type Index interface {
 
 // Limits are a node's.
 type Limits struct {
-	// CacheBytes sizes what traces may hold: a quarter as much for keys, and as much again for searches.
+	// CacheBytes sizes what traces may hold: a quarter as much for each of the bounds in trace.Memory.
 	CacheBytes int64
 	// LeastAllowance is trace.DriverConfig's.
 	LeastAllowance int64
@@ -65,6 +65,7 @@ type Tracer struct {
 	scanTaint   *route.Method[*pb.ScanTaintRequest, *pb.ScanTaintResponse]
 
 	leastAllowance int64
+	roundBytes     int
 	memory         trace.Memory
 	traces         term.Local[traces]
 	parts          term.Local[parts]
@@ -81,7 +82,8 @@ type traces struct {
 func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Records, rollbacks *record.Store, history *lookup.Lookup, index Index, limits Limits) *Tracer {
 	s := &Tracer{rt: rt, budget: b, terms: terms, system: sys, rollbacks: rollbacks, lookup: history, index: index, leastAllowance: limits.LeastAllowance}
 	bytes := max(limits.CacheBytes/4, leastBytes)
-	s.memory.Keys, s.memory.SearchBytes = bytes/trace.BytesPerKey, bytes
+	s.roundBytes = int(min(max(bytes/2, leastBytes), mostRoundBytes))
+	s.memory = trace.Memory{Keys: bytes / trace.BytesPerKey, BacklogBytes: bytes, SearchBytes: bytes, WindowBytes: 2 * int64(s.roundBytes)}
 	s.recent.turn = make(chan struct{}, 1)
 	s.traces = term.NewLocal(terms, func(*term.Term) *traces { return &traces{byRows: map[string]*Trace{}} })
 	s.parts = term.NewLocal(terms, func(lead *term.Term) *parts { return &parts{lead: lead, byRows: map[string]*worker{}} })

@@ -35,6 +35,9 @@ func (b *Budget) Start(class Class, caller string) *Job {
 	return &Job{budget: b, lane: Lane{Caller: caller}, class: class, granted: make(chan error, 1)}
 }
 
+// SetCaller has the job's later turns charged to another caller. Call it between turns.
+func (j *Job) SetCaller(caller string) { j.lane.Caller = caller }
+
 // Listing tells the pages of one question from a caller's others. Zero is none.
 type Listing uint64
 

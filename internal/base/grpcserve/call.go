@@ -108,6 +108,7 @@ func (c *Call) run() {
 	}
 	<-conn.handlers
 	conn.mu.Lock()
+	conn.dropInput(len(c.input))
 	c.finished, c.result, c.input = true, result, nil
 	c.headerDue = !c.headerSent && (c.headerDue || len(c.header) > 0)
 	c.changed.Broadcast()
@@ -128,6 +129,7 @@ func (c *Call) abandon() {
 		}
 	}
 	c.conn.owe(-c.queuedBytes)
+	c.conn.dropInput(len(c.input))
 	c.queue, c.queuedBytes, c.input = nil, 0, nil
 	clear(c.firstQueue[:])
 	c.cancel()
@@ -166,6 +168,7 @@ func (c *Call) takeData(f *http2.DataFrame) error {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
 	if c.inputEnded = f.StreamEnded(); c.finished {
+		c.conn.dropInput(int(f.Length))
 		return nil
 	}
 	data := f.Data()
@@ -334,6 +337,13 @@ func (c *Call) queueMessage(m any) error {
 	conn.mu.Unlock()
 	conn.owe(next.left) // which may close connections
 	return nil
+}
+
+// dropInput tells a listener's connection, if it keeps count, of bytes that it has read and that no handler will take.
+func (c *conn) dropInput(size int) {
+	if counted, ok := c.raw.(interface{ Took(size int) }); ok && size != 0 {
+		counted.Took(size)
+	}
 }
 
 // owe tells a listener's connection, if it keeps count, of bytes that wait to be sent.

@@ -166,6 +166,7 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 	if call := c.calls[f.StreamID]; call != nil {
 		return call.takeData(f)
 	}
+	c.dropInput(int(f.Length))
 	return nil
 }
 

@@ -105,7 +105,7 @@ func openStream(ctx context.Context, t *testing.T, conn *grpc.ClientConn) grpc.C
 // countingListener's connections write vectors, and count what is owed.
 type countingListener struct {
 	net.Listener
-	owed, writes *atomic.Int64
+	owed, writes, took *atomic.Int64
 }
 
 type countingConn struct {
@@ -118,8 +118,9 @@ func (l countingListener) Accept() (net.Conn, error) {
 	return &countingConn{conn, l}, err
 }
 
-func (c *countingConn) Close() error { return c.Conn.Close() }
-func (c *countingConn) Owe(size int) { c.owed.Add(int64(size)) }
+func (c *countingConn) Close() error  { return c.Conn.Close() }
+func (c *countingConn) Owe(size int)  { c.owed.Add(int64(size)) }
+func (c *countingConn) Took(size int) { c.took.Add(int64(size)) }
 
 func (c *countingConn) Write(p []byte) (int, error) {
 	c.writes.Add(1)
@@ -133,7 +134,7 @@ func (c *countingConn) WriteBuffers(buffers *net.Buffers) error {
 }
 
 func counting(l net.Listener) countingListener {
-	return countingListener{l, new(atomic.Int64), new(atomic.Int64)}
+	return countingListener{l, new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)}
 }
 
 // Each reply is in pieces that are spoiled on release, so one that is released early comes back wrong.
@@ -306,6 +307,31 @@ func TestRepliesThatAreDroppedAreNoLongerOwed(t *testing.T) {
 		synctest.Wait()
 		if sent := l.owed.Load(); unread < 1<<20 || sent > 64<<10 {
 			t.Errorf("%d bytes were owed, and then %d", unread, sent)
+		}
+	})
+}
+
+func TestUploadsThatNoHandlerTakesAreNoLongerUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := bufconn.Listen(64 << 10)
+		l := counting(memory)
+		serve(t, l, echo)
+		conn, err := memory.Dial()
+		check(t, err)
+		defer conn.Close()
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		part := append([]byte{0, 0, 1, 0, 0}, make([]byte, 995)...) // of a message of 64 KiB
+		_, err = conn.Write(append([]byte(http2.ClientPreface), frames(func(f *http2.Framer, headers func(uint32, ...string)) {
+			headers(1, ":method", "POST", ":path", unaryPath, "content-type", "application/grpc")
+			_ = f.WriteData(1, false, part)
+			_ = f.WriteRSTStream(1, http2.ErrCodeCancel)
+			_ = f.WriteData(1, false, part)
+			headers(3, ":method", "POST", ":path", "/test/Unknown", "content-type", "application/grpc")
+			_ = f.WriteData(3, false, part)
+		})...))
+		check(t, err)
+		if synctest.Wait(); l.took.Load() != 3000 {
+			t.Errorf("%d of 3000 bytes were reported as dropped", l.took.Load())
 		}
 	})
 }

@@ -22,16 +22,31 @@ type Splitter struct {
 	heirs  int
 	heirOf func(key string) int
 	give   func(heir int, row store.Row)
-	// decided counts each heir's outcomes in the pass whose rows are being read.
-	decided map[int]*pb.Tally
+	// decided is by the rows of a pass.
+	decided map[string]*decided
+}
+
+// decided counts each heir's outcomes in one pass, up to one of its rows of decisions. Those never change, and later ones sort later.
+type decided struct {
+	byHeir  map[int]*pb.Tally
+	through string
+}
+
+func (s *Splitter) decidedIn(p *pb.Pass) *decided {
+	d := partOf(s.decided, table.PassRows(p))
+	if d.byHeir == nil {
+		d.byHeir = map[int]*pb.Tally{}
+	}
+	return d
 }
 
 // NewSplitter returns a splitter that passes each heir's rows to give.
 func NewSplitter(heirs int, heirOf func(key string) int, give func(heir int, row store.Row)) *Splitter {
-	return &Splitter{heirs, heirOf, give, map[int]*pb.Tally{}}
+	return &Splitter{heirs, heirOf, give, map[string]*decided{}}
 }
 
-// Split takes the group's rows in order. It refuses one that it does not know, rather than lose it.
+// Split takes the group's rows in order, and then perhaps, in order again, those that were set meanwhile.
+// It refuses one that it does not know, rather than lose it.
 func (s *Splitter) Split(row store.Row) error {
 	id, _, _ := strings.Cut(row.Key, "/")
 	under := func(prefix string) bool { return strings.HasPrefix(row.Key, prefix) }
@@ -63,9 +78,9 @@ func (s *Splitter) Split(row store.Row) error {
 			s.give(heir, store.Row{Key: prefix + part.Key, Value: part.Value})
 		})
 	case under(table.DecisionRows(p)):
-		return s.splitDecisions(row)
+		return s.splitDecisions(row, s.decidedIn(p))
 	case row.Key == table.TallyRow(p):
-		return s.splitTally(row)
+		return s.splitTally(row, s.decidedIn(p))
 	}
 	return fmt.Errorf("this build cannot divide the rollback row %q", row.Key)
 }
@@ -76,15 +91,19 @@ func (s *Splitter) giveMessage(heir int, name string, m interface{ MarshalVT() (
 	}
 }
 
-// partOf returns an heir's element of parts, which it makes if need be.
-func partOf[T any](parts map[int]*T, heir int) *T {
-	if parts[heir] == nil {
-		parts[heir] = new(T)
+// partOf returns an element of parts, which it makes if need be.
+func partOf[K comparable, T any](parts map[K]*T, name K) *T {
+	if parts[name] == nil {
+		parts[name] = new(T)
 	}
-	return parts[heir]
+	return parts[name]
 }
 
-func (s *Splitter) splitDecisions(row store.Row) error {
+func (s *Splitter) splitDecisions(row store.Row, sum *decided) error {
+	if row.Key <= sum.through {
+		return nil
+	}
+	sum.through = strings.Clone(row.Key)
 	whole, parts := &pb.Decisions{}, map[int]*pb.Decisions{}
 	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
@@ -99,7 +118,7 @@ func (s *Splitter) splitDecisions(row store.Row) error {
 		}
 	}
 	for heir, part := range parts {
-		tally := partOf(s.decided, heir)
+		tally := partOf(sum.byHeir, heir)
 		tally.Conflict += uint64(len(part.Edited) + len(part.Overtaken))
 		tally.Reverted += uint64(len(part.Reverted))
 		tally.AlreadyUndone += uint64(len(part.AlreadyUndone))
@@ -110,15 +129,14 @@ func (s *Splitter) splitDecisions(row store.Row) error {
 
 // splitTally comes after its pass's decisions. Those do not say how many targets each key had, so the
 // targets are shared in proportion to the keys. Their sum stays exact.
-func (s *Splitter) splitTally(row store.Row) error {
+func (s *Splitter) splitTally(row store.Row, sum *decided) error {
 	whole := &pb.Tally{}
 	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
-	defer clear(s.decided)
 	targetsLeft, keysLeft := whole.GetTargets(), keysIn(whole)
 	for heir := range s.heirs {
-		part := partOf(s.decided, heir)
+		part := partOf(sum.byHeir, heir)
 		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
 		part.Listed = whole.GetListed()
 		if keys := keysIn(part); keys > keysLeft {

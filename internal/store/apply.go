@@ -137,18 +137,16 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 		case stepSetRow:
 			rowKey := s.table.rowKey(key)
 			g.dirty.Set(rowKey, viewString(s.value))
+			g.noteLate(s)
 			if s.table == Retries {
 				g.lastRetry = max(g.lastRetry, rowKey)
-				g.noteLateRetry(s)
 			}
 			if s.table == Suspensions {
 				g.suspensions[string(s.key)] = string(s.value)
 			}
 		case stepDropRows:
 			g.dirty.Drop(s.table.prefix(), key)
-			if s.table == Retries {
-				g.noteLateRetry(s)
-			}
+			g.noteLate(s)
 			if s.table == Suspensions {
 				maps.DeleteFunc(g.suspensions, func(actor, _ string) bool { return actor < key })
 			}

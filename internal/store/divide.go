@@ -29,28 +29,36 @@ type Division struct {
 }
 
 // RowDivider is given the rows of a group's tables in order, and gives each heir its rows in any order. Every replica's must do the same.
+// It may then be given, in order again, the rows that were set since it began. It may have seen some of those.
 type RowDivider func(Table, Row) error
 
 // NewRowDivider returns a divider for some heirs. heirOf returns the position of the one that has a key.
 type NewRowDivider func(heirs int, heirOf func(key string) int, give func(heir int, t Table, row Row)) RowDivider
 
-// preparation says that some unborn heirs have all the rows that a sequel leaves out, and the retry rows.
+// preparation says that some unborn heirs have all the rows that a sequel leaves out, and the earlyTables.
 type preparation struct {
 	sequel
-	heirs []cluster.GroupID
+	heirs   []cluster.GroupID
+	divider *divider
+}
+
+// divider is a RowDivider that can go on from one brood to the next, which has the same heirs.
+type divider struct {
+	divide RowDivider
+	brood  *brood
 }
 
 // HeirsPrepared reports whether PrepareHeirs has succeeded since the store was opened.
 func (g *Group) HeirsPrepared() bool { return g.preparation.Load() != nil }
 
-// PrepareHeirs does the part of Divide that grows with the history, the keys and the retry rows, while the group goes on. It needs only the
+// PrepareHeirs does the part of Divide that grows with the history, the keys and the earlyTables, while the group goes on. It needs only the
 // division's shards, heirs and Rows. It must not run beside Divide or Drop, or the Add of an heir.
 func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	s := g.store
-	g.swapLateRetries(&lateRetries{rows: map[string]string{}})
+	g.swapLateRows(&lateRows{rows: map[string]string{}})
 	defer func() {
 		if err != nil {
-			g.swapLateRetries(nil)
+			g.swapLateRows(nil)
 		}
 	}()
 	if err := cmp.Or(g.Disowned(), s.Checkpoint()); err != nil {
@@ -64,7 +72,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	if state.lack != nil {
 		return ErrMissing
 	}
-	p := &preparation{sequel{end: Place{state.position.Stamp, state.chain}}, d.Heirs.Groups()}
+	p := &preparation{sequel: sequel{end: Place{state.position.Stamp, state.chain}}, heirs: d.Heirs.Groups()}
 	if p.block, err = g.columns[metaColumn].BlockOf(p.end.Stamp); err != nil {
 		return g.notice(err)
 	}
@@ -79,7 +87,8 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := heirs.take(ctx, rows, onlyRetries); err != nil {
+	p.divider = heirs.divider
+	if err := heirs.take(ctx, rows, onlyEarlyTables); err != nil {
 		return err
 	}
 	return inParallel(heirs.due, (*unborn).commit)
@@ -87,7 +96,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 
 // abandonPreparation deletes the heirs that were prepared and never finished.
 func (g *Group) abandonPreparation() error {
-	g.swapLateRetries(nil)
+	g.swapLateRows(nil)
 	if p := g.preparation.Swap(nil); p != nil {
 		return g.store.abandonAll(p.heirs)
 	}
@@ -99,18 +108,15 @@ func (g *Group) abandonPreparation() error {
 func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	s, filter := g.store, rowFilter(allRows)
 	defer s.db.Hurry()()
-	p, late := g.preparation.Swap(nil), g.swapLateRetries(nil) // after a failure, all is done anew
+	p, late := g.preparation.Swap(nil), g.swapLateRows(nil) // after a failure, all is done anew
 	prepared := p != nil && slices.Equal(p.heirs, d.Heirs.Groups()) && g.checkShares(p.end) == nil
-	if prepared {
-		filter = p.skip
-	}
 	heirs, err := s.beginHeirs(d, prepared)
 	defer func() { err = errors.Join(g.notice(err), heirs.close()) }()
 	if err := cmp.Or(err, g.Disowned()); err != nil {
 		return err
 	}
 	if prepared {
-		if filter, err = heirs.catchUp(late, filter); err != nil {
+		if filter, err = heirs.catchUp(ctx, p, late); err != nil {
 			return err
 		}
 	}
@@ -166,12 +172,14 @@ type brood struct {
 	Division
 	// all is by position, with nil for an heir that the store has already. due has the others.
 	all, due []*unborn
+	divider  *divider
 	strayKey error
 }
 
 // beginHeirs starts from nothing, unless the heirs are prepared. The result must be closed, even with an error.
 func (s *Store) beginHeirs(d Division, prepared bool) (*brood, error) {
 	b := &brood{Division: d, all: make([]*unborn, len(d.Heirs))}
+	b.divider = newDivider(b)
 	for i, r := range d.Heirs {
 		if s.Group(r.Group) == nil {
 			b.all[i] = &unborn{store: s, id: r.Group, own: r.Span(), tables: kv.NewLayer()}
@@ -182,6 +190,12 @@ func (s *Store) beginHeirs(d Division, prepared bool) (*brood, error) {
 		return b, nil
 	}
 	return b, inParallel(b.due, (*unborn).begin)
+}
+
+func newDivider(b *brood) *divider {
+	d := &divider{brood: b}
+	d.divide = b.Rows(len(b.all), func(key string) int { return d.brood.heirOf(key) }, func(heir int, t Table, row Row) { d.brood.give(heir, t, row) })
+	return d
 }
 
 func (b *brood) close() (err error) {
@@ -210,38 +224,36 @@ func (b *brood) give(heir int, t Table, row Row) {
 
 // take gives the heirs those of the rows after the current one that pass a filter.
 func (b *brood) take(ctx context.Context, rows *kv.Cursor, filter rowFilter) error {
-	var divideTables RowDivider
-	err := filter.each(rows, func(key, value string) (err error) {
-		switch key[:1] {
-		case chainPrefix, indexPrefix:
-			for _, u := range b.due {
-				err = cmp.Or(err, u.set(key, value))
-			}
-		case headPrefix:
-			if u := b.all[b.heirOf(key[1:])]; u != nil {
-				err = u.set(key, value)
-			}
-		case shareKey:
-		case tablePrefix:
-			if divideTables == nil {
-				divideTables = b.Rows(len(b.all), b.heirOf, b.give)
-			}
-			if t, row := Table(key[1]), (Row{key[2:], []byte(value)}); t == Archive {
-				err = divideArchive(row, len(b.all), b.give)
-			} else {
-				err = divideTables(t, row)
-			}
-		default:
-			err = fmt.Errorf("this build cannot divide the row %q", key)
-		}
-		for _, u := range b.due {
-			if err == nil && u.batchBytes+u.tables.Bytes() >= dividedRowBytes {
-				err = cmp.Or(ctx.Err(), u.commit())
-			}
-		}
-		return err
-	})
+	err := filter.each(rows, func(key, value string) error { return b.takeRow(ctx, key, value) })
 	return cmp.Or(err, b.strayKey)
+}
+
+func (b *brood) takeRow(ctx context.Context, key, value string) (err error) {
+	switch key[:1] {
+	case chainPrefix, indexPrefix:
+		for _, u := range b.due {
+			err = cmp.Or(err, u.set(key, value))
+		}
+	case headPrefix:
+		if u := b.all[b.heirOf(key[1:])]; u != nil {
+			err = u.set(key, value)
+		}
+	case shareKey:
+	case tablePrefix:
+		if t, row := Table(key[1]), (Row{key[2:], []byte(value)}); t == Archive {
+			err = divideArchive(row, len(b.all), b.give)
+		} else {
+			err = b.divider.divide(t, row)
+		}
+	default:
+		err = fmt.Errorf("this build cannot divide the row %q", key)
+	}
+	for _, u := range b.due {
+		if err == nil && u.batchBytes+u.tables.Bytes() >= dividedRowBytes {
+			err = cmp.Or(ctx.Err(), u.commit())
+		}
+	}
+	return err
 }
 
 // divideArchive gives every heir all the bundles. Only the first counts their size, as the groups' sizes are added up.

@@ -77,8 +77,8 @@ type Group struct {
 	dirtyIndex, frozenIndex *recentIndex // of those layers
 	// No key of the Retries table is above lastRetry.
 	lastRetry string
-	// lateRetries is nil unless heirs are prepared, or being prepared.
-	lateRetries *lateRetries
+	// lateRows is nil unless heirs are prepared, or being prepared.
+	lateRows *lateRows
 	// suspensions is that whole table, which every write consults.
 	suspensions map[string]string
 	headSeeds   headSeeds
@@ -147,7 +147,7 @@ func (g *Group) adopt(state *groupState) error {
 	g.durableLack.Store(state.lack)
 	g.lack.Store(state.lack)
 	g.knownShare.Store(nil)
-	g.lateRetries = nil
+	g.lateRows = nil
 	g.applier = applier{chain: hashChain{sum: state.chain}}
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.dirtyIndex, g.frozenIndex, g.trusted = newRecentIndex(), nil, 0

@@ -7,7 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
-func TestADivisionCopiesOnlyTheRetryRowsThatCameAfterItsPreparation(t *testing.T) {
+func TestADivisionCopiesOnlyTheRowsThatCameAfterItsPreparation(t *testing.T) {
 	t.Parallel()
 	for name, noted := range map[string]bool{"as a rule": true, "unless too many came": false} {
 		t.Run(name, func(t *testing.T) {
@@ -22,35 +22,43 @@ func TestADivisionCopiesOnlyTheRetryRowsThatCameAfterItsPreparation(t *testing.T
 			commit(func(w *Writer) {
 				for i := range 100 {
 					w.SetRow(Retries, fmt.Sprintf("%03d", i), []byte("early"))
+					w.SetRow(Rollbacks, fmt.Sprintf("%03d", i), []byte("early"))
 				}
 			})
 			all := cluster.Span{Last: testShards - 1}
-			check(t, parent.PrepareHeirs(t.Context(), halves(parent, 10, all)))
+			division, copied := halves(parent, 10, all), 0
+			rows := division.Rows
+			counting := func(heirs int, heirOf func(string) int, give func(int, Table, Row)) RowDivider {
+				divide := rows(heirs, heirOf, give)
+				return func(table Table, row Row) error { copied++; return divide(table, row) }
+			}
+			division.Rows = counting
+			check(t, parent.PrepareHeirs(t.Context(), division))
 			commit(func(w *Writer) {
 				w.SetRow(Retries, "000", []byte("dropped"))
 				w.DropRows(Retries, "050")
 				w.SetRow(Retries, "099", []byte("late"))
 				w.SetRow(Retries, "100", []byte("late"))
+				w.SetRow(Rollbacks, "000", []byte("late"))
+				w.SetRow(Rollbacks, "100", []byte("late"))
 			})
 			if !noted {
-				parent.swapLateRetries(nil)
+				parent.swapLateRows(nil)
 			}
-			division, copied := halves(parent, 10, all), 0
-			rows := division.Rows
-			division.Rows = func(heirs int, heirOf func(string) int, give func(int, Table, Row)) RowDivider {
-				divide := rows(heirs, heirOf, give)
-				return func(table Table, row Row) error { copied++; return divide(table, row) }
-			}
+			division, copied = halves(parent, 10, all), 0
+			division.Rows = counting
 			check(t, parent.Divide(t.Context(), division))
-			same(t, "only the late rows were copied", copied == 2, noted)
+			same(t, "only the late rows were copied", copied == 4, noted)
 			listed := func(g *Group) (rows []string) {
-				for row, err := range g.Rows(Retries, "", "") {
-					check(t, err)
-					rows = append(rows, row.Key+string(row.Value))
+				for _, table := range []Table{Retries, Rollbacks} {
+					for row, err := range g.Rows(table, "", "") {
+						check(t, err)
+						rows = append(rows, row.Key+string(row.Value))
+					}
 				}
 				return rows
 			}
-			same(t, "the parent's rows", len(listed(parent)), 51)
+			same(t, "the parent's rows", len(listed(parent)), 51+101)
 			for _, r := range division.Heirs {
 				same(t, "an heir's rows", listed(parent.store.Group(r.Group)), listed(parent))
 			}

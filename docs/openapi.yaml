@@ -1536,6 +1536,10 @@ components:
       properties:
         id: {type: string}
         subject: {type: string}
+        keep:
+          type: array
+          items: {type: string}
+          description: What the revoked tokens handed out ends too, but for the caller's token and those with these IDs. "provider" keeps the provider's settings.
         reason: {type: string}
     RoleRule:
       type: object

@@ -12,17 +12,20 @@ type Origin struct {
 	// Provider is the issuer of a provider's token, and Name what that calls the subject.
 	Provider string `json:"provider,omitempty"`
 	Name     string `json:"name,omitempty"`
+	// Lineage is the join token's own.
+	Lineage Lineage `json:"lineage,omitzero"`
 }
 
-// OriginOf describes a token that has been verified.
-func (s *Signer) OriginOf(c *Claims) Origin {
-	o := Origin{Subject: c.Subject, Token: c.ID, Issued: c.issued.UTC(), Generation: s.policy.Load().Signing.Generation}
+// OriginOf describes a token that has been verified, unless it has been revoked since.
+func (s *Signer) OriginOf(c *Claims) (Origin, error) {
+	p := s.policy.Load()
+	o := Origin{Subject: c.Subject, Token: c.ID, Issued: c.issued.UTC(), Generation: p.Signing.Generation, Lineage: p.lineageFrom(c)}
 	if c.provider != nil {
 		o.Provider, o.Name = c.provider.Issuer, c.name
 	} else {
 		o.Generation = min(o.Generation, c.generation)
 	}
-	return o
+	return o, p.Refuses(c)
 }
 
 // OriginAt stands in for the token with which a subject acted at some time, when no more is on record.
@@ -47,5 +50,5 @@ func (s *Signer) CheckJoinToken(id string, o Origin) error {
 	if o.Generation < p.Signing.Oldest || o.Provider != "" && (p.Provider == nil || p.Provider.Issuer != o.Provider) || p.Refuses(maker) != nil {
 		return unauthenticatedf("the join token was made with a token of %q that has since been revoked or retired; make a new one", o.Subject)
 	}
-	return nil
+	return p.recalled(id, o.Lineage)
 }

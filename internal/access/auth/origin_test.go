@@ -9,6 +9,15 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+func originOf(t *testing.T, s *Signer, c *Claims) Origin {
+	t.Helper()
+	o, err := s.OriginOf(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
 func TestAJoinTokenEndsWithItsMaker(t *testing.T) {
 	revoke := func(subject string) func(*Policy) {
 		return func(p *Policy) { p.RevokedSubjects[subject] = time.Now() }
@@ -31,10 +40,10 @@ func TestAJoinTokenEndsWithItsMaker(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		own, old, theirs := s.OriginOf(olga), s.OriginAt("olga", time.Now()), s.OriginOf(wantCode(t, s, "ann", idp.Token(staff), accepted))
+		own, old, theirs := originOf(t, s, olga), s.OriginAt("olga", time.Now()), originOf(t, s, wantCode(t, s, "ann", idp.Token(staff), accepted))
 		edit(t, s, c.edit)
-		for origin, ends := range map[Origin]bool{own: c.ownEnds, old: c.ownEnds, theirs: c.theirsEnds} {
-			if err := s.CheckJoinToken("j", origin); (err != nil) != ends {
+		for origin, ends := range map[*Origin]bool{&own: c.ownEnds, &old: c.ownEnds, &theirs: c.theirsEnds} {
+			if err := s.CheckJoinToken("j", *origin); (err != nil) != ends {
 				t.Errorf("after %s, one made by %+v gives %v", name, origin, err)
 			}
 		}

@@ -3,6 +3,7 @@ package auth
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,6 +20,8 @@ const PolicyKey = recantpb.SystemPrefix + "signin"
 type Policy struct {
 	Signing  Signing   `json:"signing"`
 	Provider *Provider `json:"provider,omitzero"`
+	// ProviderOrigin changes with Provider.
+	ProviderOrigin ProviderOrigin `json:"provider_origin,omitzero"`
 	// RevokedTokens has, by ID, when each revoked token expires anyway.
 	RevokedTokens map[string]time.Time `json:"revoked_tokens,omitempty"`
 	// RevokedSubjects has, for a subject, the moment up to which its tokens are void.
@@ -37,6 +40,9 @@ type Signing struct {
 	Oldest uint32 `json:"oldest"`
 	// Keys has the generation of each public key.
 	Keys map[string]uint32 `json:"keys,omitempty"`
+	// Recalls are in order, and are kept while a key may have signed what they end. Recalled counts all that there have been.
+	Recalls  []Recall `json:"recalls,omitempty"`
+	Recalled uint64   `json:"recalled,omitzero"`
 }
 
 // ParsePolicy decodes a value of PolicyKey. An absent one is the policy of a new cluster.
@@ -78,6 +84,7 @@ func (p *Policy) Retire(now time.Time) error {
 	}
 	keys.Oldest = keys.Generation
 	maps.DeleteFunc(keys.Keys, func(_ string, generation uint32) bool { return generation < keys.Oldest })
+	keys.Recalls = slices.DeleteFunc(keys.Recalls, func(r Recall) bool { return r.Generation < keys.Oldest })
 	// Whatever these covered has now lost its key, or is too old a token of the provider's.
 	maps.DeleteFunc(p.RevokedSubjects, func(_ string, upTo time.Time) bool {
 		return upTo.Before(keys.Began) && now.Sub(upTo) > maxProviderTokenAge+maxProviderLead
@@ -100,6 +107,8 @@ func (p *Policy) Refuses(c *Claims) error {
 	switch {
 	case c.provider != nil && !c.provider.equal(p.Provider):
 		return unauthenticatedf("the identity provider's settings no longer allow the token")
+	case c.provider != nil && p.ProviderOrigin.RevokedWith != "":
+		return unauthenticatedf("the identity provider's settings go back to a token of %q that has been revoked; an operator must set them again", p.ProviderOrigin.RevokedWith)
 	case c.provider == nil && c.generation < p.Signing.Oldest:
 		return unauthenticatedf("the key that signed the token has been retired")
 	case c.key != "" && !listed:
@@ -109,7 +118,16 @@ func (p *Policy) Refuses(c *Claims) error {
 	case subjectRevoked && !c.issued.After(upTo):
 		return unauthenticatedf("the tokens of %q up to %s have been revoked", c.Subject, upTo.Format(time.RFC3339))
 	}
-	return nil
+	return p.recalled(c.ID, c.lineage)
+}
+
+// KeepsOperator reports whether an operator's token would still be one under the policy, whose provider's settings may be new.
+func (p *Policy) KeepsOperator(token string, c *Claims) bool {
+	if c.provider == nil || p.Provider == nil || p.Provider.Issuer != c.provider.Issuer || p.Provider.equal(c.provider) {
+		return p.Refuses(c) == nil
+	}
+	c, err := p.Provider.verify(token, c.providerKeys)
+	return err == nil && p.Refuses(c) == nil && c.Has(Operator) && !c.Limited()
 }
 
 // adopted is the policy that a signer goes by. It does not change.

@@ -29,9 +29,12 @@ type Grant struct {
 	// Prefixes limits the token to keys that begin with one of them. None means every key.
 	Prefixes []string
 	TTL      time.Duration
-	// ID and Issued are for signing a token again. Without them it gets a new ID, and the present.
-	ID     string
-	Issued time.Time
+	// By is the token that asks for this one. It is nil for a cluster's first, and in signing a token again.
+	By *Claims
+	// ID, Issued and Lineage are for signing a token again. Without them it gets a new ID, and the present.
+	ID      string
+	Issued  time.Time
+	Lineage Lineage
 }
 
 // Claims is what a token says. It is shared between requests and must not be changed.
@@ -43,7 +46,8 @@ type Claims struct {
 	Prefixes []string
 	Expires  time.Time
 
-	issued time.Time
+	issued  time.Time
+	lineage Lineage
 	// name is what a provider calls the subject.
 	name string
 	// Either provider mapped the token to these claims, or the key of a generation signed it.
@@ -59,6 +63,12 @@ type Claims struct {
 
 // Generation returns that of the key that signed one of the cluster's own tokens.
 func (c *Claims) Generation() uint32 { return c.generation }
+
+// Issued returns when the token was issued.
+func (c *Claims) Issued() time.Time { return c.issued }
+
+// Lineage returns whose revocation ends one of the cluster's own tokens.
+func (c *Claims) Lineage() Lineage { return c.lineage }
 
 // Has reports whether the token holds role, or one that implies it.
 func (c *Claims) Has(role Role) bool {
@@ -86,6 +96,7 @@ type payload struct {
 	// IssuedNS is finer than "iat", so that a subject can get a new token right after a revocation.
 	IssuedNS   int64  `json:"issued_ns"`
 	Generation uint32 `json:"generation,omitempty"`
+	Lineage
 }
 
 // Signer issues and verifies one cluster's tokens. It is safe for concurrent use.
@@ -123,12 +134,21 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 		return "", nil, recantpb.Invalidf("a token needs a subject, at least one role and a lifetime")
 	}
 	key, now := s.signing.Load(), cmp.Or(g.Issued, s.now())
+	if g.By != nil {
+		// One policy both judges the issuer and dates the lineage, so each recall either refuses this call or applies to
+		// the new token. It is read after the key, so no recall that applies is dropped while that key is good.
+		policy := s.policy.Load()
+		if err := policy.Refuses(g.By); err != nil {
+			return "", nil, err
+		}
+		g.Lineage = policy.lineageFrom(g.By)
+	}
 	p := payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, Audience: jwt.ClaimStrings{s.clusterID},
 			ExpiresAt: jwt.NewNumericDate(now.Add(g.TTL).Add(time.Second - 1)),
 		},
-		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation,
+		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation, Lineage: g.Lineage,
 	}
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
 	if key.id != "" {
@@ -140,7 +160,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 	}
 	if len(token) > MaxTokenBytes {
 		return "", nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
-			"the token would be %d bytes, and the limit is %d; use fewer or shorter prefixes", len(token), MaxTokenBytes)
+			"the token would be %d bytes, and the limit is %d; use fewer or shorter prefixes, or issue it with a token that has passed through fewer hands", len(token), MaxTokenBytes)
 	}
 	return token, p.claims(key.id), nil
 }
@@ -255,7 +275,7 @@ func issuerOf(token string) string {
 func (p *payload) claims(key string) *Claims {
 	c := &Claims{
 		ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time,
-		issued: time.Unix(0, p.IssuedNS), key: key,
+		issued: time.Unix(0, p.IssuedNS), lineage: p.Lineage, key: key,
 	}
 	if key != "" { // or the holder of a retired first key could claim a later generation
 		c.generation = p.Generation

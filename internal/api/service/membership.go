@@ -49,7 +49,11 @@ func (s *Service) CreateJoinToken(ctx context.Context, c Caller, req *recantpb.C
 		}
 		request := orRandom(c.author().Request("join token", strconv.FormatUint(ttl, 10)))
 		id, now := [joinTokenIDBytes]byte(request[:]), s.deps.Signer.Now()
-		record := joinTokenRecord{now.Add(time.Duration(ttl) * time.Second).Truncate(time.Second).UTC(), new(s.deps.Signer.OriginOf(c.claims))}
+		origin, err := s.deps.Signer.OriginOf(c.claims)
+		if err != nil {
+			return nil, err
+		}
+		record := joinTokenRecord{now.Add(time.Duration(ttl) * time.Second).Truncate(time.Second).UTC(), &origin}
 		first, err := recordFirst(ctx, s, c, joinTokenKeyPrefix+hex.EncodeToString(id[:]), record, req.Reason)
 		switch {
 		case err != nil:

@@ -22,7 +22,8 @@ func TestATokenIsRecordedWithoutItsSecret(t *testing.T) {
 	wantEqual(t, []any{claims.ID, claims.Subject, claims.Prefixes}, []any{resp.Id, "job", []string{"p/a"}})
 	w := b.Calls()[0].Req.(*pb.WriteRequest).Writes[0]
 	wantEqual(t, fmt.Sprintf("%s %s", w.Key, w.Value),
-		"_token/"+resp.Id+` {"subject":"job","roles":["writer","auditor"],"prefixes":["p/a"],"expires":"2027-01-16T08:00:00Z"}`)
+		"_token/"+resp.Id+` {"subject":"job","roles":["writer","auditor"],"prefixes":["p/a"],"expires":"2027-01-16T08:00:00Z",`+
+			`"issued":"2027-01-15T08:00:00Z","issued_by":[{"subject":"ann","token":"`+claims.Lineage().IssuedBy[0].Token+`","issued_s":1800000000}]}`)
 }
 
 func TestTokensThatAreNotIssued(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -58,6 +59,7 @@ type SignIn interface {
 type Router interface {
 	Routes() *recantpb.RoutesResponse
 	Epoch() uint64
+	Layout() *cluster.Layout
 }
 
 // Service serves the public calls. It is safe for concurrent use.

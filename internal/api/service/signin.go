@@ -3,12 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"slices"
 	"strings"
-	"time"
 
-	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
@@ -22,47 +18,6 @@ const (
 	// maxPolicyRaces is how often an edit of the policy may lose to another before it gives up.
 	maxPolicyRaces = 20
 )
-
-// Revoke voids one token, or all that a subject has been given so far.
-func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequest) (*recantpb.SignInChange, error) {
-	return s.changePolicy(ctx, c, "revoke", req.Reason, &recantpb.RevokeRequest{Id: req.Id, Subject: req.Subject}, func(p *auth.Policy) error {
-		if (req.Id == "") == (req.Subject == "") {
-			return recantpb.Invalidf("give either a token's id or a subject")
-		}
-		if req.Subject != "" {
-			p.RevokedSubjects[req.Subject] = s.deps.Signer.Now().UTC()
-			return checkActor("the subject", req.Subject)
-		}
-		until, err := s.inForceUntil(ctx, req.Id)
-		p.RevokedTokens[req.Id] = until
-		return err
-	})
-}
-
-// inForceUntil returns when a token or a join token, and every join token that was made with it, will have expired.
-func (s *Service) inForceUntil(ctx context.Context, id string) (time.Time, error) {
-	if err := recantpb.CheckText("the id", id, recantpb.MaxNameBytes); err != nil {
-		return time.Time{}, err
-	}
-	prefix := tokenKeyPrefix
-	if raw, err := hex.DecodeString(id); err == nil && len(raw) == joinTokenIDBytes {
-		prefix = joinTokenKeyPrefix
-	}
-	record, err := s.systemRead(ctx, prefix+id, 0)
-	if err != nil {
-		return time.Time{}, err
-	}
-	if len(record.Value) == 0 {
-		return time.Time{}, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
-			"no token with the id %.40q is on record; revoke the first admin token, or a provider's, by its subject", id)
-	}
-	var token tokenRecord // a join token's record has its expiry in common with it
-	err = json.Unmarshal(record.Value, &token)
-	if slices.Contains(token.Roles, auth.Operator) {
-		return token.Expires.Add(maxJoinTokenTTLS * time.Second), err
-	}
-	return token.Expires, err
-}
 
 // RotateKeys begins a generation of signing keys.
 func (s *Service) RotateKeys(ctx context.Context, c Caller, req *recantpb.RotateKeysRequest) (*recantpb.SignInChange, error) {
@@ -84,9 +39,11 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 			return recantpb.Invalidf("the provider's users have no prefix, so they can be taken for the cluster's own subjects. Set subject_prefix, for example to %q. "+
 				"That gives them new names in history, so suspend again any that are suspended", auth.DefaultSubjectPrefix)
 		}
-		if p.Provider = nil; req.Provider != nil {
-			p.Provider, err = c.providerOf(req.Provider)
+		var provider *auth.Provider
+		if req.Provider != nil {
+			provider, err = c.providerOf(req.Provider)
 		}
+		p.SetProvider(provider, c.claims)
 		return err
 	})
 }
@@ -130,15 +87,20 @@ func checkDomain(domain string) error {
 // changePolicy serves a call that edits the policy. what, which may be nil, tells it from others of its name.
 func (s *Service) changePolicy(ctx context.Context, c Caller, name, reason string, what proto.Message, edit func(*auth.Policy) error) (*recantpb.SignInChange, error) {
 	return serve(ctx, s, c, rule{name: name, anyOf: operators, changes: true}, func() (*recantpb.SignInChange, error) {
-		if err := cmp.Or(c.checkUnlimited("changing who may sign in"), checkReason(reason)); err != nil {
-			return nil, err
-		}
-		asked, err := proto.MarshalOptions{Deterministic: true}.Marshal(what)
-		if err != nil {
-			return nil, recantpb.Invalidf("%v", err)
-		}
-		return s.editPolicy(ctx, c, c.author().Request(name, string(asked)), reason, edit)
+		return s.requestEdit(ctx, c, name, reason, what, edit)
 	})
+}
+
+// requestEdit is changePolicy for a caller who has been let in.
+func (s *Service) requestEdit(ctx context.Context, c Caller, name, reason string, what proto.Message, edit func(*auth.Policy) error) (*recantpb.SignInChange, error) {
+	if err := cmp.Or(c.checkUnlimited("changing who may sign in"), checkReason(reason)); err != nil {
+		return nil, err
+	}
+	asked, err := proto.MarshalOptions{Deterministic: true}.Marshal(what)
+	if err != nil {
+		return nil, recantpb.Invalidf("%v", err)
+	}
+	return s.editPolicy(ctx, c, c.author().Request(name, string(asked)), reason, edit)
 }
 
 // editPolicy applies edit to the newest policy, at most once for a request. This node goes by the result at once.
@@ -189,7 +151,7 @@ func (s *Service) edited(c Caller, p *auth.Policy, edit func(*auth.Policy) error
 	if err := edit(p); err != nil {
 		return nil, err
 	}
-	if p.Refuses(c.claims) != nil {
+	if !p.KeepsOperator(c.token, c.claims) {
 		return nil, recantpb.Invalidf("this would void the token that asks for it; issue a new operator's token, and use that")
 	}
 	return p.Encode(s.deps.Signer.Now())

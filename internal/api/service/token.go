@@ -28,6 +28,8 @@ type tokenRecord struct {
 	// With these, a repeat of a request that had an idempotency key gets the same token.
 	Issued     time.Time `json:"issued,omitzero"`
 	Generation uint32    `json:"generation,omitzero"`
+	// Lineage is empty in a record of format 1, and only there.
+	auth.Lineage `json:",inline"`
 }
 
 // IssueToken returns a new token, but only once history holds a record of it.
@@ -44,14 +46,14 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 			return nil, err
 		}
 		if request := c.author().Request("token", fmt.Sprintf("%q %q %q %d", grant.Subject, grant.Roles, grant.Prefixes, grant.TTL)); request.ID() != 0 {
-			grant.ID, grant.Issued = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(request[:]), s.deps.Signer.Now().UTC()
+			grant.ID = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(request[:])
 		}
 		token, claims, err := s.deps.Signer.Issue(grant)
 		if err != nil {
 			return nil, err
 		}
 		first, err := recordFirst(ctx, s, c, tokenKeyPrefix+claims.ID,
-			tokenRecord{claims.Subject, claims.Roles, claims.Prefixes, claims.Expires.UTC(), grant.Issued, claims.Generation()}, "")
+			tokenRecord{claims.Subject, claims.Roles, claims.Prefixes, claims.Expires.UTC(), claims.Issued().UTC(), claims.Generation(), claims.Lineage()}, "")
 		if err != nil {
 			return nil, about("no token was issued, because it could not be recorded", err)
 		}
@@ -66,7 +68,7 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 
 // issueAgain signs the token that an earlier attempt recorded. Whatever voids that one voids this.
 func (s *Service) issueAgain(grant auth.Grant, first *tokenRecord) (string, *auth.Claims, error) {
-	grant.Issued = first.Issued
+	grant.By, grant.Issued, grant.Lineage = nil, first.Issued, first.Lineage
 	token, claims, err := s.deps.Signer.Issue(grant)
 	if err == nil && (claims.Generation() != first.Generation || s.deps.Signer.Check(claims) != nil) {
 		err = recantpb.Invalidf("this idempotency key issued the token %s, which has since expired, been revoked or had its signing key rotated; use a new key", grant.ID)
@@ -84,7 +86,7 @@ func (c Caller) grantOf(req *recantpb.IssueTokenRequest) (auth.Grant, error) {
 		err = recantpb.Invalidf("ttl_s is %d, and the limit is %d, which is ten years", req.TtlS, limit)
 	}
 	ttl := cmp.Or(time.Duration(req.TtlS)*time.Second, defaultTokenTTL)
-	return auth.Grant{Subject: req.Subject, Roles: roles, Prefixes: req.Prefixes, TTL: ttl}, err
+	return auth.Grant{Subject: req.Subject, Roles: roles, Prefixes: req.Prefixes, TTL: ttl, By: c.claims}, err
 }
 
 func (c Caller) checkGrantedPrefix(prefix string) error {

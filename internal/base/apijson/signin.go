@@ -5,12 +5,13 @@ import "github.com/harbor-mutual/recant/recantpb"
 // DecodeRevoke decodes a revocation.
 func DecodeRevoke(body []byte) (*recantpb.RevokeRequest, error) {
 	var form struct {
-		ID      string `json:"id"`
-		Subject string `json:"subject"`
-		Reason  string `json:"reason"`
+		ID      string         `json:"id"`
+		Subject string         `json:"subject"`
+		Keep    someOf[string] `json:"keep"`
+		Reason  string         `json:"reason"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.RevokeRequest{Id: form.ID, Subject: form.Subject, Reason: form.Reason}, err
+	return &recantpb.RevokeRequest{Id: form.ID, Subject: form.Subject, Keep: form.Keep, Reason: form.Reason}, err
 }
 
 // DecodeSetProvider decodes an identity provider's settings.

@@ -58,14 +58,23 @@ func (a *app) changingSignIn(cmd *cobra.Command, done string, call signInCall) *
 func (a *app) revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "revoke (--id ID | --subject SUBJECT)", Short: "Void one token, or all that a subject has so far", Args: takes(0, 0),
+		Long: `Void one token, or all that a subject has so far.
+
+What an operator's token has handed out ends with it: tokens, join tokens and the identity
+provider's settings, and what those have handed out in turn. Your own token is spared, as is
+each that you name with --keep. To see what an operator has handed out, run:
+
+  recant audit --actor NAME --prefix _token/`,
 		Example: `  recant scan _token/
   recant token revoke --id 5TQ3XKJ2ZP7LNW4HGD6YAVRMCE --reason "pasted in a ticket"
-  recant token revoke --subject rate-fix-7`,
+  recant token revoke --subject rate-fix-7
+  recant token revoke --subject olga --keep 5TQ3XKJ2ZP7LNW4HGD6YAVRMCE --keep provider`,
 	}
 	var req recantpb.RevokeRequest
 	cmd.Flags().StringVar(&req.Id, "id", "", "the `ID` that was shown when the token was issued")
 	cmd.Flags().StringVar(&req.Subject, "subject", "", "void every token that this `subject` has been given until now")
-	return a.changingSignIn(cmd, "Revoked. Every node in touch with the cluster refuses it within 2 s.",
+	cmd.Flags().StringSliceVar(&req.Keep, "keep", nil, "spare the token with this `ID`, or with \"provider\" the provider's settings (repeatable)")
+	return a.changingSignIn(cmd, "Revoked, with any tokens and provider's settings that it handed out and that you did not keep. No node accepts them after 2 s.",
 		func(ctx context.Context, service recantpb.RecantClient, _ []string, reason string) (*recantpb.SignInChange, error) {
 			req.Reason = reason
 			return service.Revoke(ctx, &req)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -122,6 +123,8 @@ func (parts) Latest() hlc.Timestamp { return Present }
 func (parts) Now() hlc.Timestamp    { return Present }
 func (parts) Epoch() uint64         { return 7 }
 func (parts) Ready() error          { return nil }
+
+func (parts) Layout() *cluster.Layout { return &cluster.Layout{Format: cluster.Supported.Newest} }
 
 func (parts) Routes() *pb.RoutesResponse {
 	return &pb.RoutesResponse{Shards: 1, Nodes: []*pb.NodeAddress{{Name: "n1"}}, RoutesEpoch: 7}

@@ -176,6 +176,7 @@ func allNodes(s site, first, this build) {
 	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
 	retraced, reviewed := bringBack(s, c), reviewBills(s, c)
 	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
+	revoke := handOut(s, first, this)
 	key := s.run(first, "checkpoint", "key")
 	checkpoint, export, backups := filepath.Join(kept, "checkpoint.json"), filepath.Join(kept, "export.jsonl"), filepath.Join(kept, "backups")
 	check(os.WriteFile(checkpoint, []byte(s.run(first, "checkpoint", "create")), 0o600))
@@ -219,6 +220,7 @@ func allNodes(s site, first, this build) {
 	}
 	knownbug.Shows(t, "review-before-upgrade-takes-more", broken)
 
+	revoke()
 	must(s.dial(token).Get(ctx, "paused/1"))
 	s.run(this, "verify", checkpoint, "--signed-by", key)
 	s.run(this, "export", "check", export, "--signed-by", key)

@@ -19,8 +19,6 @@ import (
 const (
 	nodeKeyPrefix = recantpb.SystemPrefix + "cluster/node/"
 	settingsKey   = recantpb.SystemPrefix + "cluster/settings"
-	// actor is who history says made the changes that the cluster makes itself.
-	actor = "_cluster"
 	// recordPatience is how long a change of settings waits for its record.
 	recordPatience = 2 * time.Second
 )
@@ -129,7 +127,7 @@ func (c *Control) recordStates(ctx context.Context, states []state) error {
 		}
 		writes = append(writes, &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: s.key, Value: value, IfVersion: record.Version})
 	}
-	for i, result := range c.records.Write(ctx, records.Author{Subject: actor}, writes) {
+	for i, result := range c.records.Write(ctx, records.Author{Subject: cluster.Actor}, writes) {
 		if result.Error != nil {
 			return result.Error
 		}

@@ -137,6 +137,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	wire.RegisterNodesServer(peers.Services(), nodesServer{
 		reporter{host: n.host, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime},
 		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), now: func() time.Time { return n.host.Clock.Now().Time() }},
+		func() { n.signIn.Vouch() },
 	})
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {
@@ -147,7 +148,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	recs := records.New(n.router, background)
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
 	n.tokens = n.newSigner(clock)
-	n.signIn = signin.New(n.tokens, n.router, peers, policyCopy{n.FS, n.Dir}, n.metrics, n.Log)
+	n.signIn = signin.New(n.tokens, n.router, peers, recs, n.policyCopy(), n.metrics, n.Log)
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +22,33 @@ const policyFile = "signin"
 type policyCopy struct {
 	fs  vfs.FS
 	dir string
+	// The mark is a file on markFS, which begins with boot.
+	markFS         vfs.FS
+	markPath, boot string
+}
+
+func (n *node) policyCopy() policyCopy {
+	return policyCopy{n.FS, n.Dir, n.MarkFS, strings.TrimSuffix(n.markPath(), ".mark") + "-signin.mark", n.boot()}
+}
+
+// Mark fails only if it leaves an older mark behind. With none, the node's next start is as after a reboot.
+func (c policyCopy) Mark(version hlc.Timestamp) error {
+	err := durable.Replace(c.markFS, c.markPath, fmt.Appendf(nil, "%s%d", c.boot, uint64(version)))
+	if err == nil {
+		return nil
+	}
+	_ = c.markFS.Remove(c.markPath) // what is left is looked at next
+	if marked, ok := c.Marked(); ok && marked < version {
+		return err
+	}
+	return nil
+}
+
+func (c policyCopy) Marked() (hlc.Timestamp, bool) {
+	text, _ := readFile(c.markFS, c.markPath) // an absent mark is not a number
+	number, sameBoot := strings.CutPrefix(string(text), c.boot)
+	version, err := strconv.ParseUint(number, 10, 64)
+	return hlc.Timestamp(version), sameBoot && err == nil
 }
 
 func (c policyCopy) Read() ([]byte, error) { return readFile(c.fs, c.fs.PathJoin(c.dir, policyFile)) }

@@ -17,6 +17,8 @@ const vouchRisk = "If this node's disk is not the one that it last ran on, or ha
 type nodesServer struct {
 	reporter
 	vouches *vouchLog
+	// vouchForPolicy does for the node's copy of the sign-in policy what a vouch does for its replicas.
+	vouchForPolicy func()
 }
 
 // Vouch implements wire.NodesServer.
@@ -36,6 +38,7 @@ func (s nodesServer) vouch(ctx context.Context, all bool) (shards uint32, err er
 	if err != nil {
 		return 0, err
 	}
+	s.vouchForPolicy()
 	if !all {
 		reinstated, err := s.host.Reinstate(ctx)
 		if err != nil {

@@ -5,4 +5,4 @@
 - **Cause:** A peer told that node that it had been sure a moment before the revocation, and the node took that as proof that its own copy was whole.
 - **Fix:** A node ignores news from before its start. At first that held only for counting as a keeper. `TestSignInOutlivesItsShard` then failed once under the race detector, as a node that started within 2 s of a revocation was made sure by a peer that had not heard of it.
 - **Cost:** None.
-- **Test:** That test, which now makes every node sure just before the cut.
+- **Test:** That test, which now makes every node sure just before the cut, and `TestAStartingNodeGoesByNoNewsFromBeforeItsStart`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -43,6 +44,15 @@ type Signing struct {
 	// Recalls are in order, and are kept while a key may have signed what they end. Recalled counts all that there have been.
 	Recalls  []Recall `json:"recalls,omitempty"`
 	Recalled uint64   `json:"recalled,omitzero"`
+	// Keepers is here because a restored cluster must start without it.
+	Keepers Keepers `json:"keepers,omitzero"`
+}
+
+// Keepers says which nodes hold the policy while its shard is down. Package signin has the rules.
+type Keepers struct {
+	// Layout is the version from which the last of the sets was chosen.
+	Layout uint64             `json:"layout"`
+	Sets   [][]cluster.NodeID `json:"sets"`
 }
 
 // ParsePolicy decodes a value of PolicyKey. An absent one is the policy of a new cluster.
@@ -164,3 +174,6 @@ func (s *Signer) Adopted() (hlc.Timestamp, []byte) {
 	p := s.policy.Load()
 	return p.version, p.value
 }
+
+// Keepers returns those of the adopted policy. They must not be changed.
+func (s *Signer) Keepers() Keepers { return s.policy.Load().Signing.Keepers }

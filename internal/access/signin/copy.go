@@ -21,6 +21,9 @@ type File interface {
 	// Read fails with os.ErrNotExist if nothing has been saved.
 	Read() ([]byte, error)
 	Replace(text []byte) error
+	// Mark notes a version that has been saved, apart from the disk and until the machine reboots. Marked returns it.
+	Mark(version hlc.Timestamp) error
+	Marked() (version hlc.Timestamp, ok bool)
 }
 
 // unchecked is the version under which a file of format 1 is adopted. It has no checksum, so any answer replaces it.
@@ -55,10 +58,10 @@ type savedCopy struct {
 	clusterID string
 	file      File
 	log       *slog.Logger
-	// damaged says that the file could not be used at the start.
-	damaged bool
+	// damaged says that the file could not be used at the start, and intact that it matched its checksum.
+	damaged, intact bool
 	// whole says that the signer has every version that this node ever saved. Only then is the file written,
-	// so a node whose file is missing counts as a keeper again only once it is sure of a moment after its start.
+	// so a node whose file is missing, or may be an old one, counts as a keeper again only once it is sure of a moment after its start.
 	whole atomic.Bool
 	saved atomic.Pointer[saving]
 	dirty chan struct{}
@@ -76,7 +79,9 @@ func loadCopy(signer *auth.Signer, clusterID string, file File, log *slog.Logger
 	if c.damaged = err != nil && !errors.Is(err, os.ErrNotExist); c.damaged {
 		log.Warn("the saved sign-in policy is damaged, and will be fetched again", "error", err)
 	}
-	c.whole.Store(err == nil && version != unchecked)
+	c.intact = err == nil && version != unchecked
+	marked, ok := file.Marked()
+	c.whole.Store(c.intact && ok && marked <= version)
 	c.saved.Store(&saving{c.whole.Load(), version, make(chan struct{})})
 	return c
 }
@@ -147,6 +152,9 @@ func (c *savedCopy) save() error {
 		return nil
 	}
 	if err := c.file.Replace(encode(c.clusterID, version, value)); err != nil {
+		return err
+	}
+	if err := c.file.Mark(version); err != nil {
 		return err
 	}
 	c.saved.Store(&saving{true, version, make(chan struct{})})

@@ -6,6 +6,7 @@
 //   - The leader of the policy's group answers. A node asks it once a second.
 //   - More than half of the keepers answer. A change is acknowledged only once at least half of them have
 //     saved it, so one of those has it. This keeps sound shards in service while the policy's own is down.
+//     A keeper whose disk may have gone back does not count, and roster.go says how the keepers change.
 //   - A keeper that was sure answers, and says how long ago that was.
 //
 // Each answer counts from when it was asked for, so a pause or a slow link cannot make old news look new.
@@ -56,10 +57,11 @@ var errUnsure = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
 
 // Follower polls for the policy, and hands it to a signer.
 type Follower struct {
-	signer *auth.Signer
-	router *route.Router
-	peers  *peer.Transport
-	copy   *savedCopy
+	signer  *auth.Signer
+	router  *route.Router
+	peers   *peer.Transport
+	copy    *savedCopy
+	records Recorder
 	// confirmed takes the version that the asker has, and replies with a value only if there is a later one.
 	confirmed *route.Method[*wire.Stamp, *recantpb.Record]
 	hurry     chan struct{}
@@ -74,6 +76,8 @@ type Follower struct {
 	asking map[cluster.NodeID]bool
 	// heard has, for each keeper whose copy is whole, when it was last asked and answered.
 	heard map[cluster.NodeID]time.Time
+	// led is when this node last asked a keeper while either of them led a group.
+	led time.Time
 }
 
 // state does not change. Its successor closes replaced.
@@ -96,9 +100,9 @@ func (s *state) age(now time.Time) time.Duration {
 }
 
 // New registers the follower's methods, and gives the signer the saved policy.
-func New(signer *auth.Signer, rt *route.Router, peers *peer.Transport, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
+func New(signer *auth.Signer, rt *route.Router, peers *peer.Transport, recs Recorder, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
 	f := &Follower{
-		signer: signer, router: rt, peers: peers, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
+		signer: signer, router: rt, peers: peers, records: recs, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
 		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{},
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})
@@ -126,6 +130,13 @@ func (f *Follower) TryConfirm(ctx context.Context, arrived time.Time) error {
 		return nil
 	}
 	return err
+}
+
+// Vouch takes an operator's word that this node's disk has not gone back.
+func (f *Follower) Vouch() {
+	if f.copy.intact {
+		f.copy.noteWhole()
+	}
 }
 
 func patient(first, now *state) bool {
@@ -189,6 +200,7 @@ func (f *Follower) Run(ctx context.Context) {
 	defer tasks.Wait()
 	defer f.change(func(s *state) { s.stopped = true })
 	tasks.Go(func() { f.copy.run(ctx) })
+	tasks.Go(func() { f.followMembers(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for ticked := false; ctx.Err() == nil; {
@@ -198,7 +210,7 @@ func (f *Follower) Run(ctx context.Context) {
 				f.change(func(s *state) { s.ticks, s.inVain = s.ticks+1, s.inVain+1 })
 			}
 			if ticked && f.state.Load().inVain > keepersAfter {
-				for _, id := range keepersOf(f.router.Layout()) {
+				for _, id := range f.keepers() {
 					f.begin(ctx, &tasks, id, func(ctx context.Context) error { return f.askKeeper(ctx, id) })
 				}
 			}

@@ -1,8 +1,8 @@
 package signin
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,24 +16,14 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// maxKeepers keeps a large cluster's nodes from all calling each other.
-const maxKeepers = 15
-
-// keepersOf returns every member of a small cluster, and the longest serving of each zone in a large one.
-// A node that is taken for dead counts, since it may only be on the far side of a split.
-func keepersOf(layout *cluster.Layout) (ids []cluster.NodeID) {
-	inZone, rank := map[string]int{}, map[cluster.NodeID]int{}
-	for _, n := range layout.Members() {
-		ids, rank[n.ID] = append(ids, n.ID), inZone[n.Zone]
-		inZone[n.Zone]++
-	}
-	slices.SortStableFunc(ids, func(a, b cluster.NodeID) int { return cmp.Compare(rank[a], rank[b]) })
-	return ids[:min(len(ids), maxKeepers)]
-}
+var errNoMember = errors.New("the keeper is not a member in this node's layout")
 
 func (f *Follower) call(ctx context.Context, to cluster.NodeID, call func(context.Context, wire.SignInClient) error) error {
 	if to == f.peers.Identity.Self {
 		return call(ctx, ownKeeper{keeper{follower: f}})
+	}
+	if layout := f.router.Layout(); int(to) > len(layout.Nodes) || layout.Node(to).State == cluster.Removed {
+		return errNoMember
 	}
 	return f.peers.Call(ctx, to, func(ctx context.Context, conn *grpc.ClientConn) error { return call(ctx, wire.NewSignInClient(conn)) })
 }
@@ -56,29 +46,46 @@ func (f *Follower) askKeeper(ctx context.Context, id cluster.NodeID) error {
 	if share.AgeNs != nil && time.Duration(*share.AgeNs) < trustFor {
 		f.noteSure(began.Add(-time.Duration(*share.AgeNs)))
 	}
-	if share.Whole {
-		if at := f.heardFromMost(id, began); !at.IsZero() {
-			f.noteSure(at)
-		}
+	if at := f.heardFromMost(id, share, began); !at.IsZero() {
+		f.noteSure(at)
 	}
 	return nil
 }
 
-// heardFromMost notes an answer, and returns the moment since which more than half of the keepers have been asked and have answered.
-func (f *Follower) heardFromMost(id cluster.NodeID, asked time.Time) time.Time {
-	keepers := keepersOf(f.router.Layout())
+// heardFromMost notes an answer. It returns the moment since which more than half of the keepers have been asked
+// and have answered, and one of them or this node has led a group.
+func (f *Follower) heardFromMost(id cluster.NodeID, share *wire.PolicyShare, asked time.Time) time.Time {
+	leads := share.Leads || f.leads()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.heard[id] = asked
-	slices.SortFunc(keepers, func(a, b cluster.NodeID) int { return f.heard[b].Compare(f.heard[a]) })
-	return f.heard[keepers[len(keepers)/2]]
+	if share.Whole {
+		f.heard[id] = asked
+	}
+	if leads && asked.After(f.led) {
+		f.led = asked
+	}
+	// Each answer was adopted before it was noted, so these are the keepers of a copy that has them all.
+	keepers := slices.SortedFunc(slices.Values(f.keepers()), func(a, b cluster.NodeID) int { return f.heard[b].Compare(f.heard[a]) })
+	return slices.MinFunc([]time.Time{f.led, f.heard[keepers[len(keepers)/2]]}, time.Time.Compare)
 }
 
-// Spread returns nil once at least half of the keepers have saved the signer's policy. Until then a
+func (f *Follower) leads() bool {
+	return slices.ContainsFunc(f.router.Layout().GroupsOn(f.peers.Identity.Self), func(g cluster.GroupID) bool {
+		r := f.router.Replica(g)
+		return r != nil && r.LeadTerm() != 0 && !r.Leaderless()
+	})
+}
+
+// Spread returns nil once at least half of each set of keepers have saved the signer's policy. Until then a
 // change of it must not be acknowledged, as the other nodes could go on without it.
 func (f *Follower) Spread(ctx context.Context) error {
 	version, value := f.signer.Adopted()
-	keepers := keepersOf(f.router.Layout())
+	p, err := f.signer.ParsePolicy(value)
+	if err != nil {
+		return err
+	}
+	sets := setsOf(p.Signing.Keepers, f.router.Layout())
+	keepers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := wait.WithPatience(ctx, askLimit)
@@ -87,7 +94,7 @@ func (f *Follower) Spread(ctx context.Context) error {
 		_, err := keeper.Keep(ctx, &wire.PolicyCopy{Version: uint64(version), Value: value})
 		return err
 	}
-	kept := make(chan struct{}, len(keepers))
+	kept, saved := make(chan cluster.NodeID, len(keepers)), map[cluster.NodeID]bool{}
 	for _, id := range keepers {
 		calls.Go(func() {
 			for f.call(ctx, id, keep) != nil {
@@ -95,17 +102,17 @@ func (f *Follower) Spread(ctx context.Context) error {
 					return
 				}
 			}
-			kept <- struct{}{}
+			kept <- id
 		})
 	}
-	needed := (len(keepers) + 1) / 2
-	for have := range needed {
+	for slices.ContainsFunc(sets, func(set []cluster.NodeID) bool { return !covered(set, saved, f.router.Layout()) }) {
 		select {
-		case <-kept:
+		case id := <-kept:
+			saved[id] = true
 		case <-ctx.Done():
 			return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
-				"the change is recorded, but only %d of the %d nodes that must save it have, so nodes that are cut off may not go by it; "+
-					"bring nodes back or remove those that are gone, and ask again", have, needed)
+				"the change is recorded, but only %d of the %d nodes that keep it have saved it, so nodes that are cut off may not go by it; "+
+					"bring nodes back or remove those that are gone, and ask again", len(saved), len(keepers))
 		}
 	}
 	return nil
@@ -120,7 +127,7 @@ type keeper struct {
 // Share implements wire.SignInServer.
 func (k keeper) Share(_ context.Context, known *wire.PolicyCopy) (*wire.PolicyShare, error) {
 	// The copy is read last, so that it is at least as new as is said of it.
-	share := &wire.PolicyShare{Whole: k.follower.copy.whole.Load()}
+	share := &wire.PolicyShare{Whole: k.follower.copy.whole.Load(), Leads: k.follower.leads()}
 	if s := k.follower.state.Load(); !s.sureAt.IsZero() {
 		share.AgeNs = new(int64(s.age(time.Now())))
 	}

@@ -79,7 +79,9 @@ type PolicyShare struct {
 	// The node has forgotten no version that it ever kept.
 	Whole bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	// How long ago it was last sure of having the newest. Absent if it has not been since it started.
-	AgeNs         *int64 `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3,oneof" json:"age_ns,omitempty"`
+	AgeNs *int64 `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3,oneof" json:"age_ns,omitempty"`
+	// It leads a group, which nodes that have all been removed cannot.
+	Leads         bool `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *PolicyShare) GetAgeNs() int64 {
 	return 0
 }
 
+func (x *PolicyShare) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
 type PolicyKept struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -179,11 +188,12 @@ const file_internal_replication_wire_signin_proto_rawDesc = "" +
 	"\n" +
 	"PolicyCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"y\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8f\x01\n" +
 	"\vPolicyShare\x12-\n" +
 	"\x05newer\x18\x01 \x01(\v2\x17.recant.wire.PolicyCopyR\x05newer\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
-	"\x06age_ns\x18\x03 \x01(\x03H\x00R\x05ageNs\x88\x01\x01B\t\n" +
+	"\x06age_ns\x18\x03 \x01(\x03H\x00R\x05ageNs\x88\x01\x01\x12\x14\n" +
+	"\x05leads\x18\x04 \x01(\bR\x05leadsB\t\n" +
 	"\a_age_ns\"\f\n" +
 	"\n" +
 	"PolicyKept2~\n" +

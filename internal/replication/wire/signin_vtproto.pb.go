@@ -95,6 +95,16 @@ func (m *PolicyShare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leads {
+		i--
+		if m.Leads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AgeNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeNs))
 		i--
@@ -188,6 +198,9 @@ func (m *PolicyShare) SizeVT() (n int) {
 	}
 	if m.AgeNs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AgeNs))
+	}
+	if m.Leads {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -403,6 +416,26 @@ func (m *PolicyShare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AgeNs = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -127,13 +127,9 @@ func (r *rig) markPath(name string) string {
 	return fmt.Sprintf("/dev/shm/recant-%s-%d.mark", r.layout.ID, r.indexOf(name)+1)
 }
 
-// forgetMark does to a node's mark what a reboot does.
+// forgetMark does to a node's marks what a reboot does.
 func (r *rig) forgetMark(name string) error {
-	err := os.Remove(r.markPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return errors.Join(os.RemoveAll(r.markPath(name)), os.RemoveAll(strings.TrimSuffix(r.markPath(name), ".mark")+"-signin.mark"))
 }
 
 func (r *rig) setClock(name string, offset time.Duration) error {

@@ -20,8 +20,9 @@ func (s site) issue(b build, by, subject, role string) (token issued) {
 func (s site) accepts(token issued) bool {
 	req := must(http.NewRequestWithContext(s.t.Context(), http.MethodGet, must(s.Node("n1")).HTTP+"/v1/routes", nil))
 	req.Header.Set("Authorization", "Bearer "+token.Token)
-	reply := must(http.DefaultClient.Do(req))
-	check(reply.Body.Close())
+	reply, err := http.DefaultClient.Do(req)
+	check(err)
+	defer reply.Body.Close()
 	return reply.StatusCode != http.StatusUnauthorized
 }
 

@@ -100,6 +100,10 @@ func join(draft *cluster.Layout, text []byte) error {
 		return err
 	}
 	if before, err := draft.Named(n.Name); err == nil && before.Key == n.Key && before.State != cluster.Removed {
+		if n = n.WithDefaults(); n.HTTP != before.HTTP || n.GRPC != before.GRPC || n.Peer != before.Peer || n.Zone != before.Zone || n.Machine != before.Machine {
+			return recantpb.Invalidf("node %s has already joined, at %s in zone %s on machine %s, and those cannot change; join with the same again, or under another name and remove this one",
+				before.Name, before.HTTP, before.Zone, before.Machine)
+		}
 		return nil
 	}
 	_, err := draft.Add(n)

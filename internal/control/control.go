@@ -105,3 +105,15 @@ func (c *Control) layoutIn(w *store.Writer) (*cluster.Layout, error) {
 	}
 	return known.With(stored.Since(known.Version)) // it is no news if this leader has been deposed, or a vouch has lost writes
 }
+
+// ClusterIn returns the ID of the cluster that a store's control group names. It is empty until the first layout has been amended.
+func ClusterIn(st *store.Store) string {
+	var layout struct {
+		ID string `json:"id"`
+	}
+	if g := st.Group(cluster.ControlGroup); g != nil {
+		text, _ := g.Row(store.Control, layoutRow) // a row that cannot be read names nobody
+		_ = json.Unmarshal(text, &layout)
+	}
+	return layout.ID
+}

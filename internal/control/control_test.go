@@ -67,3 +67,21 @@ func TestALeakedIdentityMakesNoTokenForANewAuthority(t *testing.T) {
 		t.Error("its token is accepted")
 	}
 }
+
+func TestAJoinThatIsRepeatedElsewhereIsRefused(t *testing.T) {
+	layout := oneNode(t).Layout
+	ask := func(host, zone string) error {
+		text, _ := json.Marshal(cluster.Node{Name: "n2", Key: "its own", Zone: zone, HTTP: host + ":1", GRPC: host + ":2", Peer: host + ":3"})
+		next, err := layout.Amend(func(draft *cluster.Layout) error { return join(draft, text) })
+		if err == nil {
+			layout = next
+		}
+		return err
+	}
+	if first, again := ask("b", ""), ask("b", ""); first != nil || again != nil {
+		t.Fatal(first, again)
+	}
+	if host, zone := ask("c", ""), ask("b", "east"); host == nil || zone == nil {
+		t.Errorf("another host gave %v, and another zone %v", host, zone)
+	}
+}

@@ -55,6 +55,10 @@ func (c *Control) sendPulses(ctx context.Context) {
 	meters := map[*replica.Replica]*meter{}
 	for ctx.Err() == nil {
 		layout, newer := c.host.View.Watch()
+		if c.host.DiskHangs() { // so it counts as down, and in time as dead
+			wait.Sleep(ctx, stepEvery)
+			continue
+		}
 		pulse := c.newPulse(layout, meters)
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.

@@ -30,6 +30,8 @@ type hearing struct {
 	mu     sync.Mutex
 	pulses map[cluster.NodeID]heardPulse
 	loads  map[cluster.GroupID]float64
+	// led has when each group's leader was last heard.
+	led map[cluster.GroupID]time.Time
 }
 
 type heardPulse struct {
@@ -57,11 +59,11 @@ func (c *Control) takePulse(ctx context.Context, _ *replica.Replica, pulse *wire
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.pulses == nil {
-		h.pulses, h.loads = map[cluster.NodeID]heardPulse{}, map[cluster.GroupID]float64{}
+		h.pulses, h.loads, h.led = map[cluster.NodeID]heardPulse{}, map[cluster.GroupID]float64{}, map[cluster.GroupID]time.Time{}
 	}
 	h.pulses[id] = heard
 	for _, g := range pulse.Led {
-		h.loads[cluster.GroupID(g.Group)] = g.Load
+		h.loads[cluster.GroupID(g.Group)], h.led[cluster.GroupID(g.Group)] = g.Load, heard.at
 	}
 	return &wire.LayoutVersion{Version: c.host.Layout().Version}, nil
 }
@@ -138,6 +140,12 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			if led.Sound && facts.Nodes[i].Up {
 				facts.Sound[g] = true
 			}
+		}
+	}
+	facts.Leaderless = map[cluster.GroupID]bool{}
+	for g := range layout.Moves {
+		if min(time.Since(h.led[g]), time.Since(watched[0])) > downAfter {
+			facts.Leaderless[g] = true
 		}
 	}
 	loads := slices.Repeat([]float64{math.NaN()}, len(layout.Groups))

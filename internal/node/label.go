@@ -25,8 +25,8 @@ import (
 // Each of labelledDirs has one, since each may be a volume. That also lets a missing or damaged label be
 // written again, on the word of the others, unless its folder may well have come from elsewhere.
 //
-// Format 1 had no labels. Such data is believed only beside an identity that has no checksum, and so is as old.
-// It is labelled once its groups have accepted it, so that a wrong volume does not get this node's name.
+// Format 1 had no labels. Such data is believed only beside an identity that has no checksum, and so is as old, and only if the peers'
+// agrees with it (compare.go). It is labelled once its groups have accepted it, so that a wrong volume does not get this node's name.
 const (
 	labelFile = store.LabelFile
 	// adoptEvery is how often a node looks whether its groups have accepted data from format 1.
@@ -145,13 +145,13 @@ func claimData(o Options) error {
 }
 
 // openFolder returns nil once the node may open its data.
-func openFolder(ctx context.Context, o Options, identity *cluster.Identity, layout *cluster.Layout) error {
+func openFolder(ctx context.Context, o Options, layout *cluster.Layout) error {
 	certain, err := checkLabels(o)
 	if err != nil {
 		return err
 	}
 	hideIdentity(o)
-	if err := leaveFormat1(ctx, o, identity, layout); err != nil || !certain {
+	if err := leaveFormat1(ctx, o, layout, certain); err != nil || !certain {
 		return err
 	}
 	return claimData(o)

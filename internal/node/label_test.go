@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
@@ -191,19 +189,6 @@ func asFromFormat1(t *testing.T, dir string) {
 	text, err := json.Marshal(members)
 	succeed(t, err, os.WriteFile(path, text, 0o600), os.WriteFile(filepath.Join(dir, "data", "upgraded"), nil, 0o600))
 	removeLabels(t, dir)
-}
-
-func TestTheFirstStartAfterAnUpgradeRefusesAnotherClustersData(t *testing.T) {
-	own, _ := usedFolders(t)
-	foreign, _ := usedFolders(t)
-	asFromFormat1(t, own)
-	asFromFormat1(t, foreign)
-	swap(t, filepath.Join(own, "data"), filepath.Join(foreign, "data"))
-	var broken error
-	if startAndStop(own) == nil {
-		broken = errors.New("the node opened it")
-	}
-	knownbug.Shows(t, "release-data-believed-once", broken)
 }
 
 type sharedLog struct {

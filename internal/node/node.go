@@ -71,7 +71,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := checkMember(view.Layout(), identity.Self); err != nil {
 		return err
 	}
-	if err := openFolder(ctx, o, identity, view.Layout()); errors.Is(err, errStopped) {
+	if err := openFolder(ctx, o, view.Layout()); errors.Is(err, errStopped) {
 		return nil
 	} else if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	}
 	n.host, err = replica.Open(replica.Config{
 		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log,
-		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows,
+		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows, JustMade: n.JustMade,
 		WAL: wal.Options{
 			FS: n.FS, Dir: n.FS.PathJoin(n.Dir, logDir), FileBytes: n.LogFileBytes,
 			MarkFS: n.MarkFS, MarkPath: n.markPath(), Boot: n.boot(),

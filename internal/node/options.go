@@ -18,6 +18,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
+// JustMadeVariable sets Options.JustMade, if it is in a node's environment.
+const JustMadeVariable = "RECANT_JUST_MADE"
+
 // Options says how to run a node. Only Dir is needed.
 type Options struct {
 	// Dir is the folder that Init made for this node.
@@ -36,6 +39,9 @@ type Options struct {
 	Interface string
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
+	// JustMade is the word of whoever has created the cluster a moment ago, and now starts it. Any other first start
+	// may be of folders that have been deployed before, and waits for news of a later layout.
+	JustMade bool
 	// UpgradeWithout names the members that a node need not hear from before it leaves format 1.
 	UpgradeWithout []string
 	Log            *slog.Logger

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,13 +41,22 @@ const (
 	maxNamed = 10
 )
 
-// leaveFormat1 returns nil once the folder may be opened.
-func leaveFormat1(ctx context.Context, o Options, identity *cluster.Identity, layout *cluster.Layout) error {
-	_, err := o.FS.Stat(o.FS.PathJoin(o.Dir, upgradedFile))
-	if identity.Format >= cluster.FirstRolling || err == nil {
-		return nil
-	} else if !errors.Is(err, os.ErrNotExist) {
+// leaveFormat1 returns nil once the folder may be opened. certain says that its data is known to be this node's.
+func leaveFormat1(ctx context.Context, o Options, layout *cluster.Layout, certain bool) error {
+	stored, err := readStoredIdentity(o.FS, o.Dir)
+	if err != nil || stored.Checksum != "" { // it gets one only after the upgrade, and outlasts the data
 		return err
+	}
+	identity := stored.Identity
+	_, err = o.FS.Stat(o.FS.PathJoin(o.Dir, upgradedFile))
+	upgraded := err == nil
+	if upgraded && certain {
+		return nil
+	} else if !upgraded && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := identity.CheckKeys(); err != nil {
+		return fmt.Errorf("%s is damaged; put back a copy of this node's own: %w", o.FS.PathJoin(o.Dir, identityFile), err)
 	}
 	for _, name := range o.UpgradeWithout {
 		if _, err := layout.Named(name); err != nil {
@@ -57,8 +67,14 @@ func leaveFormat1(ctx context.Context, o Options, identity *cluster.Identity, la
 	if err != nil {
 		return err
 	}
-	r := &rollCall{Options: o, tls: config, layout: layout, self: identity.Layout.Node(identity.Self)}
-	if err := r.await(ctx); err != nil {
+	r := &rollCall{Options: o, tls: config, identity: identity, view: cluster.NewView(layout), self: identity.Layout.Node(identity.Self)}
+	if !upgraded {
+		r.explainAs(explainStop)
+		if err := r.standBy(ctx, false, nil, r.awaitAll); err != nil {
+			return err
+		}
+	}
+	if err := r.compareWithPeers(ctx, certain); err != nil || upgraded {
 		return err
 	}
 	o.Log.Info("upgrading from format 1; release 0.1.0 can no longer open this folder")
@@ -71,15 +87,22 @@ func leaveFormat1(ctx context.Context, o Options, identity *cluster.Identity, la
 // rollCall is one node's wait for the others.
 type rollCall struct {
 	Options
-	tls    *tls.Config
-	layout *cluster.Layout
-	self   cluster.Node
+	tls      *tls.Config
+	identity *cluster.Identity
+	view     *cluster.View
+	self     cluster.Node
 
 	mu      sync.Mutex
 	missing map[string]string // by name, why each node was not counted in the last round
+	message func(reasons string) string
 }
 
-func (r *rollCall) await(ctx context.Context) error {
+func (r *rollCall) othersIn(layout *cluster.Layout) []cluster.Node {
+	return slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == r.self.ID })
+}
+
+// standBy answers peers and probes, and says what the node waits for, until await returns.
+func (r *rollCall) standBy(ctx context.Context, heardAll bool, compare peer.Comparer, await func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	defer serving.Wait()
@@ -95,7 +118,8 @@ func (r *rollCall) await(ctx context.Context) error {
 	probes := &http.Server{Handler: httpapi.NotServing(r.explain), ReadHeaderTimeout: 10 * time.Second}
 	defer probes.Close()
 	serving.Go(func() { _ = probes.Serve(ports.http) }) // it ends when it is closed
-	serving.Go(func() { peer.ServeGreetings(ctx, ports.peer, r.tls, peer.Greeting{LayoutVersion: r.layout.Version}) })
+	standby := peer.Standby{Identity: r.identity, TLS: r.tls, View: r.view, HeardAll: heardAll, Compare: compare}
+	serving.Go(func() { standby.Serve(ctx, ports.peer) })
 	serving.Go(func() {
 		for pause := warnAfter; wait.Sleep(ctx, pause); pause = warnEvery {
 			r.Log.Warn(r.explain().Message)
@@ -108,15 +132,21 @@ func (r *rollCall) await(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	})
+	return await(ctx)
+}
 
+func (r *rollCall) awaitAll(ctx context.Context) error {
 	// All must answer in one round, since one that answered earlier may have been put back. Asking only
 	// the missing ones in between spares a large cluster.
-	others := slices.DeleteFunc(r.layout.Members(), func(n cluster.Node) bool { return n.ID == r.self.ID })
+	first := r.view.Layout()
+	others := r.othersIn(first)
 	for asked, turn := others, 0; ; turn++ {
 		missing, upgraded := r.round(ctx, asked)
 		switch {
 		case ctx.Err() != nil:
 			return errStopped
+		case r.view.Layout() != first: // only a node that has upgraded brings one
+			return nil
 		case upgraded || len(missing) == 0 && len(asked) == len(others):
 			return nil
 		case len(missing) == 0:
@@ -138,50 +168,69 @@ var errStopped = errors.New("stopped before the upgrade")
 func (r *rollCall) round(ctx context.Context, nodes []cluster.Node) (missing []cluster.Node, upgraded bool) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
-	var mu sync.Mutex
+	var anyUpgraded atomic.Bool
+	reasons := askEach(nodes, func(n cluster.Node) string {
+		switch g, err := peer.AskGreeting(ctx, r.Dial, r.tls, n); {
+		case err == nil && g.Upgraded:
+			anyUpgraded.Store(true)
+			enough()
+		case errors.Is(err, peer.ErrFormat1): // even if it is named: it is not absent
+			return "still runs release 0.1.0"
+		case err != nil && !slices.Contains(r.UpgradeWithout, n.Name):
+			return "does not answer"
+		case g.LayoutVersion > r.view.Layout().Version && len(r.UpgradeWithout) == 0:
+			return "may know of more members, and goes first"
+		}
+		return ""
+	})
+	why := map[string]string{}
+	for i, n := range nodes {
+		if why[n.Name] = reasons[i]; reasons[i] != "" {
+			missing = append(missing, n)
+		}
+	}
+	r.noteMissing(why)
+	return missing, anyUpgraded.Load()
+}
+
+// askEach returns the nodes' answers, in their order.
+func askEach[T any](nodes []cluster.Node, ask func(cluster.Node) T) []T {
+	answers := make([]T, len(nodes))
 	var asks errgroup.Group
 	asks.SetLimit(greetedAtOnce)
-	why := map[string]string{}
-	for _, n := range nodes {
-		asks.Go(func() error {
-			g, err := peer.AskGreeting(ctx, r.Dial, r.tls, n)
-			mu.Lock()
-			defer mu.Unlock()
-			switch named := slices.Contains(r.UpgradeWithout, n.Name); {
-			case err == nil && g.Upgraded:
-				upgraded = true
-				enough()
-			case errors.Is(err, peer.ErrFormat1): // even if it is named: it is not absent
-				why[n.Name] = "still runs release 0.1.0"
-			case err != nil && !named:
-				why[n.Name] = "does not answer"
-			case g.LayoutVersion > r.layout.Version && len(r.UpgradeWithout) == 0:
-				why[n.Name] = "may know of more members, and goes first"
-			}
-			if why[n.Name] != "" {
-				missing = append(missing, n)
-			}
-			return nil
-		})
+	for i, n := range nodes {
+		asks.Go(func() error { answers[i] = ask(n); return nil })
 	}
 	_ = asks.Wait() // none fails
+	return answers
+}
+
+func (r *rollCall) noteMissing(why map[string]string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.missing = why
-	return missing, upgraded
+}
+
+func (r *rollCall) explainAs(message func(reasons string) string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.message = message
 }
 
 func (r *rollCall) explain() *recantpb.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var reasons []string
-	for _, n := range r.layout.Nodes {
+	for _, n := range r.view.Layout().Nodes {
 		if why := r.missing[n.Name]; why != "" && len(reasons) < maxNamed {
 			reasons = append(reasons, "; "+n.Name+" "+why)
 		}
 	}
-	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
-		"this folder is from release 0.1.0, and the upgrade from that takes a stop of all nodes%s. Nothing has been written. "+
-			"Stop every node and start each with this build, or put the old build back here. "+
-			"If a node is gone, start this one with --upgrade-without NODE", strings.Join(reasons, ""))
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", r.message(strings.Join(reasons, "")))
+}
+
+func explainStop(reasons string) string {
+	return "this folder is from release 0.1.0, and the upgrade from that takes a stop of all nodes" + reasons + ". Nothing has been written. " +
+		"Stop every node and start each with this build, or put the old build back here. " +
+		"If a node is gone, start this one with --upgrade-without NODE"
 }

@@ -115,11 +115,10 @@ func (l *Layout) hangOnOne(replicas []NodeID, place func(Node) string) bool {
 
 // Add gives a draft a new, active node. By default a node is a zone of its own, and its machine is the host in its address.
 func (l *Layout) Add(n Node) (Node, error) {
-	host, _, _ := net.SplitHostPort(n.Peer) // checked below
 	n = Node{
-		ID: NodeID(len(l.Nodes) + 1), Name: n.Name, Zone: cmp.Or(n.Zone, n.Name), Machine: cmp.Or(n.Machine, host),
+		ID: NodeID(len(l.Nodes) + 1), Name: n.Name, Zone: n.Zone, Machine: n.Machine,
 		HTTP: n.HTTP, GRPC: n.GRPC, Peer: n.Peer, Key: n.Key, JoinToken: n.JoinToken,
-	}
+	}.WithDefaults()
 	if err := n.check(); err != nil {
 		return n, err
 	}
@@ -140,6 +139,13 @@ func (l *Layout) Add(n Node) (Node, error) {
 	}
 	l.Nodes = append(l.Nodes, n)
 	return n, nil
+}
+
+// WithDefaults makes a node a zone of its own, on the machine at its address, unless it names those.
+func (n Node) WithDefaults() Node {
+	host, _, _ := net.SplitHostPort(n.Peer) // Add checks it
+	n.Zone, n.Machine = cmp.Or(n.Zone, n.Name), cmp.Or(n.Machine, host)
+	return n
 }
 
 func (n Node) addresses() []string { return []string{n.HTTP, n.GRPC, n.Peer} }

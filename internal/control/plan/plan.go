@@ -30,6 +30,8 @@ type Facts struct {
 	// Healing has those whose newcomers vote, and still lack history. Their moves go on, so that the nodes that they
 	// leave keep their files. They count as no copy, or other groups would stay short of a vote for as long.
 	Healing map[cluster.GroupID]bool
+	// Leaderless has the moving groups that have long had no leader. They count as no copy either, as they may wait for an operator.
+	Leaderless map[cluster.GroupID]bool
 	// Weights has the groups that count as more than one, for their load.
 	Weights map[cluster.GroupID]int
 	// Sound has the groups whose leaders know of nothing against a split.
@@ -124,7 +126,7 @@ func (p *planner) count(g cluster.GroupID, sign int) {
 	if p.weight(g) > 1 {
 		p.tallies[wanted[0]].hotLed += sign * p.weight(g)
 	}
-	if p.healing[g] {
+	if p.healing[g] || p.facts.Leaderless[g] {
 		return
 	}
 	for _, id := range joining {

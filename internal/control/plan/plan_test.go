@@ -425,3 +425,19 @@ func TestAMoveToADiskThatFillsGoesElsewhereAndIsNotRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestMovesOfGroupsWithNoLeaderHoldUpNoRepair(t *testing.T) {
+	l := layoutOf(t, 4, 4, 3, 12)
+	facts := Facts{Nodes: []NodeFacts{{Up: true}, {Up: true}, {Up: true}, {Overdue: true}}, Leaderless: map[cluster.GroupID]bool{}}
+	for range len(l.Groups) {
+		l = Next(l, facts)
+		for g := range l.Moves {
+			facts.Leaderless[g] = true
+		}
+	}
+	for _, g := range l.AllGroups() {
+		if slices.Contains(l.Wanted(g), 4) {
+			t.Errorf("group %d is left on the dead node", g)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func StartWith(t testing.TB, nodes int, create node.InitFunc, tune ...func(*node
 		}
 	})
 	for i := range nodes {
-		c.Restart(i)
+		c.start(i, true)
 	}
 	for i := range nodes {
 		c.AwaitReady(i)
@@ -109,13 +109,17 @@ func (c *Cluster) NodeDir(i int) string { return filepath.Join(c.Dir, c.Layout.N
 // Restart starts node i, after stopping it if it runs. It does not wait for it to be ready.
 func (c *Cluster) Restart(i int) {
 	c.Stop(i)
+	c.start(i, false)
+}
+
+func (c *Cluster) start(i int, justMade bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &process{stop, make(chan struct{}), make(chan struct{})}
 	c.running[i] = p
 	go func() {
 		defer close(p.done)
 		options := node.Options{
-			Dir: c.NodeDir(i), CacheBytes: 32 << 20, MarkFS: c.marks, MarkDir: "/", Crash: p.crash,
+			Dir: c.NodeDir(i), CacheBytes: 32 << 20, MarkFS: c.marks, MarkDir: "/", Crash: p.crash, JustMade: justMade,
 			Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		}
 		for _, tune := range c.tune {

@@ -35,8 +35,8 @@ func (t *Transport) serverTLS() *tls.Config {
 		if slices.Contains(hello.SupportedProtos, joinProtocol) {
 			return joiners, nil
 		}
-		config, active := members.Clone(), t.View.Layout().ActiveFormat()
-		config.NextProtos = slices.Concat(linkProtocol.names(active), callProtocol.names(active), []string{greetProtocol})
+		config := members.Clone()
+		config.NextProtos = memberProtocols(t.View.Layout().ActiveFormat())
 		return config, nil
 	}
 	return members
@@ -72,7 +72,9 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 	case state.NegotiatedProtocol == joinProtocol:
 		err = t.serveJoin(ctx, conn)
 	case state.NegotiatedProtocol == greetProtocol:
-		err = t.serveGreeting(conn)
+		err = Greeting{Upgraded: true, Process: t.process}.serve(conn, t.Identity, t.View)
+	case state.NegotiatedProtocol == compareProtocol:
+		err = t.onCompare.serve(ctx, conn)
 	case linkProtocol.is(state.NegotiatedProtocol):
 		err = t.serveLink(ctx, conn)
 	}
@@ -102,7 +104,7 @@ func (t *Transport) serveLink(ctx context.Context, conn *tls.Conn) error {
 	l := t.ensureLink(ctx, node)
 	if l.dials() {
 		wait.Nudge(l.knocked)
-		return nil
+		return l.answerKnock(conn)
 	}
 	process, err := l.admit(conn)
 	if err == nil {

@@ -22,7 +22,8 @@ const (
 	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
 	lateAfter   = 300 * time.Millisecond
 	pingTimeout = 700 * time.Millisecond
-	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile.
+	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile. It also queues behind
+	// requests, so while the node answers on another connection, one is excused for each flowingBytes that may be ahead of it.
 	flowingBytes = 64 << 10
 	// idleAfter closes the connections that one audit or status opened to every node.
 	idleAfter = 2 * time.Minute
@@ -38,19 +39,26 @@ func (e UnreachableError) Error() string { return fmt.Sprintf("node %s cannot be
 // callConn is the connection for calls to one node.
 type callConn struct {
 	*grpc.ClientConn
-	receivedBytes atomic.Int64
-	pinging       atomic.Bool
+	receivedBytes, sentBytes atomic.Int64
+	// settledBytes of those sent are known to have arrived, or have excused a ping.
+	settledBytes atomic.Int64
+	pinging      atomic.Bool
 }
 
 type countingConn struct {
 	net.Conn
-	bytes *atomic.Int64
+	of *callConn
 }
 
 func (c countingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.bytes.Add(int64(n))
+	c.of.receivedBytes.Add(int64(n))
 	return n, err
+}
+
+func (c countingConn) Write(p []byte) (int, error) {
+	c.of.sentBytes.Add(int64(len(p)))
+	return c.Conn.Write(p)
 }
 
 // Call runs a gRPC call on any node of the cluster. The call may take as long as it needs, but
@@ -79,18 +87,34 @@ func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callCon
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
-			if conn.silent() {
+			if conn.silent(func() bool { return t.greets(to) }) {
 				t.dropConn(to, conn)
 			}
 		}
 	})
 	defer watch.Stop()
-	return call(ctx, conn.ClientConn)
+	return conn.settling(func() error { return call(ctx, conn.ClientConn) })
+}
+
+func (t *Transport) greets(id cluster.NodeID) bool {
+	ctx, cancel := wait.WithPatience(context.Background(), dialTimeout)
+	defer cancel()
+	return !t.LongSilent(id) && t.processAt(ctx, t.View.Layout().Node(id)) != 0
+}
+
+// settling notes that a call which succeeds was behind all that had been sent before it.
+func (c *callConn) settling(call func() error) error {
+	sent := c.sentBytes.Load()
+	err := call()
+	if err == nil && sent > c.settledBytes.Load() {
+		c.settledBytes.Store(sent)
+	}
+	return err
 }
 
 // silent pings the node, unless another late call is doing so. With a ping for each, a node that has
 // fallen behind would get more work, and the slowest of them would cut off every call.
-func (c *callConn) silent() bool {
+func (c *callConn) silent(answersElsewhere func() bool) bool {
 	if c.pinging.Swap(true) {
 		return false
 	}
@@ -98,8 +122,14 @@ func (c *callConn) silent() bool {
 	ctx, cancel := wait.WithPatience(context.Background(), pingTimeout)
 	defer cancel()
 	before := c.receivedBytes.Load()
-	_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	return err != nil && c.receivedBytes.Load()-before < flowingBytes
+	err := c.settling(func() error {
+		_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return err
+	})
+	if err == nil || c.receivedBytes.Load()-before >= flowingBytes {
+		return false
+	}
+	return c.settledBytes.Add(flowingBytes) > c.sentBytes.Load() || !answersElsewhere()
 }
 
 // awaitReady opens a connection in its turn, and gives it dialTimeout from then. One that has failed
@@ -159,7 +189,7 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{corked(secure), &conn.receivedBytes}, nil
+		return countingConn{corked(secure), conn}, nil
 	}
 	var err error
 	conn.ClientConn, err = grpc.NewClient("passthrough:///"+node.Peer,

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -160,6 +162,22 @@ func TestALongReplyOnASlowLinkIsNotTakenForSilence(t *testing.T) {
 			t.Errorf("%d of %d chunks arrived: %v", chunks, replyChunks, err)
 		}
 	})
+}
+
+func TestALongRequestOnASlowLinkIsNotTakenForSilence(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, began := startSlowPair(t), time.Now()
+			time.AfterFunc(time.Second, func() { p.cut.Store(cut) })
+			err := p.caller.Call(t.Context(), serverID, func(ctx context.Context, conn *grpc.ClientConn) error {
+				_, err := wire.NewCopiesClient(conn).Covers(ctx, &wire.FetchRequest{Manifest: make([]byte, 6<<20)})
+				return err
+			})
+			if answered := status.Code(err) == codes.Unimplemented; answered == cut || cut && time.Since(began) > 4*time.Second {
+				t.Errorf("with the link cut %v, the call ended after %v with %v", cut, time.Since(began), err)
+			}
+		})
+	}
 }
 
 func TestLateCallsShareTheirPings(t *testing.T) {

@@ -16,11 +16,12 @@ import (
 
 // Greeting is what a node tells a member who asks, even while it waits to leave format 1.
 type Greeting struct {
-	// Upgraded says that its folder has left format 1, or never was in it.
+	// Upgraded says that its folder has left format 1, or never was in it, or that it has heard from all.
 	Upgraded      bool   `json:"upgraded"`
 	LayoutVersion uint64 `json:"layout_version"`
 	// Process is drawn at each start. It is zero while the node waits.
-	Process uint64 `json:"process,omitempty"`
+	Process uint64        `json:"process,omitempty"`
+	Facts   cluster.Facts `json:"facts"`
 }
 
 const maxGreetingBytes = 4 << 10
@@ -34,27 +35,47 @@ func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node clust
 }
 
 func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, reply func(*tls.Conn, Greeting) error) (g Greeting, err error) {
-	conn, err := dialNode(ctx, dial, own, node, []string{greetProtocol})
+	err = converse(ctx, dial, own, node, greetProtocol, func(conn *tls.Conn) error {
+		if err := json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g); err != nil {
+			g = Greeting{}
+			return err
+		}
+		return reply(conn, g)
+	})
+	return g, err
+}
+
+// converse runs a short exchange on a connection of its own.
+func converse(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocol string, talk func(*tls.Conn) error) error {
+	conn, err := dialNode(ctx, dial, own, node, []string{protocol})
 	if refusedProtocols(err) {
-		return g, ErrFormat1
+		return ErrFormat1
 	} else if err != nil {
-		return g, err
+		return err
 	}
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return g, err
+		return err
 	}
-	if err := json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g); err != nil {
-		return Greeting{}, err
-	}
-	return g, reply(conn, g)
+	return talk(conn)
 }
 
-// ServeGreetings answers members with a greeting, and with nothing else, until ctx ends. It closes the listener.
-func ServeGreetings(ctx context.Context, listener net.Listener, own *tls.Config, g Greeting) {
-	config := forPeers(own)
-	config.ClientAuth, config.NextProtos, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, []string{greetProtocol}, true
+// Standby is a node that waits to leave format 1.
+type Standby struct {
+	Identity *cluster.Identity
+	TLS      *tls.Config
+	// View takes any layout that a member brings.
+	View     *cluster.View
+	HeardAll bool
+	Compare  Comparer
+}
+
+// Serve answers members with a greeting or a comparison, and with nothing else, until ctx ends. It closes the listener.
+func (s Standby) Serve(ctx context.Context, listener net.Listener) {
+	config := forPeers(s.TLS)
+	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
+	config.NextProtos = memberProtocols(cluster.FirstRolling) // to refuse one would say that this build is unfit
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -67,13 +88,16 @@ func ServeGreetings(ctx context.Context, listener net.Listener, own *tls.Config,
 		}
 		answering.Go(func() {
 			defer raw.Close()
+			defer context.AfterFunc(ctx, func() { raw.Close() })()
 			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			defer cancel()
-			if conn := tls.Server(raw, config); conn.HandshakeContext(handshake) == nil {
-				_ = g.send(conn) // the asker tries again
+			switch conn := tls.Server(raw, config); { // after an error, the asker tries again
+			case conn.HandshakeContext(handshake) != nil:
+			case conn.ConnectionState().NegotiatedProtocol == compareProtocol:
+				_ = s.Compare.serve(ctx, conn)
+			case conn.ConnectionState().NegotiatedProtocol == greetProtocol:
+				_ = Greeting{Upgraded: s.HeardAll}.serve(conn, s.Identity, s.View)
 			}
 		})
 	}
 }
-
-func (g Greeting) send(conn *tls.Conn) error { return json.NewEncoder(conn).Encode(g) }

@@ -27,8 +27,8 @@ const (
 // link exchanges frames with one peer. Both directions share a connection, so that TCP's
 // acknowledgements ride on the replies: with one each way, every frame cost a second packet.
 //
-// The node with the lower ID dials it. The other only knocks, with a connection that it closes at
-// once, because of two that were dialled together one would have to end, which looks like a crash.
+// The node with the lower ID dials it. The other only knocks, with a connection that carries
+// nothing, because of two that were dialled together one would have to end, which looks like a crash.
 type link struct {
 	transport *Transport
 	node      cluster.Node
@@ -165,8 +165,12 @@ func (l *link) connect() {
 	}
 	defer conn.NetConn().Close()
 	l.transport.endBackoff(l.node.ID)
-	if l.dials() && l.transport.introduce(conn) == nil {
+	switch {
+	case l.transport.introduce(conn) != nil:
+	case l.dials():
 		l.carry(conn, 0)
+	default:
+		l.awaitVerdict(conn)
 	}
 }
 

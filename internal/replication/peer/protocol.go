@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -18,11 +19,12 @@ const (
 	callProtocol protocol = "recant-call"
 )
 
-// These two are the same in every format, as they are how builds find out that they differ.
+// These are the same in every format, as they are how builds, and folders, find out that they differ.
 const (
 	// joinProtocol is for nodes that have no certificate yet.
-	joinProtocol  = "recant-join/2"
-	greetProtocol = "recant-greet/1"
+	joinProtocol    = "recant-join/2"
+	greetProtocol   = "recant-greet/1"
+	compareProtocol = "recant-compare/1"
 )
 
 func (p protocol) names(active cluster.Format) (names []string) {
@@ -30,6 +32,10 @@ func (p protocol) names(active cluster.Format) (names []string) {
 		names = append(names, fmt.Sprintf("%s/%d", p, f))
 	}
 	return names
+}
+
+func memberProtocols(active cluster.Format) []string {
+	return slices.Concat(linkProtocol.names(active), callProtocol.names(active), []string{greetProtocol, compareProtocol})
 }
 
 func (p protocol) is(negotiated string) bool { return strings.HasPrefix(negotiated, string(p)+"/") }

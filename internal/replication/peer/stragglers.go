@@ -61,6 +61,12 @@ func (t *Transport) seekStragglers(ctx context.Context) {
 	}
 }
 
+// LayoutVersionAt returns the version of another node's layout.
+func (t *Transport) LayoutVersionAt(ctx context.Context, id cluster.NodeID) (uint64, error) {
+	g, err := AskGreeting(ctx, t.Dial, t.tls, t.View.Layout().Node(id))
+	return g.LayoutVersion, err
+}
+
 // unmissedIn returns the nodes that are dead or hold nothing.
 func unmissedIn(layout *cluster.Layout) (unmissed []cluster.NodeID) {
 	holds := map[cluster.NodeID]bool{}
@@ -80,7 +86,7 @@ func unmissedIn(layout *cluster.Layout) (unmissed []cluster.NodeID) {
 // bringLayout follows a node's greeting with the changes that it lacks.
 func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *cluster.Layout) error {
 	_, err := exchangeGreeting(ctx, t.Dial, t.tls, node, func(conn *tls.Conn, g Greeting) error {
-		if !g.Upgraded || g.LayoutVersion >= layout.Version {
+		if g.LayoutVersion >= layout.Version {
 			return nil
 		}
 		return json.NewEncoder(conn).Encode(layout.Since(g.LayoutVersion))
@@ -88,14 +94,15 @@ func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *
 	return err
 }
 
-// serveGreeting takes any changes to the layout that follow the greeting. A node that joined after
+// serve sends the greeting, and takes any changes to the layout that follow it. A node that joined after
 // this one's layout has the authority's word for it.
-func (t *Transport) serveGreeting(conn *tls.Conn) error {
-	layout := t.View.Layout()
+func (g Greeting) serve(conn *tls.Conn, identity *cluster.Identity, view *cluster.View) error {
+	layout := view.Layout()
+	g.LayoutVersion, g.Facts = layout.Version, identity.Facts(layout)
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	if err := (Greeting{Upgraded: true, LayoutVersion: layout.Version, Process: t.process}).send(conn); err != nil {
+	if err := json.NewEncoder(conn).Encode(g); err != nil {
 		return err
 	}
 	if caller, _ := layout.Named(nameOn(conn)); caller.State == cluster.Removed {
@@ -113,7 +120,7 @@ func (t *Transport) serveGreeting(conn *tls.Conn) error {
 	}
 	newer, err := layout.With(&changes)
 	if err == nil {
-		t.View.Offer(newer)
+		view.Offer(newer)
 	}
 	return err
 }

@@ -73,6 +73,7 @@ type Transport struct {
 	running   sync.WaitGroup
 	receiver  Receiver
 	onJoin    JoinHandler
+	onCompare Comparer
 	server    *grpc.Server
 	// process tells this start of the node from any other. stop ends Run.
 	process uint64

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -15,7 +16,7 @@ import (
 // A copy of a node's folder has the node's certificate, and can dial from anywhere. Incarnations keep two such twins
 // from both being counted, but each would void the other's for ever. So the process that answers at the node's address
 // is the node, and any other stops. It finds out by asking that address itself or, if the name leads
-// back to its own machine, from a peer whose link it tries to take over.
+// back to its own machine, from a peer whose link it tries to take over or knocks for.
 
 const (
 	// A start waits for its own address for firstLookPatience, as a machine need not be able to reach that.
@@ -51,13 +52,43 @@ func (t *Transport) introduce(conn *tls.Conn) error {
 	return binary.Write(conn, binary.BigEndian, t.process)
 }
 
-// admit reads the introduction, and fails unless that process may take the link from the one that has it.
-func (l *link) admit(conn *tls.Conn) (process uint64, err error) {
-	t := l.transport
+func readIntroduction(conn *tls.Conn) (process uint64, err error) {
 	if err := conn.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return 0, err
 	}
-	if err := binary.Read(conn, binary.BigEndian, &process); err != nil {
+	err = binary.Read(conn, binary.BigEndian, &process)
+	return process, err
+}
+
+// answerKnock looks into a knock from a node that has its link already.
+func (l *link) answerKnock(conn *tls.Conn) error {
+	linked, _ := l.current()
+	process, err := readIntroduction(conn)
+	if err != nil || linked == nil {
+		return err
+	}
+	if found := l.transport.processAt(l.ctx, l.node); found != 0 && found != process {
+		return l.refuseTwin(conn)
+	}
+	return nil
+}
+
+// awaitVerdict ends a knock. The peer closes the connection, unless this process is a twin.
+func (l *link) awaitVerdict(conn *tls.Conn) {
+	defer context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })()
+	if conn.SetReadDeadline(time.Now().Add(dialTimeout)) != nil {
+		return
+	}
+	frames := frameReader{in: bufio.NewReader(conn)}
+	if kind, _, _, err := frames.next(); err == nil && kind == twin {
+		l.transport.stop(ErrTwin)
+	}
+}
+
+// admit reads the introduction, and fails unless that process may take the link from the one that has it.
+func (l *link) admit(conn *tls.Conn) (process uint64, err error) {
+	t := l.transport
+	if process, err = readIntroduction(conn); err != nil {
 		return 0, err
 	}
 	if holder := l.holder.Load(); holder == 0 || holder == process {
@@ -69,10 +100,14 @@ func (l *link) admit(conn *tls.Conn) (process uint64, err error) {
 	case found == 0:
 		return 0, errors.New("another process holds the link")
 	}
-	t.Log.Warn("refused a process that runs on a copy of a peer's folder", "peer", l.node.Name, "from", conn.RemoteAddr())
+	return 0, l.refuseTwin(conn)
+}
+
+func (l *link) refuseTwin(conn *tls.Conn) error {
+	l.transport.Log.Warn("refused a process that runs on a copy of a peer's folder", "peer", l.node.Name, "from", conn.RemoteAddr())
 	if _, err := conn.Write(appendFrame(nil, twin, 0, func(buf []byte) []byte { return buf })); err != nil {
-		return 0, err
+		return err
 	}
 	_, _ = io.Copy(io.Discard, conn) // to close it with bytes unread might reset it before the frame is read
-	return 0, ErrTwin
+	return ErrTwin
 }

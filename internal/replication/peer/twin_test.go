@@ -40,6 +40,7 @@ func TestATwinStopsAndTheNodeKeepsItsLinks(t *testing.T) {
 		"the lowest ID":             {id: 1},
 		"the highest ID":            {id: 3},
 		"a clone":                   {id: 1, cloned: true},
+		"a clone of the highest ID": {id: 3, cloned: true},
 		"a copy that starts first":  {id: 3, first: true},
 		"a clone that starts first": {id: 1, cloned: true, first: true},
 	} {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,16 @@ func (r *Replica) noteWantedLog() {
 	r.wantedAfter.Store(after)
 }
 
+// forgetWantedLog is for a replica that has had no leader for as long as makes a node dead. Nobody would tell it that
+// its peers want nothing more, and its oldest file would keep all the later ones, which other groups fill.
+func (r *Replica) forgetWantedLog() {
+	if h := r.host; r.Following() {
+		r.followedTick = h.ticks
+	} else if time.Duration(h.ticks-r.followedTick)*tickEvery > h.Layout().ReplaceAfter {
+		r.wantedAfter.Store(math.MaxUint64)
+	}
+}
+
 // keptLog belongs to the journal's goroutine.
 func (j *journal) keptLog() wal.Keep {
 	h := j.host
@@ -75,10 +86,13 @@ func (r *Replica) followLog(ctx context.Context, source cluster.NodeID) error {
 	}
 	req := &wire.FollowRequest{Group: uint32(r.id), Applied: &wire.EntryID{Term: from.Term, Index: from.Index}, Stamp: uint64(from.Stamp), Chain: chain[:]}
 	err = h.Peers.Call(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
-		stream, err := wire.NewLogsClient(conn).Follow(ctx, req)
+		receive, end, err := openImpatiently(ctx, r, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Entries], error) {
+			return wire.NewLogsClient(conn).Follow(ctx, req)
+		})
+		defer end()
 		for err == nil {
 			var batch *wire.Entries
-			if batch, err = stream.Recv(); err == nil {
+			if batch, err = receive(); err == nil {
 				err = r.applyFollowed(batch)
 			}
 		}

@@ -105,11 +105,21 @@ type roster struct {
 	members  members
 	voters   []cluster.NodeID
 	answered []atomic.Uint64
+	made     time.Time
 }
 
 func newRoster(m members) *roster {
 	voters := m.voters()
-	return &roster{m, voters, make([]atomic.Uint64, len(voters))}
+	return &roster{m, voters, make([]atomic.Uint64, len(voters)), time.Now()}
+}
+
+// missedAfter is ten rounds of probes.
+const missedAfter = time.Second
+
+// misses reports whether a voter has long left the probes unconfirmed.
+func (ro *roster) misses(h *Host, id cluster.NodeID) bool {
+	confirmed := h.opened.Add(time.Duration(ro.answered[slices.Index(ro.voters, id)].Load()))
+	return id != h.Self && min(time.Since(ro.made), time.Since(confirmed)) > missedAfter
 }
 
 // confirms counts by the applied membership. The first leader of any later term was elected by

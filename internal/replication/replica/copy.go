@@ -170,7 +170,7 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 		r.host.firstCopies.Add(1)
 		defer r.host.firstCopies.Add(-1)
 	}
-	d := &download{host: r.host, source: source, call: call, request: req}
+	d := &download{host: r.host, replica: r, source: source, call: call, request: req}
 	in, out := io.Pipe()
 	downloading, stop := context.WithCancel(ctx)
 	var done sync.WaitGroup
@@ -191,14 +191,16 @@ func onlyMoving(layout *cluster.Layout, g cluster.GroupID, self cluster.NodeID, 
 	return slices.Contains(layout.Moves[g].Joining, self) && !slices.ContainsFunc(layout.Established(g), lost)
 }
 
+type chunkStream = grpc.ServerStreamingClient[wire.Chunk]
+
 type chunkReader struct {
-	stream grpc.ServerStreamingClient[wire.Chunk]
-	rest   []byte
+	receive receiver[wire.Chunk]
+	rest    []byte
 }
 
 func (c *chunkReader) Read(p []byte) (int, error) {
 	for len(c.rest) == 0 {
-		chunk, err := c.stream.Recv()
+		chunk, err := c.receive()
 		switch {
 		case err != nil:
 			return 0, err

@@ -34,10 +34,6 @@ import (
 // another copy of its disk may yet say. Those who answer sync it first, and every message carries all
 // the incarnations that its sender knows. So any majority that would count an older incarnation has a
 // member that reveals the newer one. model_test.go checks these rules, and that each is needed.
-//
-// A replica can learn of a newer membership only from a member whose disk is sound. So voters that are all doubtful,
-// or whose disks are mostly empty, may be the former members of a group that has moved. They wait for the cluster to
-// bring them a newer layout. If both are true, they also need a vouch.
 
 // A replica with no leader asks the others for news of the members every inquireTicks.
 const inquireTicks = 20
@@ -48,8 +44,9 @@ const leaderPolls = 2
 // voter is what a replica must remember about elections.
 type voter struct {
 	term, vote uint64
-	doubtful   bool
-	floor      entryID
+	// lost says that it is doubtful, and that its disk is known to have lost something.
+	doubtful, lost bool
+	floor          entryID
 	// known is the newest membership that is known to be committed. It may be ahead of the store's.
 	known        members
 	incarnations incarnations
@@ -60,7 +57,7 @@ type voter struct {
 
 func voterFrom(s *wire.VoterState) voter {
 	return voter{
-		term: s.Term, vote: s.Vote, doubtful: s.Doubtful, floor: entryID{s.FloorTerm, s.FloorIndex}, known: members{s.Known},
+		term: s.Term, vote: s.Vote, doubtful: s.Doubtful, lost: s.Lost, floor: entryID{s.FloorTerm, s.FloorIndex}, known: members{s.Known},
 		incarnations: incarnations(s.Incarnations), committed: entryID{s.CommittedTerm, s.CommittedIndex}, contradicted: s.Contradicted,
 	}
 }
@@ -68,7 +65,7 @@ func voterFrom(s *wire.VoterState) voter {
 func (v voter) logged(lastIndex uint64) *wire.VoterState {
 	return &wire.VoterState{
 		Term: v.term, Vote: v.vote, LastIndex: lastIndex, Known: v.known.Membership,
-		Doubtful: v.doubtful, FloorTerm: v.floor.term, FloorIndex: v.floor.index, Incarnations: []byte(v.incarnations),
+		Doubtful: v.doubtful, Lost: v.lost, FloorTerm: v.floor.term, FloorIndex: v.floor.index, Incarnations: []byte(v.incarnations),
 		CommittedTerm: v.committed.term, CommittedIndex: v.committed.index, Contradicted: v.contradicted,
 	}
 }
@@ -87,10 +84,12 @@ type doubt struct {
 	leaderTerm uint64
 	// polls counts the rounds of questions since there have been enough answers.
 	polls int
-	// rounds counts the times that every member has answered with an empty log.
-	rounds int
-	// empty says, for each node that has answered and for this one, whether it had no log and no floor.
-	empty map[cluster.NodeID]bool
+	// allEmpty says that every member has answered with an empty log, and reported that this has been logged.
+	allEmpty, reported bool
+	// lost says, for each node that has answered and for this one, whether it had no log and no floor, or is known to have lost some.
+	lost map[cluster.NodeID]bool
+	// justMade says that this is the first start of a cluster that was created a moment ago.
+	justMade bool
 	// Until patientUntil, a tick, a newer layout may yet come. An operator's vouch ends that, and the need for sound disks.
 	patientUntil int
 	vouched      bool
@@ -113,8 +112,8 @@ func (r *Replica) beginDoubt() {
 	known, _ := r.voter.incarnations.merge(incarnations(r.voter.known.GetBirth().GetIncarnations())) // an heir's go on from its parent's
 	r.setIncarnations(known.with(self, known.of(self).next()))
 	r.doubt, r.census = &doubt{nonce: rand.Uint64() | 1, term: r.voter.term, patientUntil: r.host.ticks + int(peer.FoundWithin/tickEvery)}, nil
-	if m := r.voter.known; known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil { // a new cluster's first start
-		r.doubt.patientUntil = 0
+	if m := r.voter.known; r.host.JustMade && known.of(self) == 0 && m.GetVersion() == 1 && m.Birth == nil {
+		r.doubt.justMade, r.doubt.patientUntil = true, 0
 	}
 	r.restartPoll()
 }
@@ -122,7 +121,7 @@ func (r *Replica) beginDoubt() {
 func (r *Replica) restartPoll() {
 	d := r.doubt
 	d.tally, d.end = newTally(r.host.Self), r.bestEnd()
-	d.empty = map[cluster.NodeID]bool{r.host.Self: d.end.index == 0}
+	d.lost, d.allEmpty = map[cluster.NodeID]bool{r.host.Self: d.end.index == 0 || r.voter.lost}, false
 	if r.voter.known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		d.tally.require(r.host.Layout().Wanted(r.id))
 	}
@@ -206,6 +205,7 @@ func (h *Host) poll() {
 			r.doubt.polls++
 			r.settleDoubt()
 		}
+		r.reportIfAllEmpty()
 		if r.doubt == nil && (r.raft == nil || r.Following() || h.ticks%inquireTicks != 0) {
 			continue
 		}
@@ -257,7 +257,7 @@ func (h *Host) answerPoll(from cluster.NodeID, poll *wire.Poll) {
 		answer.Groups = append(answer.Groups, &wire.Standing{
 			Group: q.Group, Nonce: q.Nonce, Known: r.voter.known.Membership, Pending: r.pendingMembers(),
 			Term: r.voter.term, EndTerm: end.term, EndIndex: end.index, Matched: matched,
-			Incarnations: []byte(r.voter.incarnations), Doubtful: r.voter.doubtful || r.voter.contradicted,
+			Incarnations: []byte(r.voter.incarnations), Doubtful: r.voter.doubtful || r.voter.contradicted, Lost: r.voter.lost,
 		})
 	}
 	h.journal.queue.put(journalItem{then: func() { h.Peers.Send(from, peer.PollAnswer, peer.Encode(answer)) }})
@@ -294,7 +294,7 @@ func (h *Host) takePollAnswer(from cluster.NodeID, answer *wire.Poll) {
 		if d == nil || !current || a.Dropped || a.Nonce != d.nonce || a.Known.GetVersion() != r.voter.known.GetVersion() || !d.tally.wants(from, a.Doubtful) {
 			continue
 		}
-		d.tally.answers[from], d.empty[from] = a.Doubtful, a.EndIndex == 0
+		d.tally.answers[from], d.lost[from] = a.Doubtful, a.EndIndex == 0 || a.Lost
 		d.tally.requireOf(a.Pending...)
 		d.term, d.end = max(d.term, a.Term), laterOf(d.end, entryID{a.EndTerm, a.EndIndex})
 		if m := a.Matched; m != nil && a.Term == d.term && (m.Index == 0 || r.log.holds(entryID{m.Term, m.Index})) {
@@ -338,9 +338,7 @@ func (r *Replica) settleDoubt() {
 	case len(r.waitingFor()) > 0:
 		return
 	case d.end.index == 0: // a new cluster's logs start at 1, so this is not a new cluster
-		if d.rounds++; d.rounds == 1 {
-			r.host.Log.Error("every replica's disk is empty; put a data folder back and restart its node", "shards", r)
-		}
+		d.allEmpty = true
 		clear(d.tally.answers) // it asks again until that is done
 		return
 	case !known.isVoter(self), r.mayBeFormer():
@@ -352,27 +350,19 @@ func (r *Replica) settleDoubt() {
 	default:
 		r.voter.term, r.voter.vote, r.voter.floor = d.term+1, 0, d.end
 	}
-	r.doubt, r.census, r.voter.doubtful = nil, nil, false
+	r.doubt, r.census, r.voter.doubtful, r.voter.lost = nil, nil, false, false
 	r.persist(&wire.LogRecord{}, nil)
 	r.start()
 }
 
-// mayBeFormer reports whether enough answers still leave it open that the group has gone on elsewhere.
-func (r *Replica) mayBeFormer() bool {
+// reportIfAllEmpty passes over a newcomer and an heir, whose history is with nodes or groups that the layout has yet to let go.
+func (r *Replica) reportIfAllEmpty() {
 	d, layout := r.doubt, r.host.Layout()
-	switch {
-	case len(r.voter.known.voters()) == 1 && layout.Version >= r.voter.known.Plan && !slices.Contains(layout.Holders(r.id), r.host.Self):
-		return true
-	case d.vouched:
-		return false
-	case d.mostlyEmpty():
-		return !d.tally.anySound() || r.host.ticks < d.patientUntil
+	if d == nil || !d.allEmpty || d.end.index > 0 || d.reported || r.host.ticks < d.patientUntil || len(layout.Moves[r.id].Leaving) > 0 || len(layout.Dividing) > 0 {
+		return
 	}
-	return !d.tally.anySound() && r.host.ticks < d.patientUntil
-}
-
-func (d *doubt) mostlyEmpty() bool {
-	return d.tally.mostly(func(id cluster.NodeID) bool { return d.empty[id] })
+	d.reported = true
+	r.host.Log.Error("every replica's disk is empty; put a data folder back and restart its node", "shards", r)
 }
 
 func (r *Replica) mayYetAnswer(node cluster.NodeID) bool {

@@ -191,13 +191,14 @@ func (r *Replica) askForHistory(ctx context.Context, conn *grpc.ClientConn, requ
 	if h.disk.full() {
 		return h.errDiskFull()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := wire.NewCopiesClient(conn).Supply(ctx, &wire.SupplyRequest{Group: uint32(r.id), Request: request})
+	receive, end, err := openImpatiently(ctx, r, func(ctx context.Context) (chunkStream, error) {
+		return wire.NewCopiesClient(conn).Supply(ctx, &wire.SupplyRequest{Group: uint32(r.id), Request: request})
+	})
+	defer end()
 	if err != nil {
 		return err
 	}
-	return read(&chunkReader{stream: stream})
+	return read(&chunkReader{receive: receive})
 }
 
 // Supply implements wire.CopiesServer.

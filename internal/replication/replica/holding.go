@@ -99,7 +99,7 @@ func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving 
 		if h.Replica(id) != nil {
 			continue
 		}
-		if _, err := h.Store.Add(id); err != nil {
+		if err := h.adding.time(func() error { _, err := h.Store.Add(id); return err }); err != nil {
 			return err
 		}
 		if err := h.inLoop(ctx, func() { h.addReplica(id, nil).start() }); err != nil {

@@ -45,6 +45,8 @@ type Config struct {
 	KeptLogBytes int64
 	// DivideRows shares a group's tables among its heirs.
 	DivideRows store.NewRowDivider
+	// JustMade says that the cluster was created a moment ago, so none of its groups can have moved.
+	JustMade bool
 }
 
 // Host runs all of a node's replicas.
@@ -75,6 +77,8 @@ type Host struct {
 	firstCopies atomic.Int32
 	// copyTurns holds a token for each copy of shards that is being fetched.
 	copyTurns chan struct{}
+	// adding times the creation of a new replica's files.
+	adding stopwatch
 
 	// The rest belongs to the loop.
 	ticks      int
@@ -88,12 +92,17 @@ type Host struct {
 	// warm has the replicas that need no warming, and warming says that one is under way.
 	warm    map[*Replica]bool
 	warming bool
+	// confirming says that the control group's nodes are being asked about the layout, and confirmed that most have answered.
+	confirming, confirmed bool
 	// tombstones has what each replica that was dropped last knew.
 	tombstones map[cluster.GroupID]voter
 }
 
 // Open recovers the replicas from the log and the store.
 func Open(c Config) (*Host, error) {
+	for _, g := range c.Store.Groups() {
+		c.WAL.Stored = append(c.WAL.Stored, g.ID())
+	}
 	log, logged, err := wal.Open(c.WAL)
 	if err != nil {
 		return nil, err
@@ -110,6 +119,7 @@ func Open(c Config) (*Host, error) {
 	}
 	h.replay()
 	h.cold = c.Store.StoredBytes() >= leastPrepared
+	c.Peers.OnCompare(h.compare)
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	wire.RegisterLogsServer(c.Peers.Services(), logServer{host: h})
 	return h, nil

@@ -20,8 +20,9 @@ type journal struct {
 	log   *wal.Log
 	queue mailbox[journalItem]
 	// written counts the entries' bytes since the last checkpoint.
-	written atomic.Int64
-	flood   flood
+	written   atomic.Int64
+	flood     flood
+	appending stopwatch
 	// gathering belongs to the loop.
 	gathering gathering
 }
@@ -61,7 +62,7 @@ func (j *journal) write(items []journalItem) error {
 	}
 	if len(records) > 0 {
 		began := time.Now()
-		if err := j.log.Append(records); err != nil {
+		if err := j.appending.time(func() error { return j.log.Append(records) }); err != nil {
 			return err
 		}
 		j.host.Peers.NoteSync(time.Since(began))

@@ -106,8 +106,7 @@ func (r *Replica) describeHistory() *wire.FetchRequest {
 
 func (h *Host) askCovers(ctx context.Context, node cluster.NodeID, req *wire.FetchRequest) error {
 	if node == h.Self {
-		_, err := h.covering(req)
-		return err
+		return h.checkSuccessor(req)
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -119,8 +118,16 @@ func (h *Host) askCovers(ctx context.Context, node cluster.NodeID, req *wire.Fet
 
 // Covers implements wire.CopiesServer.
 func (s copyServer) Covers(_ context.Context, req *wire.FetchRequest) (*wire.Chunk, error) {
-	_, err := s.host.covering(req)
-	return &wire.Chunk{}, err
+	return &wire.Chunk{}, s.host.checkSuccessor(req)
+}
+
+// checkSuccessor also fails for a replica that is healing or damaged. It may know the chain, and lack the history.
+func (h *Host) checkSuccessor(req *wire.FetchRequest) error {
+	r, err := h.covering(req)
+	if err == nil && !r.holdsAll() {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this replica of %s does not have all its history", r)
+	}
+	return err
 }
 
 // covering returns this node's replica of a group, if its history begins with the one that is described.

@@ -184,7 +184,11 @@ func (r *Replica) applyChange(e *raftpb.Entry) error {
 		l.changing = false
 		l.roster.Store(newRoster(m))
 		r.host.wantProbe()
-		r.host.Log.Info("changed members", "shards", r, "voters", r.host.names(m.staying()), "learners", len(m.Learners), "joint", m.joint())
+		var steps []string
+		for _, c := range change.Changes {
+			steps = append(steps, fmt.Sprint(c.GetType(), ":", r.host.Layout().Node(cluster.NodeID(c.GetNodeId())).Name))
+		}
+		r.host.Log.Info("changed members", "shards", r, "change", steps, "voters", r.host.names(m.staying()), "learners", len(m.Learners), "joint", m.joint())
 	}
 	r.raft.ApplyConfChange(change)
 	r.remember(m)

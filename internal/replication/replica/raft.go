@@ -46,7 +46,9 @@ func (r *Replica) start() {
 	if last := (entryID{applied.Term, applied.Index}); !r.log.holds(last) {
 		// A log that ends before the store, or differs from it, was overtaken by a copy, and holds
 		// nothing committed that the store lacks. One that begins after it means that the store is old.
-		r.voter.doubtful = r.voter.doubtful || r.log.base.index > last.index
+		if r.log.base.index > last.index {
+			r.voter.doubtful, r.voter.lost = true, true
+		}
 		r.log.reset(last)
 		r.voter.committed = last
 		r.persist(&wire.LogRecord{Clear: true}, nil)
@@ -104,6 +106,7 @@ func (r *Replica) touch() {
 
 func (r *Replica) tick() {
 	r.noteWait()
+	r.forgetWantedLog()
 	if r.voter.contradicted {
 		return
 	}

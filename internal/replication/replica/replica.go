@@ -46,6 +46,8 @@ type Replica struct {
 	unsynced atomic.Int32
 	// copying counts the peers that are fetching a copy or entries, and will need the log from there on.
 	copying atomic.Int32
+	// hangs counts the sources that it has given up for sending nothing.
+	hangs atomic.Uint32
 	// wantedAfter is the index after which the log on disk is kept for peers.
 	wantedAfter atomic.Uint64
 	whole       atomic.Pointer[[]cluster.NodeID]
@@ -67,15 +69,15 @@ type Replica struct {
 	fetch      fetchState
 	heal       healState
 	copiedTick int
-	// ledTick is when a leader last sent it anything.
-	ledTick int
+	// ledTick is when a leader last sent it anything, and followedTick when it last knew of one, itself included.
+	ledTick, followedTick int
 	// loggedTick is when it last logged a record, and unblockedTick when it last could do without a vouch.
 	loggedTick, unblockedTick int
 }
 
 func newReplica(h *Host, id cluster.GroupID, logged *wal.Group) *Replica {
 	r := &Replica{host: h, id: id, store: h.Store.Group(id), voter: voterFrom(logged.State)}
-	r.log, r.unblockedTick = newMemoryLog(r, logged), h.ticks
+	r.log, r.unblockedTick, r.followedTick = newMemoryLog(r, logged), h.ticks, h.ticks
 	r.heal.words = map[cluster.NodeID]word{}
 	r.setIncarnations(r.voter.incarnations)
 	r.store.SetDisputed(r.voter.contradicted)
@@ -130,6 +132,8 @@ func (r *Replica) state() string {
 	switch self := r.host.Self; {
 	case r.voter.contradicted:
 		return "contradicted"
+	case r.host.writesHang():
+		return "stalled"
 	case r.voter.known.GetVersion() > 0 && !r.voter.known.isVoter(self):
 		if slices.Contains(r.host.Layout().Wanted(r.id), self) {
 			return "joining"

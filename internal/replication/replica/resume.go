@@ -161,6 +161,7 @@ func (s copyServer) Resume(req *wire.ResumeRequest, stream grpc.ServerStreamingS
 // download writes a copy to w, over as many connections as that takes.
 type download struct {
 	host     *Host
+	replica  *Replica
 	source   cluster.NodeID
 	call     func(context.Context, cluster.NodeID, func(context.Context, *grpc.ClientConn) error) error
 	request  *wire.FetchRequest
@@ -172,7 +173,7 @@ func (d *download) writeTo(ctx context.Context, w io.Writer) error {
 	broken := d.connect(ctx, w)
 	for since, had := time.Now(), d.received; broken != nil && d.received > 0; {
 		patience := min(max(since.Sub(began), shortestBreak), longestBreak)
-		if errors.Is(broken, io.ErrClosedPipe) || time.Since(since) > patience || !wait.Sleep(ctx, tickEvery) {
+		if errors.Is(broken, io.ErrClosedPipe) || errors.Is(broken, errSourceHangs) || time.Since(since) > patience || !wait.Sleep(ctx, tickEvery) {
 			break
 		}
 		switch err := d.connect(ctx, w); {
@@ -186,17 +187,18 @@ func (d *download) writeTo(ctx context.Context, w io.Writer) error {
 }
 
 func (d *download) connect(ctx context.Context, w io.Writer) error {
-	return d.call(ctx, d.source, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		var in chunkReader
-		if copies := wire.NewCopiesClient(conn); d.received == 0 {
-			in.stream, err = copies.Fetch(ctx, d.request)
-		} else {
-			in.stream, err = copies.Resume(ctx, &wire.ResumeRequest{Id: d.request.Id, Offset: d.received})
-		}
+	return d.call(ctx, d.source, func(ctx context.Context, conn *grpc.ClientConn) error {
+		receive, end, err := openImpatiently(ctx, d.replica, func(ctx context.Context) (chunkStream, error) {
+			if d.received == 0 {
+				return wire.NewCopiesClient(conn).Fetch(ctx, d.request)
+			}
+			return wire.NewCopiesClient(conn).Resume(ctx, &wire.ResumeRequest{Id: d.request.Id, Offset: d.received})
+		})
+		defer end()
 		if err != nil {
 			return err
 		}
-		n, err := io.Copy(w, &in)
+		n, err := io.Copy(w, &chunkReader{receive: receive})
 		d.received += uint64(n)
 		return err
 	})

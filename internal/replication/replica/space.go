@@ -63,8 +63,9 @@ func (h *Host) errDiskFull() error {
 		h.Layout().Node(h.Self).Name, h.disk.free.Load()>>20)
 }
 
-// checkSpace refuses a write that no majority with this leader in it has room for.
-func (r *Replica) checkSpace(priority Priority) error {
+// checkSpace refuses a write that no majority with this leader in it has room for. A voter that takes no part has none.
+func (l *leadership) checkSpace(priority Priority) error {
+	r := l.replica
 	if r.id == cluster.ControlGroup {
 		return nil
 	}
@@ -76,8 +77,15 @@ func (r *Replica) checkSpace(priority Priority) error {
 	if lacksRoom {
 		return h.errDiskFull()
 	}
-	if !r.members().hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) }) {
+	roster := l.roster.Load()
+	if !slices.ContainsFunc(roster.voters, peerLacksRoom) {
+		return nil
+	}
+	if !roster.members.hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) }) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
+	}
+	if !roster.members.hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) && !roster.misses(h, id) }) {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "most replicas of %s are down or have nearly full disks; writes resume when one is back or has room", r)
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (r *Replica) ProposeAfter(ctx context.Context, priority Priority, prepare f
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	if err := r.checkSpace(priority); err != nil {
+	if err := l.checkSpace(priority); err != nil {
 		return nil, err
 	}
 	if r.host.proposedBytes.Load() > maxProposedBytes[priority] {

@@ -60,23 +60,32 @@ func (r *Replica) awaitsCensus() bool {
 // hold. It returns their groups. If this disk is old, a write that only the missing members still hold is then
 // lost. To repeat it gives up nothing more.
 func (h *Host) Vouch(ctx context.Context) ([]cluster.GroupID, error) {
+	return h.vouchFor(ctx, func(*Replica) bool { return true })
+}
+
+func (h *Host) vouchFor(ctx context.Context, chosen func(*Replica) bool) ([]cluster.GroupID, error) {
 	for range censusTicks {
-		if waiting, err := h.override(ctx, (*Replica).awaitsCensus); err != nil || len(waiting) == 0 || !wait.Sleep(ctx, tickEvery) {
+		if waiting, err := h.override(ctx, func(r *Replica) bool { return chosen(r) && r.awaitsCensus() }); err != nil || len(waiting) == 0 || !wait.Sleep(ctx, tickEvery) {
 			break
 		}
 	}
-	return h.override(ctx, (*Replica).vouch)
+	return h.override(ctx, func(r *Replica) bool { return chosen(r) && r.vouch() })
 }
 
 // Reinstate has contradicted replicas take part again, and returns their groups. They stop again if they are still contradicted.
+// It also vouches for them, as one that has rebooted would wait for ever beside emptied disks.
 func (h *Host) Reinstate(ctx context.Context) ([]cluster.GroupID, error) {
-	return h.override(ctx, func(r *Replica) bool {
+	groups, err := h.override(ctx, func(r *Replica) bool {
 		if !r.voter.contradicted {
 			return false
 		}
 		r.setContradicted(false)
 		return true
 	})
+	if err == nil {
+		_, err = h.vouchFor(ctx, func(r *Replica) bool { return r.doubt != nil && slices.Contains(groups, r.id) })
+	}
+	return groups, err
 }
 
 // override returns the groups of the replicas on which an operator's word had an effect.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -54,15 +55,44 @@ func (l *Log) path(number uint64, suffix string) string {
 	return l.FS.PathJoin(l.Dir, fmt.Sprintf("%016x%s", number, suffix))
 }
 
-// replay reads frames for as long as each follows the last, and returns the next file's number.
-// A torn tail and a damaged frame end the log alike. Only the mark can tell which it was.
-func (l *Log) replay(groups map[cluster.GroupID]*Group) (next uint64, err error) {
+// Read returns the groups in a log that is not open, and changes nothing.
+func Read(fs vfs.FS, dir string) (map[cluster.GroupID]*Group, error) {
+	l := &Log{Options: Options{FS: fs, Dir: dir}, states: map[cluster.GroupID]*wire.VoterState{}}
+	groups := map[cluster.GroupID]*Group{}
+	if _, err := l.replay(groups); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("reading the log in %s: %w", dir, err)
+	}
+	return groups, nil
+}
+
+// ending is how the files of a log end.
+type ending struct {
+	last storedFrame
+	// beyond has the files that do not go on from it, and next is the number of the next file.
+	beyond []*readFile
+	next   uint64
+}
+
+// mend makes the log end where it was found to.
+func (l *Log) mend(end ending) error {
+	for _, f := range end.beyond {
+		l.spares = append(l.spares, l.path(f.number, spareSuffix))
+		if err := errors.Join(l.rename(f.number), l.dir.Sync()); err != nil {
+			return err
+		}
+	}
+	return l.writeAgain(end.last)
+}
+
+// replay reads frames for as long as each follows the last.
+// A torn tail and a damaged frame end the log alike.
+func (l *Log) replay(groups map[cluster.GroupID]*Group) (end ending, err error) {
 	names, err := l.FS.List(l.Dir)
 	if err != nil {
-		return 0, err
+		return end, err
 	}
 	slices.Sort(names)
-	next = 1
+	end.next = 1
 	var files []*readFile
 	// Most of the time goes on the first touch of the entries' memory, so the files are read side by side.
 	var reading errgroup.Group
@@ -73,7 +103,7 @@ func (l *Log) replay(groups map[cluster.GroupID]*Group) (next uint64, err error)
 		if err != nil {
 			continue
 		}
-		next = number + 1
+		end.next = number + 1
 		switch "." + suffix {
 		case spareSuffix:
 			l.spares = append(l.spares, l.path(number, spareSuffix))
@@ -84,13 +114,12 @@ func (l *Log) replay(groups map[cluster.GroupID]*Group) (next uint64, err error)
 		}
 	}
 	_ = reading.Wait()
-	var last storedFrame
 	for _, f := range files {
-		if err := l.replayFile(f, groups, &last); err != nil {
-			return 0, fmt.Errorf("%s: %w", l.FS.PathBase(l.path(f.number, logSuffix)), err)
+		if err := l.replayFile(f, groups, &end); err != nil {
+			return end, fmt.Errorf("%s: %w", l.FS.PathBase(l.path(f.number, logSuffix)), err)
 		}
 	}
-	return next, l.writeAgain(last)
+	return end, nil
 }
 
 // storedFrame is a frame's bytes, and where they are.
@@ -160,16 +189,16 @@ func (l *Log) read(into *readFile) (err error) {
 	return nil
 }
 
-func (l *Log) replayFile(f *readFile, groups map[cluster.GroupID]*Group, last *storedFrame) error {
+func (l *Log) replayFile(f *readFile, groups map[cluster.GroupID]*Group, end *ending) error {
 	if f.err != nil {
 		return f.err
 	}
 	if len(f.frames) == 0 || l.position.sequence != 0 && f.frames[0].Sequence != l.position.sequence+1 {
-		l.spares = append(l.spares, l.path(f.number, spareSuffix))
-		return errors.Join(l.rename(f.number), l.dir.Sync())
+		end.beyond = append(end.beyond, f)
+		return nil
 	}
 	l.addFile(f.number)
-	*last, l.current().size = f.last, f.last.at+int64(len(f.last.data))
+	end.last, l.current().size = f.last, f.last.at+int64(len(f.last.data))
 	for _, frame := range f.frames {
 		l.position = position{frame.Lineage, frame.Sequence}
 		for _, r := range frame.Records {

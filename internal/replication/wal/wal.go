@@ -37,6 +37,8 @@ type Options struct {
 	MarkFS   vfs.FS
 	MarkPath string
 	Boot     string
+	// Stored has the groups that have data beside the log. If it has lost something, it may have lost all word of them.
+	Stored []cluster.GroupID
 	// FileBytes is the size at which a file is closed.
 	FileBytes int64
 	// Synced, if it is set, is told how long each Append took.
@@ -96,19 +98,30 @@ func (l *Log) open(groups map[cluster.GroupID]*Group) (err error) {
 	if l.mark, l.markErr = openMark(l.MarkFS, l.MarkPath, l.Boot); errors.Is(l.markErr, errMarkHeld) {
 		return l.markErr
 	}
-	next, err := l.replay(groups)
+	end, err := l.replay(groups)
 	if err != nil {
 		return err
 	}
-	whole := l.mark != nil && l.mark.vouchesFor(l.position)
+	whole, lost := l.mark != nil && l.mark.vouchesFor(l.position), false
 	if !whole {
 		l.position.lineage = rand.Uint64()
+		if lost, err = l.hasLost(end); err != nil {
+			return err
+		}
+	}
+	for _, id := range l.Stored {
+		if lost && groups[id] == nil {
+			groups[id] = Unknown()
+		}
 	}
 	for id, g := range groups {
-		g.State.Doubtful = g.State.Doubtful || !whole
+		g.State.Doubtful, g.State.Lost = g.State.Doubtful || !whole, g.State.Lost || lost
 		l.states[id] = g.State
 	}
-	return l.startFile(next)
+	if err := l.mend(end); err != nil {
+		return err
+	}
+	return l.startFile(end.next)
 }
 
 // MarkError returns why the log keeps no mark, or nil. With none, every start is doubtful.

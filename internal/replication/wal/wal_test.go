@@ -68,6 +68,45 @@ func TestKeepsEveryUnreleasedEntryThroughCrashes(t *testing.T) {
 	}
 }
 
+func TestTellsALossFromAReboot(t *testing.T) {
+	for name, c := range map[string]struct {
+		// A byte is flipped in that file: its last, its first, or one in the length of its second frame.
+		file, at     int64
+		reboot, lost bool
+	}{
+		"a reboot":                     {reboot: true},
+		"a torn tail":                  {file: 2, at: -1, reboot: true},
+		"the last frame, and the mark": {file: 2, at: -1, lost: true},
+		"an earlier file":              {file: 1, at: -1, reboot: true, lost: true},
+		"the length of a frame":        {file: 2, at: 1, reboot: true, lost: true},
+		"the start of the last file":   {file: 2, reboot: true, lost: true},
+	} {
+		disk, marks := vfs.NewMem(), vfs.NewMem()
+		l, _ := open(t, disk, marks)
+		for index := uint64(1); len(l.files) < 2 || l.current().size < 300; index++ {
+			add(t, l, index, 1)
+		}
+		if c.file > 0 {
+			f, at := must(disk.OpenReadWrite(l.path(uint64(c.file), logSuffix), vfs.WriteCategoryUnspecified)), c.at
+			data := must(io.ReadAll(f))
+			if at < 0 {
+				at += l.files[c.file-1].size
+			} else if at > 0 {
+				at = int64(frameBytes(data)) + 5
+			}
+			must(f.WriteAt([]byte{^data[at]}, at))
+		}
+		if c.reboot {
+			marks = vfs.NewMem()
+		}
+		for start := range 2 {
+			if _, g := open(t, disk, marks); g.State.Lost != c.lost {
+				t.Errorf("%s: at start %d, lost is %v", name, start+1, g.State.Lost)
+			}
+		}
+	}
+}
+
 func TestDoubtsAnyDiskThatMayHaveForgotten(t *testing.T) {
 	flipByteOf := func(disk vfs.FS, pick func(names []string) string) {
 		f := must(disk.OpenReadWrite("/log/"+pick(must(disk.List("/log"))), vfs.WriteCategoryUnspecified))

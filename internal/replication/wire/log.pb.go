@@ -243,7 +243,9 @@ type VoterState struct {
 	CommittedTerm  uint64 `protobuf:"varint,10,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	// The group has committed other entries in the place of some that this replica holds as committed.
-	Contradicted  bool `protobuf:"varint,12,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	Contradicted bool `protobuf:"varint,12,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	// It is doubtful, and not merely after a reboot: its disk is known to have lost something.
+	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *VoterState) GetCommittedIndex() uint64 {
 func (x *VoterState) GetContradicted() bool {
 	if x != nil {
 		return x.Contradicted
+	}
+	return false
+}
+
+func (x *VoterState) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -602,7 +611,7 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\x90\x03\n" +
+	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xa4\x03\n" +
 	"\n" +
 	"VoterState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -620,7 +629,8 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x0ecommitted_term\x18\n" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\"\n" +
-	"\fcontradicted\x18\f \x01(\bR\fcontradicted\"\x9a\x02\n" +
+	"\fcontradicted\x18\f \x01(\bR\fcontradicted\x12\x12\n" +
+	"\x04lost\x18\r \x01(\bR\x04lost\"\x9a\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

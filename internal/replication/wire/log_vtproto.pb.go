@@ -235,6 +235,16 @@ func (m *VoterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Contradicted {
 		i--
 		if m.Contradicted {
@@ -647,6 +657,9 @@ func (m *VoterState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
 	}
 	if m.Contradicted {
+		n += 2
+	}
+	if m.Lost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1445,6 +1458,26 @@ func (m *VoterState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Contradicted = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

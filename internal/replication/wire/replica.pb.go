@@ -218,7 +218,9 @@ type Standing struct {
 	// The sender may itself have forgotten something.
 	Doubtful bool `protobuf:"varint,11,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Set if the sender leads in term: the last entry that it counts the asker as holding, which is zero for none.
-	Matched       *EntryID `protobuf:"bytes,12,opt,name=matched,proto3" json:"matched,omitempty"`
+	Matched *EntryID `protobuf:"bytes,12,opt,name=matched,proto3" json:"matched,omitempty"`
+	// As in VoterState.
+	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Standing) GetMatched() *EntryID {
 		return x.Matched
 	}
 	return nil
+}
+
+func (x *Standing) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 type EntryID struct {
@@ -784,7 +793,7 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\"\n" +
 	"\fincarnations\x18\x03 \x01(\fR\fincarnations\"5\n" +
 	"\x04Poll\x12-\n" +
-	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\xf4\x02\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\x88\x03\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12-\n" +
@@ -797,7 +806,8 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\apending\x18\n" +
 	" \x03(\v2\x17.recant.wire.MembershipR\apending\x12\x1a\n" +
 	"\bdoubtful\x18\v \x01(\bR\bdoubtful\x12.\n" +
-	"\amatched\x18\f \x01(\v2\x14.recant.wire.EntryIDR\amatchedJ\x04\b\b\x10\t\"3\n" +
+	"\amatched\x18\f \x01(\v2\x14.recant.wire.EntryIDR\amatched\x12\x12\n" +
+	"\x04lost\x18\r \x01(\bR\x04lostJ\x04\b\b\x10\t\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x01\n" +

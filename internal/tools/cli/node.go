@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -64,6 +65,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		if a.json {
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
 		}
+		o.JustMade = os.Getenv(node.JustMadeVariable) != ""
 		o.Cores = cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
 		if o.CacheBytes == 0 {
 			var err error

@@ -59,6 +59,8 @@ type Cluster struct {
 	Binary string `json:"-"`
 
 	launch launch
+	// justMade holds from the cluster's creation until its nodes have first started.
+	justMade bool
 }
 
 // launch is what every start of a node needs to know.

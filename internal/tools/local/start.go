@@ -130,6 +130,9 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 	}
 	cmd = exec.Command(binary, append(args, c.launch.NodeArgs...)...)
 	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // a later one wins
+	if c.justMade {
+		cmd.Env = append(cmd.Env, node.JustMadeVariable+"=1")
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return cmd, nil
 }

@@ -57,6 +57,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c.Binary = o.Binary
+	defer func() { c.justMade = false }()
 
 	started := make([]bool, len(c.Nodes))
 	nodes, nodesCtx := errgroup.WithContext(ctx)
@@ -91,7 +92,7 @@ func openOrCreate(o Options) (c *Cluster, err error) {
 	fresh := &Cluster{Dir: dir}
 	err = fresh.locked(func() (err error) {
 		if c, err = Open(dir); errors.Is(err, ErrNoCluster) {
-			c = fresh
+			c, fresh.justMade = fresh, true
 			return c.create(o)
 		} else if err != nil {
 			return err

@@ -39,6 +39,8 @@ type shape struct {
 	keptLogBytes int64
 	// recentSegments is small to have the others described by catalogs.
 	recentSegments int
+	// openSegments is 8 unless it is set, so that files are closed and opened all the time.
+	openSegments int
 	// directUpTo is 1 to have reads go through relays, as in a large cluster.
 	directUpTo int
 	// memoryBytes is 1 to have stores read as they do once they have outgrown the memory.
@@ -59,10 +61,12 @@ const clientHost simnet.Host = "127.0.0.100"
 // world is a cluster, its machines and the network between them.
 type world struct {
 	shape
-	t        *testing.T
-	began    time.Time
-	layout   *cluster.Layout
-	token    string
+	t      *testing.T
+	began  time.Time
+	layout *cluster.Layout
+	token  string
+	// folders are the nodes' as they were created.
+	folders  vfs.FS
 	network  *simnet.Network
 	callers  *simnet.Stack
 	machines []*machine
@@ -102,6 +106,7 @@ func newWorld(t *testing.T, s shape) *world {
 		options.Nodes = append(options.Nodes, cluster.Node{Name: m.name, HTTP: host + ":1", GRPC: m.address(), Peer: host + ":3"})
 	}
 	var err error
+	w.folders = folders
 	if w.layout, w.token, err = node.Init(folders, options); err != nil {
 		t.Fatal(err)
 	}

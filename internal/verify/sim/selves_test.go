@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
-	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -103,6 +102,7 @@ func TestASoleReplicaFromAnOldFolderServesNoShardThatHasMoved(t *testing.T) {
 				s.change(drain, old)
 				s.write(old, 3)
 				old.swapDisk(image)
+				old.losePower(100) // or its mark would give it away
 				time.Sleep(away)
 				old.start()
 				s.await(func() error { _, err := s.tryWrite(old); return err })
@@ -112,16 +112,21 @@ func TestASoleReplicaFromAnOldFolderServesNoShardThatHasMoved(t *testing.T) {
 	}
 }
 
+func (s *scenario) replaceAllButFirst() (first *machine) {
+	first = s.machines[0]
+	for i, m := range s.except(first) {
+		s.grow(4+i, "")
+		s.change(remove, m)
+		m.requireExit(nil)
+		s.machines = s.except(m)
+	}
+	s.awaitRest()
+	return first
+}
+
 func TestAReplacedDiskRefillsThoughItsNodeKnowsNoMember(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		last := s.machines[0]
-		for i, m := range s.except(last) {
-			s.grow(4+i, "")
-			s.change(remove, m)
-			m.requireExit(nil)
-			s.machines = s.except(m)
-		}
-		s.awaitRest()
+		last := s.replaceAllButFirst()
 		last.keepOnlyIdentity()
 		last.start()
 		s.await(func() error {
@@ -136,18 +141,10 @@ func TestAReplacedDiskRefillsThoughItsNodeKnowsNoMember(t *testing.T) {
 // Each has a log, and answers the others at once. The cluster must get to them before they elect a leader.
 func TestOldFoldersOfRemovedNodesServeNothing(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		founders, images := s.machines, map[*machine]simdisk.Image{}
-		for _, m := range founders {
-			images[m] = m.disk.Snapshot()
-		}
-		s.machines = set(s.grow(4, ""), s.grow(5, ""), s.grow(6, ""))
-		for _, m := range founders {
-			s.change(remove, m)
-			m.requireExit(nil)
-		}
+		founders, images := s.moveAway()
 		heal := s.cut(founders, s.machines)
 		for _, m := range founders {
-			m.restore(images[m])
+			m.restoreAndReboot(images[m])
 		}
 		time.AfterFunc(time.Second, heal)
 		for range 20 {
@@ -160,7 +157,7 @@ func TestOldFoldersOfRemovedNodesServeNothing(t *testing.T) {
 	})
 }
 
-// To the node this is a plain reboot, and nobody can tell it otherwise.
+// To the node this is a plain reboot of a cluster of one, and nobody can tell it otherwise.
 func TestOldFoldersThatAreCutOffServeNothing(t *testing.T) {
 	runScenario(t, oneGroup(1), func(s *scenario) {
 		old := s.machines[0]
@@ -170,7 +167,7 @@ func TestOldFoldersThatAreCutOffServeNothing(t *testing.T) {
 		s.change(drain, old)
 		s.write(old, 1)
 		s.cut(set(old), s.machines)
-		old.restore(image)
+		old.restoreAndReboot(image)
 		time.Sleep(10 * time.Second)
 		var broken error
 		if record, err := get(old, s.acked[len(s.acked)-1].Key); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {

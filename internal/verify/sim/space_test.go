@@ -25,19 +25,47 @@ func (s *scenario) tryWriteTo(g cluster.GroupID, via *machine) error {
 	return err
 }
 
+// stopOneGroup kills the followers of the first group in turn. It returns them, the survivor, and a group of its that goes on.
+func (s *scenario) stopOneGroup(between func(survivor *machine)) (dead []*machine, survivor *machine, healthy cluster.GroupID) {
+	time.Sleep(2 * time.Second) // for the preferred leaders
+	holders := s.layout.Wanted(0)
+	survivor, dead = s.machines[holders[0]-1], set(s.machines[holders[1]-1], s.machines[holders[2]-1])
+	groups := s.layout.GroupsOn(holders[0])
+	healthy = groups[slices.IndexFunc(groups, func(g cluster.GroupID) bool {
+		return g != cluster.ControlGroup && len(cluster.Without(s.layout.Wanted(g), holders[1:]...)) >= 2
+	})]
+	dead[0].kill()
+	between(survivor)
+	dead[1].kill()
+	return dead, survivor, healthy
+}
+
+func TestAGroupThatHasLongHadNoLeaderKeepsNoLogForItsPeers(t *testing.T) {
+	sh := withGroups(oneGroup(3), 5, 5)
+	sh.keptLogBytes = 0
+	runScenario(t, sh, func(s *scenario) {
+		s.replaceAfter(20)
+		dead, survivor, healthy := s.stopOneGroup(func(survivor *machine) {
+			s.await(func() error { return s.tryWriteTo(0, survivor) })
+			time.Sleep(time.Second)
+		})
+		for range 600 {
+			s.await(func() error { return s.tryWriteTo(healthy, survivor) })
+		}
+		if time.Sleep(time.Minute); len(survivor.disk.Files(logDir)) > 14 {
+			t.Errorf("the log has %d files", len(survivor.disk.Files(logDir)))
+		}
+		for _, m := range dead {
+			m.start()
+		}
+		s.awaitRest()
+	})
+}
+
 func TestOneGroupWithNoMajorityDoesNotPinTheSharedLog(t *testing.T) {
 	runScenario(t, withGroups(oneGroup(3), 5, 5), func(s *scenario) {
 		const stuck = cluster.GroupID(0)
-		time.Sleep(2 * time.Second) // for the preferred leaders
-		holders := s.layout.Wanted(stuck)
-		survivor, dead := s.machines[holders[0]-1], set(s.machines[holders[1]-1], s.machines[holders[2]-1])
-		groups := s.layout.GroupsOn(holders[0])
-		healthy := groups[slices.IndexFunc(groups, func(g cluster.GroupID) bool {
-			return g != cluster.ControlGroup && len(cluster.Without(s.layout.Wanted(g), holders[1:]...)) >= 2
-		})]
-		for _, m := range dead {
-			m.kill()
-		}
+		dead, survivor, healthy := s.stopOneGroup(func(*machine) {})
 		if s.tryWriteTo(stuck, survivor) == nil { // it stays in the survivor's log
 			t.Fatal("a group with no majority took a write")
 		}

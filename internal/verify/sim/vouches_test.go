@@ -171,26 +171,50 @@ func TestAVouchThatIsNotEnoughSaysSoAtOnce(t *testing.T) {
 	})
 }
 
+// contradict has a wrong vouch leave the leader contradicted. It returns that, and the writes that it holds.
+func (s *scenario) contradict() (holder *machine, held []*recantpb.Ref) {
+	holder, others := s.roles()
+	old, third := others[0], others[1]
+	image := old.disk.Snapshot()
+	third.kill()
+	kept := slices.Clone(s.acked)
+	s.write(holder, 3)
+	old.swapDisk(image)
+	_, _ = s.tryWrite(holder) // it stays in the log, and is never applied
+	holder.kill()
+	old.start()
+	third.start()
+	old.awaitState("doubtful", holder)
+	s.vouchFor(old, third)
+	held, s.acked = s.acked, kept
+	s.write(third, 10)
+	holder.start()
+	holder.awaitState("contradicted")
+	return holder, held
+}
+
+func TestOneVouchKeepsTheHistoryOfAContradictedNodeThatHasRebooted(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		holder, held := s.contradict()
+		time.Sleep(time.Second)
+		holder.losePower(0)
+		holder.start()
+		for _, m := range s.except(holder) {
+			m.lose(dataDir)
+		}
+		for _, m := range s.except(holder) {
+			m.start()
+		}
+		time.Sleep(5 * time.Second)
+		s.acked = held
+		s.vouchFor(holder, holder)
+	})
+}
+
 // Its other groups go on, and must not be kept from dropping old log files.
 func TestAContradictedReplicaDoesNotFillTheDisk(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		holder, others := s.roles()
-		old, third := others[0], others[1]
-		image := old.disk.Snapshot()
-		third.kill()
-		kept := slices.Clone(s.acked)
-		s.write(holder, 3)
-		old.swapDisk(image)
-		_, _ = s.tryWrite(holder) // it stays in the log, and is never applied
-		holder.kill()
-		old.start()
-		third.start()
-		old.awaitState("doubtful", holder)
-		s.vouchFor(old, third)
-		s.acked = kept
-		s.write(third, 10)
-		holder.start()
-		holder.awaitState("contradicted")
+		holder, _ := s.contradict()
 
 		oldest := func(disk *simdisk.Disk) string {
 			return slices.Min(slices.DeleteFunc(disk.Files(logDir), func(name string) bool { return !strings.HasSuffix(name, ".log") }))

@@ -28,6 +28,8 @@ type Disk struct {
 	free        uint64
 	syncTime    time.Duration
 	trap        func(Op) error
+	// reads, unless it is nil, holds up the reads of history until it is closed.
+	reads chan struct{}
 	// killed is closed when the present process ends.
 	killed chan struct{}
 	// dropped has, by file, the last write before a sync that failed. As on Linux, it can still be read, and
@@ -216,4 +218,13 @@ func (d *Disk) Trap(fn func(Op) error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trap = fn
+}
+
+// HangReads has reads of history's segments wait until release is called, or the process ends.
+func (d *Disk) HangReads() (release func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	released := make(chan struct{})
+	d.reads = released
+	return func() { close(released) }
 }

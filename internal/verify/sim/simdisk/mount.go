@@ -137,6 +137,20 @@ type file struct {
 	unsynced span
 }
 
+func (f *file) ReadAt(p []byte, at int64) (int, error) {
+	d := f.mount.disk
+	d.mu.Lock()
+	released := d.reads
+	d.mu.Unlock()
+	if released != nil && path.Ext(f.name) == ".seg" {
+		select {
+		case <-released:
+		case <-f.mount.killed:
+		}
+	}
+	return f.File.ReadAt(p, at)
+}
+
 func (f *file) Write(p []byte) (n int, err error) {
 	err = f.mount.do(Op{Write, f.name}, func() error { n, err = f.File.Write(p); return err })
 	return n, err

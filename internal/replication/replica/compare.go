@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"hash/crc32"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// Data from format 1 does not say whose it is, and Raft would take another cluster's log for a part of its own. So
+// before it takes any part, it is compared with the peers'. Two replicas of a group have applied the same entries, as far as
+// each has got, and have the same entry wherever their logs have the same index and term.
+
+// Inspection is data that takes no part yet.
+type Inspection struct {
+	store   *store.Store
+	logged  map[cluster.GroupID]*wal.Group
+	samples []peer.Sample
+}
+
+// Inspect may apply entries that are not committed, so the store must then be closed with no checkpoint.
+func Inspect(st *store.Store, logged map[cluster.GroupID]*wal.Group) *Inspection {
+	in := &Inspection{store: st, logged: logged}
+	for _, g := range st.Groups() {
+		s, ok := sampleOf(g)
+		if !ok {
+			continue
+		}
+		later := in.entriesFrom(g.ID(), s.Index+1)
+		if !hasHistory(s) {
+			s = sampleAtFirstChange(g, s, later)
+		}
+		if i := slices.IndexFunc(later, func(e *wire.LogEntry) bool { return len(e.Data) > 0 }); i >= 0 {
+			s.Logged = digestOf(later[i])
+		}
+		in.samples = append(in.samples, s)
+	}
+	return in
+}
+
+// sampleAtFirstChange is for a group so young that all its history is in the log.
+func sampleAtFirstChange(g *store.Group, empty peer.Sample, entries []*wire.LogEntry) peer.Sample {
+	for _, e := range entries {
+		if e.ChangesMembers || g.Apply(e.Index, e.Term, e.Data) != nil {
+			break
+		}
+		if s, ok := sampleOf(g); ok && hasHistory(s) {
+			return s
+		}
+	}
+	return empty
+}
+
+func hasHistory(s peer.Sample) bool { return !bytes.Equal(s.Chain, make([]byte, len(s.Chain))) }
+
+func sampleOf(g *store.Group) (_ peer.Sample, ok bool) {
+	at, chain := g.Ancestry()
+	return peer.Sample{Group: g.ID(), Index: at.Index, Term: at.Term, Stamp: at.Stamp, Chain: chain}, at.Index > 0 && chain != nil
+}
+
+func digestOf(e *wire.LogEntry) peer.EntryDigest {
+	return peer.EntryDigest{Index: e.Index, Term: e.Term, Sum: crc32.ChecksumIEEE(e.Data)}
+}
+
+// entriesFrom returns none unless the log has that index.
+func (in *Inspection) entriesFrom(id cluster.GroupID, index uint64) []*wire.LogEntry {
+	if g := in.logged[id]; g != nil && len(g.Entries) > 0 && index-g.Entries[0].Index < uint64(len(g.Entries)) {
+		return g.Entries[index-g.Entries[0].Index:]
+	}
+	return nil
+}
+
+// Samples returns one for each group that has data.
+func (in *Inspection) Samples() []peer.Sample { return in.samples }
+
+// Compare is a peer.Comparer. It never fails.
+func (in *Inspection) Compare(_ context.Context, samples []peer.Sample) (c peer.Comparison, _ error) {
+	for _, theirs := range samples {
+		if i := slices.IndexFunc(in.samples, func(s peer.Sample) bool { return s.Group == theirs.Group }); i >= 0 {
+			c.Samples = append(c.Samples, in.samples[i])
+			c.Differs = c.Differs || differ(in.store.Group(theirs.Group), in.samples[i], theirs, in.entriesFrom(theirs.Group, theirs.Logged.Index))
+		}
+	}
+	return c, nil
+}
+
+// compare is the peer.Comparer of a node that runs.
+func (h *Host) compare(ctx context.Context, samples []peer.Sample) (c peer.Comparison, _ error) {
+	for _, theirs := range samples {
+		r := h.Replica(theirs.Group)
+		if r == nil {
+			continue
+		}
+		var logged []*wire.LogEntry
+		err := h.inLoop(ctx, func() {
+			if at := theirs.Logged.Index; at > r.log.base.index && at <= r.log.end().index {
+				logged = loggedEntries(r.log.entries[at-r.log.base.index-1:][:1])
+			}
+		})
+		if err != nil {
+			return peer.Comparison{}, err
+		}
+		if own, ok := sampleOf(r.store); ok {
+			c.Samples, c.Differs = append(c.Samples, own), c.Differs || differ(r.store, own, theirs, logged)
+		}
+	}
+	return c, nil
+}
+
+// differ reports whether this side can see that two replicas are not of one group. logged begins at the index of their entry.
+func differ(g *store.Group, own, theirs peer.Sample, logged []*wire.LogEntry) bool {
+	if len(logged) > 0 && logged[0].Term == theirs.Logged.Term && digestOf(logged[0]) != theirs.Logged {
+		return true
+	}
+	if own.Index < theirs.Index {
+		return false
+	}
+	if own.Term < theirs.Term || own.Stamp < theirs.Stamp {
+		return true
+	}
+	chain, err := g.Chain(theirs.Stamp)
+	return err == nil && g.Whole() && !g.Damaged() && !bytes.Equal(chain[:], theirs.Chain)
+}

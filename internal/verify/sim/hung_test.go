@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestCopiesFromADiskThatHangsGoToAnotherSource(t *testing.T) {
+	sh := withGroups(oneGroup(3), 3, 6)
+	sh.openSegments = 1000 // to close one would wait for a read of it, on a mutex, which stops the simulated time
+	runScenario(t, sh, func(s *scenario) {
+		hung, sound, emptied := s.machines[0], s.machines[1], s.machines[2]
+		s.write(sound, 200)
+		emptied.lose(dataDir)
+		time.Sleep(time.Minute) // for a checkpoint, after which a copy is read from the files
+		release := hung.disk.HangReads()
+		defer release()
+		emptied.start()
+		time.Sleep(time.Minute)
+		if status, err := sound.status(); err != nil || slices.ContainsFunc(status.Groups, func(g *recantpb.GroupStatus) bool { return !isWhole(g) }) {
+			t.Errorf("the groups are %v, %v", status.GetGroups(), err)
+		}
+	})
+}
+
+func TestANodeWhoseDiskHangsIsReplaced(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 5, 10), func(s *scenario) {
+		s.replaceAfter(5)
+		first, leaving, hung := s.machines[0], s.machines[2], s.machines[3]
+		hung.disk.SetSyncTime(4 * time.Minute)
+		s.await(func() error { return first.ask(drain, leaving) })
+		s.awaitDeath(hung, first)
+		s.change(drain, leaving)
+		s.await(func() error {
+			status, err := first.status()
+			for _, g := range status.GetGroups() {
+				if !isWhole(g) {
+					return fmt.Errorf("a group is not whole: %v", g)
+				}
+			}
+			return err
+		})
+		hung.kill()
+		hung.disk.SetSyncTime(s.syncTime)
+		hung.start()
+		s.awaitRest()
+	})
+}
+
+func TestAGroupWithOneReplicaDownAndOneFullRefusesWrites(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		others[0].kill()
+		others[1].disk.SetFree(1 << 20)
+		time.Sleep(2 * time.Second)
+		if _, err := s.tryWrite(leader); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE || !strings.Contains(err.Error(), "nearly full") {
+			t.Errorf("a write gave %v", err)
+		}
+		s.requireAcked(leader)
+		others[0].start()
+		s.await(func() error { _, err := s.tryWrite(leader); return err })
+		others[1].disk.SetFree(roomy)
+		time.Sleep(time.Second)
+	})
+}
+
+// A node returns after its replica has been rebuilt, and reaches only one holder, whose disk has just been replaced.
+func TestAReplicaIsNotDroppedForOneThatIsHealing(t *testing.T) {
+	sh := withGroups(oneGroup(3), 4, 1)
+	sh.segmentBytes = 8 << 10
+	runScenario(t, sh, func(s *scenario) {
+		s.replaceAfter(5)
+		s.write(s.machines[0], 250)
+		away := s.machines[s.layout.Wanted(0)[2]-1]
+		time.Sleep(time.Second)
+		away.kill()
+		s.machines = s.except(away)
+		s.awaitDeath(away, s.machines[0])
+		s.awaitRest()
+		healing, whole := s.machines[2], s.machines[:2]
+		release := healing.replaceDisk()
+		heal := s.cut(set(away), whole)
+		away.start()
+		if time.Sleep(10 * time.Second); len(away.disk.Files(historyDir+"/0")) == 0 {
+			t.Error("it deleted its history on the word of a replica that has none")
+		}
+		heal()
+		release()
+		away.stop()
+		time.Sleep(10 * time.Second)
+	})
+}

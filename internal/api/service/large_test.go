@@ -88,9 +88,31 @@ func (l live) flood(token, request string, callers int, meanwhile func()) {
 	}
 }
 
+// ranApart runs the test in a process whose collector stops the world, unless this is that process.
+// Beside a running collector, all that is allocated counts as live, garbage too.
+func ranApart(t *testing.T) bool {
+	const exact = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") == exact {
+		return false
+	}
+	runAgain(t, "^"+t.Name()+"$", "GODEBUG="+exact)
+	return true
+}
+
+// liveMiB is exact in a test that runs apart.
+func liveMiB() int {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heapMiB()
+	metrics.Read(live)
+	return int(live[0].Value.Uint64() >> 20)
+}
+
 func TestAFloodOfLargeReadsTakesBoundedMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it fills half a gibibyte")
+	}
+	if ranApart(t) {
+		return
 	}
 	l := startLive(t)
 	l.putAll("big/", 30, document(880_000, "x"), "")
@@ -112,9 +134,9 @@ func TestAFloodOfLargeReadsTakesBoundedMemory(t *testing.T) {
 		"GET /v1/rollbacks/" + id + "/conflicts/big/0",
 	} {
 		const callers, mostMiB = 400, 1200 // for the three nodes together
-		before, peak := heapMiB(), 0
+		before, peak := liveMiB(), 0
 		l.flood(job, request, callers, func() {
-			if peak = max(peak, heapMiB()-before); peak > mostMiB {
+			if peak = max(peak, liveMiB()-before); peak > mostMiB {
 				t.Errorf("%.60s: the heap grew by %d MiB", request, peak)
 			}
 			wantEqual(t, len(l.mustHTTP(l.Token, "GET /v1/records?prefix=small/").Records), 30)
@@ -130,9 +152,7 @@ func TestAnAuditOfChangesWithManyReadsTakesBoundedMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it writes 300 MB of reads")
 	}
-	// Beside a running collector, all that is allocated counts as live.
-	if exact := "gcstoptheworld=1"; os.Getenv("GODEBUG") != exact {
-		runAgain(t, "^"+t.Name()+"$", "GODEBUG="+exact)
+	if ranApart(t) {
 		return
 	}
 	const changes, mostMiB = 300, 150
@@ -148,12 +168,6 @@ func TestAnAuditOfChangesWithManyReadsTakesBoundedMemory(t *testing.T) {
 	l.writeAll(changes, func(i int) *pb.Write {
 		return &pb.Write{Op: pb.Op_OP_PUT, Key: fmt.Sprint("sum/", i), Value: []byte("1"), Reads: reads, Run: "sums"}
 	})
-	liveMiB := func() int {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		heapMiB()
-		metrics.Read(live)
-		return int(live[0].Value.Uint64() >> 20)
-	}
 	before, peak := liveMiB(), 0
 	l.flood(l.Token, `POST /v1/audit {"run":"sums","limit":10000}`, 1, func() {
 		peak = max(peak, liveMiB()-before)

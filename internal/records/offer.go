@@ -52,11 +52,11 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 			return err
 		})
 	})
+	if s.mark != nil && err == nil {
+		err = s.mark(r, resp.Records)
+	}
 	if req.Alone && (err != nil || len(resp.Records) == 0) {
 		s.turns.end(req.Keys[0], awaited)
-	}
-	if s.mark != nil {
-		s.mark(r.ID(), resp.Records)
 	}
 	return resp, err
 }

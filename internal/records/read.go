@@ -237,8 +237,8 @@ func (s *Records) readNewest(ctx context.Context, r *replica.Replica, req *wire.
 			}
 			return batch.Newest(scratch.room, i)
 		})
-		if s.mark != nil {
-			s.mark(r.ID(), resp.Records)
+		if s.mark != nil && err == nil {
+			err = s.mark(r, resp.Records)
 		}
 		return err
 	})

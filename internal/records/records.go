@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -62,12 +63,12 @@ type Records struct {
 	readLoad            readLoad
 	// shared has a *sharedReads for each node that single reads have been passed on to.
 	shared sync.Map
-	mark   func(cluster.GroupID, []*recantpb.Record)
+	mark   func(*replica.Replica, []*recantpb.Record) error
 }
 
 // MarkWith has mark add to the records of each linearizable read, on their group's leader. It must
 // be called before the node runs.
-func (s *Records) MarkWith(mark func(cluster.GroupID, []*recantpb.Record)) { s.mark = mark }
+func (s *Records) MarkWith(mark func(*replica.Replica, []*recantpb.Record) error) { s.mark = mark }
 
 // New registers the record methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Records {

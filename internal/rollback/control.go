@@ -45,7 +45,7 @@ func (s *Rollbacks) ControlRollback(ctx context.Context, by records.Author, req 
 			return system.Amendment{}, err
 		}
 		if !slices.Contains(t.from, newest.State) {
-			return system.Amendment{}, refusal(newest, action, t.from)
+			return system.Amendment{}, s.refusal(ctx, newest, action, t.from)
 		}
 		next, err := s.acted(ctx, by, *newest, t.to)
 		if err != nil {
@@ -80,10 +80,17 @@ func (s *Rollbacks) acted(ctx context.Context, by records.Author, rec record.Rec
 	return rec, nil
 }
 
-func refusal(rec *record.Record, action recantpb.RollbackAction, from states) error {
+// refusal says that a rollback is paused or cancelled only once every group has stopped, as a status does.
+func (s *Rollbacks) refusal(ctx context.Context, rec *record.Record, action recantpb.RollbackAction, from states) error {
+	state := rec.StateName
+	if rec.State == record.Paused || rec.State == record.Cancelled {
+		if _, err := s.decider.SumTallies(ctx, rec); err != nil {
+			state = "being stopped"
+		}
+	}
 	names := make([]string, len(from))
 	for i, state := range from {
 		names[i] = apijson.Name(state)
 	}
-	return recantpb.Invalidf("rollback %s is %s, and %s is for one that is %s", rec.ID, rec.StateName, apijson.Name(action), strings.Join(names, " or "))
+	return recantpb.Invalidf("rollback %s is %s, and %s is for one that is %s", rec.ID, state, apijson.Name(action), strings.Join(names, " or "))
 }

@@ -9,9 +9,9 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -24,7 +24,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/term"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Index is one node's part in the conflict indexes.
@@ -38,20 +37,23 @@ type Index struct {
 // state is what a group's leader keeps in memory. All of it can be read back from the store.
 type state struct {
 	lead  *term.Term
+	over  <-chan struct{}
 	marks marks.Marks
 	// stored are the rollbacks whose marks this leader has to read back. listed is closed once they are
 	// known, and marksLoaded once they have been read. Their saves wait for that.
 	stored              []string
 	listed, marksLoaded chan struct{}
-	profiles            review.Cache
-	heads               review.Heads
+	// unloaded are those of them that are still to be read. It is nil until they are known.
+	unloaded atomic.Pointer[[]string]
+	profiles review.Cache
+	heads    review.Heads
 }
 
 // New has the node's reads marked.
 func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.Runner) *Index {
 	s := &Index{rt: rt, budget: b}
 	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
-		st := &state{lead: lead, listed: make(chan struct{}), marksLoaded: make(chan struct{})}
+		st := &state{lead: lead, over: lead.Ctx.Done(), listed: make(chan struct{}), marksLoaded: make(chan struct{})}
 		lead.Go(func() {
 			const what = "reading open conflicts"
 			if terms.Persist(lead.Ctx, what, st.listStored) {
@@ -92,11 +94,20 @@ func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
 	})
 }
 
+func (st *state) ended() bool {
+	select {
+	case <-st.over:
+		return true
+	default:
+		return false
+	}
+}
+
 func (st *state) await(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
-	case <-st.lead.Ctx.Done():
+	case <-st.over:
 		return replica.ErrNotLeader
 	case <-ctx.Done():
 		return ctx.Err()
@@ -121,8 +132,9 @@ func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica
 	}
 	await := func(ctx context.Context) error {
 		err := p.Wait(ctx)
-		if err == nil {
-			mark(&st.marks)
+		// The term may be a later one by now. One that has yet to begin will read the resolves back.
+		if present, ok := s.states.Led(r.ID()); ok && err == nil {
+			mark(&present.marks)
 		}
 		return err
 	}
@@ -132,33 +144,31 @@ func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica
 	return err
 }
 
-// markConflicts fills in OpenConflicts for records that were just read from a group that this node leads.
-func (s *Index) markConflicts(g cluster.GroupID, records []*recantpb.Record) {
-	if st, ok := s.states.Led(g); ok {
-		st.marks.Annotate(records)
-	}
-}
-
 // marked has the rollbacks that may have an open conflict in a group.
 const marked term.Roster = "marks"
 
-func (st *state) listStored() error {
-	ids, whole, err := marked.Read(st.lead.Replica.Store())
-	if err != nil {
-		return err
+// storedIn returns those rollbacks.
+func storedIn(r *replica.Replica) ([]string, error) {
+	ids, whole, err := marked.Read(r.Store())
+	if err != nil || whole {
+		return ids, err
 	}
-	if !whole {
-		ids = nil
-		for row, err := range table.SpaceOf(st.lead.Replica, table.IndexList).Scan("", "") {
-			if err != nil {
-				return err
-			}
-			ids = append(ids, row.Key)
+	ids = nil
+	for row, err := range table.SpaceOf(r, table.IndexList).Scan("", "") {
+		if err != nil {
+			return nil, err
 		}
+		ids = append(ids, row.Key)
 	}
-	st.stored = ids
-	close(st.listed)
-	return nil
+	return ids, nil
+}
+
+func (st *state) listStored() (err error) {
+	if st.stored, err = storedIn(st.lead.Replica); err == nil {
+		st.unloaded.Store(new(st.stored))
+		close(st.listed)
+	}
+	return err
 }
 
 // loadMarks reads their conflict indexes, and takes off those that turn out to have none.
@@ -166,11 +176,12 @@ func (s *Index) loadMarks(st *state) error {
 	job := s.budget.Start(budget.Trace, "")
 	defer job.Pause()
 	closed := map[string]bool{}
-	for _, id := range st.stored {
+	for i, id := range st.stored {
 		anyOpen, err := loadMarksOf(st, job, id)
 		if err != nil {
 			return err
 		}
+		st.unloaded.Store(new(st.stored[i+1:]))
 		if !anyOpen {
 			closed[id] = true
 		}
@@ -185,14 +196,30 @@ func (s *Index) loadMarks(st *state) error {
 	return nil
 }
 
-// loadMarksOf reads one conflict index, and the resolves made since it was last added to.
+// saved is one real pass's conflict index, as a new leader finds it. It lacks nothing up to whole. The last save
+// was to reach through, and may have been cut short.
+type saved struct {
+	rows           table.Space
+	whole, through hlc.Timestamp
+}
+
+// savedIn returns an index with nothing in it if no save has been finished.
+func savedIn(r *replica.Replica, id string) (s saved, err error) {
+	s.rows = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: id}))
+	if s.whole, err = trace.WholeThrough(s.rows); err == nil && s.whole != 0 {
+		s.through, err = table.ReadVersion(r.Store(), table.IndexList+id)
+	}
+	return s, err
+}
+
+// loadMarksOf reads one conflict index, and the resolves that it may lack.
 func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error) {
 	g := st.lead.Replica.Store()
-	saved, err := table.ReadVersion(g, table.IndexList+id)
-	if err != nil {
+	index, err := savedIn(st.lead.Replica, id)
+	if err != nil || index.through == 0 {
 		return false, err
 	}
-	for c, err := range g.Changes(store.Range{After: saved, UpTo: max(saved, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
+	for c, err := range g.Changes(store.Range{After: index.whole, UpTo: max(index.whole, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
 		if err := cmp.Or(err, job.Step(st.lead.Ctx)); err != nil {
 			return false, err
 		}
@@ -200,13 +227,12 @@ func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error
 			st.marks.Set(id, c.Version, marks.SettledHere, c.Key)
 		}
 	}
-	for history, err := range trace.Listed(table.SpaceOf(st.lead.Replica, table.IndexRows(&pb.Pass{Id: id})), "", "", saved) {
+	for history, err := range trace.Listed(index.rows, "", "", index.through) {
 		if err := cmp.Or(err, job.Step(st.lead.Ctx)); err != nil {
 			return false, err
 		}
-		if history.Open(saved) {
-			// The last save may have been cut short, so any other news overrides this.
-			st.marks.Set(id, 0, marks.FiledOpen, history.Key)
+		if history.Open(index.through) {
+			st.marks.Set(id, history.LastChanged(), marks.FiledOpen, history.Key)
 			anyOpen = true
 		}
 	}

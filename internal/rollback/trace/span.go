@@ -19,17 +19,18 @@ import (
 type state uint16
 
 const (
-	tainted   state = 1 << iota // the version itself is tainted
-	flagged                     // the trail has a tainted change that is not a target
-	targeted                    // the trail has a target
-	unsettled                   // the trail has one of those two with no resolve after it
-	aimed                       // the key has had a target, and this rollback has not reverted it
-	edited                      // the key's outcome is conflict
-	overtaken                   // ... because a later rollback went further back than a targeted revert
-	resolved                    // the trail has a resolve of this rollback
-	reverted                    // the key's outcome is reverted
-	undone                      // the key's outcome is already_undone
-	returned                    // a target that this rollback found undone, and so left alone, is on the trail again
+	tainted     state = 1 << iota // the version itself is tainted
+	flagged                       // the trail has a tainted change that is not a target
+	targeted                      // the trail has a target
+	unsettled                     // the trail has one of those two with no resolve after it
+	aimed                         // the key has had a target, and this rollback has not reverted it
+	edited                        // the key's outcome is conflict
+	overtaken                     // ... because a later rollback went further back than a targeted revert
+	resolved                      // the trail has a resolve of this rollback
+	reverted                      // the key's outcome is reverted
+	undone                        // the key's outcome is already_undone
+	returned                      // a target that this rollback found undone, and so left alone, is on the trail again
+	withdrawing                   // the line has a targeted resolve, so this rollback's next one has to read what that replaced
 
 	// ofKey are the bits that belong to the key and not to its trail, so no revert brings old ones back.
 	ofKey = aimed | edited | overtaken | reverted | undone
@@ -217,6 +218,14 @@ func (h *History) Onset(asOf hlc.Timestamp) hlc.Timestamp {
 		return first
 	}
 	return onset
+}
+
+// LastChanged returns when the key last took a new state, or zero.
+func (h *History) LastChanged() hlc.Timestamp {
+	if len(h.spans) == 0 {
+		return 0
+	}
+	return h.spans[len(h.spans)-1].from
 }
 
 // FirstTarget returns the key's first target, or zero.

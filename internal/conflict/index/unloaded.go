@@ -1,0 +1,67 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// markConflicts fills in OpenConflicts for records that were just read from a group that this node leads. A new
+// leader looks them up in the conflict indexes that it has yet to read back.
+func (s *Index) markConflicts(r *replica.Replica, records []*recantpb.Record) (err error) {
+	var unloaded *[]string
+	if st, ok := s.states.Led(r.ID()); ok && !st.ended() {
+		unloaded = st.unloaded.Load() // first, so that an index is in one or the other
+		st.marks.Annotate(records)
+	}
+	if unloaded == nil {
+		unloaded = new([]string)
+		*unloaded, err = storedIn(r)
+	}
+	for _, id := range *unloaded {
+		err = cmp.Or(err, lookUpMarks(r, id, records))
+	}
+	return err
+}
+
+func lookUpMarks(r *replica.Replica, id string, records []*recantpb.Record) error {
+	index, err := savedIn(r, id)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		h, err := trace.HistoryOf(index.rows, record.GetKey(), index.through)
+		if err != nil {
+			return err
+		}
+		i, marked := slices.BinarySearch(record.GetOpenConflicts(), id)
+		if !marked && h.Open(index.through) && !resolvedSince(r.Store(), record.GetKey(), id, max(index.whole, h.LastChanged())) {
+			record.OpenConflicts = slices.Insert(slices.Clip(record.GetOpenConflicts()), i, id) // readers share the list
+		}
+	}
+	return nil
+}
+
+// longestLookBack bounds what a read spends on a busy key. The trace follows within seconds, so a resolve that it lacks is recent.
+const longestLookBack = 256
+
+// resolvedSince reports false where it cannot tell, as a mark is a warning.
+func resolvedSince(g *store.Group, key, id string, since hlc.Timestamp) bool {
+	version, err := g.VersionAt(key, hlc.Max)
+	for steps := 0; err == nil && version > max(since, g.Floor()) && steps < longestLookBack; steps++ {
+		var c *change.Change
+		if c, err = g.Change(version); err == nil {
+			if c.Op == change.Resolve && c.Rollback == id {
+				return true
+			}
+			version = c.Prev
+		}
+	}
+	return false
+}

@@ -52,6 +52,24 @@ func TestResolveAllCountsOnlyWhatIsOpen(t *testing.T) {
 	b.see("None of these is still open")
 }
 
+func TestKeysOfDotsAreSettledSingly(t *testing.T) {
+	b, s := open(t)
+	keys := []string{".", "..", "policy/1"}
+	s.write(3, func(i int) object { return object{"op": "put", "key": keys[i], "value": raw(`{"premium":1}`)} })
+	s.write(3, func(i int) object { return patch(keys[i], "job", "bad", raw(`{"premium":2}`)) })
+	s.write(3, func(i int) object { return patch(keys[i], "desk", "", raw(`{"phone":1}`)) })
+	s.signIn(b, "ann", "auditor", "operator", "resolver")
+	id := s.rollBack(b, "bad")
+	b.open("conflicts?by=prefix&id=" + id)
+	b.see("Review 2 and others") // no filter leaves out the keys with a slash
+	for _, key := range keys[:2] {
+		b.open("conflict?id=" + id + "&key=" + key)
+		b.see(key+" edited open", "The path back to the bad change", "job")
+		b.keys("1" + kb.Enter)
+		b.see(key + " edited resolved")
+	}
+}
+
 func TestAPlanOffersNothingThatWouldBeRefused(t *testing.T) {
 	b, s := open(t)
 	s.contested(2)

@@ -41,8 +41,16 @@ func rollbackKeysRequest(in *input) *recantpb.ListRollbackKeysRequest {
 	return &recantpb.ListRollbackKeysRequest{Id: in.id, Outcome: enum[recantpb.Outcome](q, "outcome"), Limit: q.limit(), Cursor: q.text("cursor")}
 }
 
+// conflictKey is the rest of the path or, if there is none, a parameter. A browser cannot put "." or ".." in a path.
+func (in *input) conflictKey() string {
+	if in.name == "" {
+		return in.query.text("key")
+	}
+	return in.name
+}
+
 func conflictRequest(in *input) *recantpb.GetConflictRequest {
-	return &recantpb.GetConflictRequest{Id: in.id, Key: in.name, Limit: in.query.limit(), Cursor: in.query.text("cursor")}
+	return &recantpb.GetConflictRequest{Id: in.id, Key: in.conflictKey(), Limit: in.query.limit(), Cursor: in.query.text("cursor")}
 }
 
 func suspensionRequest(suspended bool) func(*input) (*recantpb.SetSuspensionRequest, error) {

@@ -83,7 +83,7 @@ func previewRequest(in *input) *recantpb.PreviewRollbackRequest {
 }
 
 func pathRequest(in *input) *recantpb.GetConflictPathRequest {
-	return &recantpb.GetConflictPathRequest{Id: in.id, Key: in.name, Limit: in.query.limit(), Cursor: in.query.text("cursor")}
+	return &recantpb.GetConflictPathRequest{Id: in.id, Key: in.conflictKey(), Limit: in.query.limit(), Cursor: in.query.text("cursor")}
 }
 
 func resolutionsRequest(in *input) *recantpb.ListResolutionsRequest {

@@ -13,6 +13,11 @@ type Filter struct {
 	actors, fields []string // sorted, without repeats
 }
 
+// None is the name by which a filter asks for an empty list.
+const None = "(none)"
+
+var onlyNone = []string{None}
+
 // NewFilter accepts nil, which passes every conflict.
 func NewFilter(f *recantpb.ConflictFilter) Filter {
 	if f == nil {
@@ -43,6 +48,9 @@ func (f Filter) matches(wanted, names []string) bool {
 	if len(wanted) == 0 {
 		return true
 	}
+	if len(names) == 0 {
+		names = onlyNone
+	}
 	shared := 0
 	for _, name := range names {
 		if _, found := slices.BinarySearch(wanted, name); found {
@@ -51,7 +59,7 @@ func (f Filter) matches(wanted, names []string) bool {
 	}
 	switch f.GetMatch() {
 	case recantpb.Match_MATCH_ONLY:
-		return shared == len(names) && shared > 0
+		return shared == len(names)
 	case recantpb.Match_MATCH_EXACT:
 		return shared == len(names) && shared == len(wanted)
 	default:

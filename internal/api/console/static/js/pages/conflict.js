@@ -35,9 +35,15 @@ export function conflictPage({ id = '', key = '' }) {
   return [rollbackHeading(id, 'conflicts', { beside: stateBadge(status) }), conflictDetail(id, key, status)];
 }
 
+/** A browser would resolve the keys . and .. in a path. */
+function fetchAbout(id, what, key, cursor) {
+  const dots = key === '.' || key === '..';
+  return api.get(api.path`/v1/rollbacks/${id}/${what}/${dots ? '' : key}`, { key: dots ? key : undefined, limit: 20, cursor });
+}
+
 /** status is a promise of the rollback's. onResolved runs once an attempt here is known to have left the conflict resolved. */
 export function conflictDetail(id, key, status, onResolved) {
-  const fetchPage = (cursor) => api.get(api.path`/v1/rollbacks/${id}/conflicts/${key}`, { limit: 20, cursor });
+  const fetchPage = (cursor) => fetchAbout(id, 'conflicts', key, cursor);
   let state;
   const tried = async (done) => {
     const reloaded = region.reload();
@@ -52,7 +58,7 @@ export function conflictDetail(id, key, status, onResolved) {
         [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
       card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
       conflict.because && card('The path back to the bad change',
-        paged('steps', (cursor) => api.get(api.path`/v1/rollbacks/${id}/path/${key}`, { limit: 20, cursor }), path, h('p.caption', 'None'))),
+        paged('steps', (cursor) => fetchAbout(id, 'path', key, cursor), path, h('p.caption', 'None'))),
     ];
   });
   return region;

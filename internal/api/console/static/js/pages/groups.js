@@ -49,11 +49,14 @@ export function groupsPage({ id = '', state = 'open', kind, mergeable, prefix, a
 /** One `match` covers both lists, so a list that is filtered on must be grouped by too, for a group to be picked out exactly. */
 const withFiltered = (facets, filter) => [...new Set([...facets.split(','), filter.actor && 'actors', filter.field && 'fields'])].filter(Boolean).join();
 
-/** The filter that picks out one group. */
-const groupFilter = (filter, group) => ({
-  state: filter.state, kind: group.kind ?? filter.kind, prefix: group.prefix ?? filter.prefix, actor: group.actors, field: group.fields,
-  match: (group.actors || group.fields) && 'exact', mergeable: group.mergeable?.toString() ?? filter.mergeable,
-});
+/** The filter that picks out one group of those by some facets. A reply leaves out an empty list, which a filter calls (none). */
+function groupFilter(filter, facets, group) {
+  const [actor, names] = ['actors', 'fields'].map((name) => (facets.includes(name) ? group[name] ?? ['(none)'] : undefined));
+  return {
+    state: filter.state, kind: group.kind ?? filter.kind, prefix: group.prefix ?? filter.prefix, actor, field: names,
+    match: (actor || names) && 'exact', mergeable: group.mergeable?.toString() ?? filter.mergeable,
+  };
+}
 
 function groupTable(id, filter, facets, { groups, total, other, as_of: asOf }) {
   if (!total) {
@@ -63,9 +66,9 @@ function groupTable(id, filter, facets, { groups, total, other, as_of: asOf }) {
       : empty('No open conflicts', 'Nothing that was built on a bad value is waiting for a decision.'));
   }
   const shown = withFiltered(facets, filter).split(',');
-  // No filter asks for an empty list, so such a group is reviewed along with its neighbours.
-  const blurred = (group) => shown.some((name) => (name === 'actors' || name === 'fields') && !group[name]);
-  const review = (group) => h('a', { href: href('review', { id, ...groupFilter(filter, group) }), 'data-row': true },
+  // No filter asks for the keys with no further slash, so that group is reviewed along with the longer prefixes.
+  const blurred = (group) => shown.includes('prefix') && (group.prefix ?? '') === (filter.prefix ?? '') && group.count < total;
+  const review = (group) => h('a', { href: href('review', { id, ...groupFilter(filter, shown, group) }), 'data-row': true },
     `Review ${count(group.count)}`, blurred(group) && ' and others');
   const split = (group) => h('span.actions', GROUPINGS.slice(1, 3).map(([by, label]) =>
     h('a', { href: href('conflicts', { id, ...filter, state: filter.state ?? 'any', kind: group.kind, mergeable: String(group.mergeable), by }) }, label)));

@@ -11,10 +11,20 @@ import (
 var intentFields = []string{"p", "q", "r"}
 
 // origins is a record. Every write sets a field to its own place in the log, so a value is also its origin.
+// A field that is absent has the place of the write that decided so, negated.
 type origins map[string]int
 
+func (o origins) origin(field string) int { return max(o[field], -o[field]) }
+
+// present returns the record as it is stored.
+func (o origins) present() origins {
+	stored := maps.Clone(o)
+	maps.DeleteFunc(stored, func(_ string, origin int) bool { return origin < 0 })
+	return stored
+}
+
 func (o origins) differing(other origins) []string {
-	return slices.DeleteFunc(slices.Clone(intentFields), func(f string) bool { return o[f] == other[f] })
+	return slices.DeleteFunc(slices.Clone(intentFields), func(f string) bool { return max(o[f], 0) == max(other[f], 0) })
 }
 
 // A deed is a change. Other changes are named by their places in the log, and zero is none.
@@ -35,6 +45,7 @@ type shown struct {
 	Fields       []string `json:"fields"`
 	TargetFields []string `json:"target_fields"`
 	Merged       raw      `json:"merged"`
+	Before       string   `json:"before_version"`
 }
 
 // An acceptance says that a resolve knowingly left a value in place.
@@ -47,7 +58,7 @@ type acceptance struct {
 
 type oracle struct {
 	log []deed
-	// wanted has the targets of each rollback that was started and has not been undone.
+	// wanted has the targets of each rollback that was started, and has been neither cancelled nor undone.
 	wanted         map[string][]int
 	accepted       []acceptance
 	undoneResolves []int
@@ -67,8 +78,9 @@ func (o *oracle) isAccepted(rollback string, origin int, field string, before in
 // spoiltFields returns the fields of a version whose values are bad, or derived from bad ones, and had not been accepted before a place.
 func (o *oracle) spoiltFields(rollback string, place, before int) []string {
 	return slices.DeleteFunc(slices.Clone(intentFields), func(f string) bool {
-		origin := o.log[place].value[f]
-		return origin < o.wanted[rollback][0] || !o.isBad(rollback, origin) && !o.isDerived(rollback, origin) || o.isAccepted(rollback, origin, f, before)
+		origin := o.log[place].value.origin(f)
+		stayedAbsent := o.log[place].value[f] < 0 && o.log[o.log[origin].prev].value[f] <= 0
+		return origin < o.wanted[rollback][0] || stayedAbsent || !o.isBad(rollback, origin) && !o.isDerived(rollback, origin) || o.isAccepted(rollback, origin, f, before)
 	})
 }
 
@@ -79,10 +91,10 @@ func (o *oracle) isDerived(rollback string, origin int) bool {
 
 // bearers returns the write that produced a field's value, and the reverts and resolves that brought it back.
 func (o *oracle) bearers(place int, field string) []int {
-	origin := o.log[place].value[field]
+	value := o.log[place].value
 	var places []int
-	for ; place >= origin; place = o.log[place].prev {
-		if d := o.log[place]; d.value[field] == origin && o.log[d.prev].value[field] != origin {
+	for ; place >= value.origin(field); place = o.log[place].prev {
+		if d := o.log[place]; d.value[field] == value[field] && o.log[d.prev].value[field] != value[field] {
 			places = append(places, place)
 		}
 	}
@@ -100,12 +112,12 @@ func (o *oracle) names(review shown, place int) bool {
 func (o *oracle) judge(place int, action string, review shown, targets []int) (wronged []string) {
 	d := o.log[place]
 	for _, f := range intentFields {
-		origin, bearers := o.log[d.prev].value[f], o.bearers(d.prev, f)
+		origin, bearers := o.log[d.prev].value.origin(f), o.bearers(d.prev, f)
 		isTarget := slices.ContainsFunc(bearers, func(b int) bool { return slices.Contains(targets, b) })
 		isNamed := slices.ContainsFunc(bearers, func(b int) bool { return o.names(review, b) })
 		switch {
-		case d.value[f] != origin:
-			if action == "merge" && !isTarget || action == "restore" && origin > d.value[f] && !isTarget && !isNamed {
+		case slices.Contains(d.value.differing(o.log[d.prev].value), f):
+			if action == "merge" && !isTarget || action == "restore" && origin > d.value.origin(f) && !isTarget && !isNamed {
 				wronged = append(wronged, f)
 			}
 		case action != "restore" && (isNamed || isTarget && slices.Contains(review.TargetFields, f)):

@@ -1,6 +1,8 @@
 package spec
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -8,9 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 )
+
+var pauses = flag.Bool("pauses", false, "have incidents pause rollbacks among their decisions, which is slow, and which no seed fixes")
 
 // testIntent has an operator undo jobs and settle their conflicts, and requires of every step that:
 //
@@ -33,14 +38,18 @@ func testIntent(c caller) {
 
 // incidents are scripts of these steps, with the keys 0 and 1, whose first values are the changes 1 and 2:
 //
-//	JOB FIELD|put KEY [READ]  a write by the job A, B or C or by s, the staff, which may declare a read of a change
+//	JOB SHAPE KEY [READ]      a write by the job A, B or C or by s, the staff, which may declare a read of a change
 //	undo JOBS                 a rollback of all that some jobs wrote
 //	plan JOBS, start          the same in two steps
+//	pause JOBS, start         the same, paused as soon as may be. By then it can have decided any of its keys, or have ended
+//	cancel                    of the rollback that is planned or paused
 //	undo-rollback N           of the reverts of rollback N, counting from 0
 //	undo-resolve CHANGE
 //	ACTION N KEY              a resolve, if the key is open and the action is offered
 //	runbook N...              merge, else restore, else keep, until those rollbacks have nothing open
-//	is KEY P Q R              nothing is open, and those changes produced the key's fields
+//	is KEY P Q R              nothing is open, and those changes produced the key's fields, with 0 for one that is absent
+//
+// A SHAPE is a FIELD to set, -FIELD to remove, delete, or an overwrite: put, put-r, which leaves out r, or delete!.
 var incidents = map[string]string{
 	"an overwrite and an edit follow a derived change": "A p 0; s p 1 3; s put 1; s q 1; undo A; restore 0 1",
 	"a keep is undone after an edit":                   "A p 0; s q 0; undo A; keep 0 0; s r 0; undo-resolve 5; merge 1 0; runbook 0 1; is 0 1 4 6",
@@ -52,6 +61,12 @@ var incidents = map[string]string{
 	"an overtaken key is edited":                       "A p 0; B q 0; undo B; undo A; s r 0; undo-rollback 0; runbook 1 2; is 0 1 1 7",
 	"an already undone target comes back":              "A p 0; undo A; undo A; undo-rollback 0; runbook 1; is 0 1 1 1",
 	"an older target comes back past a revert":         "A p 0; undo A; A q 0; undo A; undo-rollback 0; runbook 1; is 0 1 1 1",
+	"a removal is merged":                              "A -r 0; s q 0; undo A; runbook 0; is 0 1 4 1",
+	"an overwrite also leaves the field out":           "A -r 0; s put-r 0; undo A; merge 0 0; keep 0 0; is 0 4 4 0",
+	"a deleted record is made again":                   "A delete 0; s q 0; undo A; runbook 0; is 0 1 1 1",
+	"two jobs set one field":                           "A p 0; B p 0; s q 0; undo A; undo B; runbook 1 0; is 0 1 5 1",
+	"a paused rollback is resumed after an edit":       "A p 0; s q 0; A p 1; pause A; s r 0; start; runbook 0; is 1 2 2 2",
+	"a cancelled rollback is made again":               "A p 0; s q 0; A p 1; pause A; cancel; merge 0 0; undo A; runbook 1; is 0 1 4 1; is 1 2 2 2",
 	"a resolve brings back a target that is off the line": "A p 0; undo A; A q 0; s r 0; undo-rollback 0; merge 1 0; undo A; merge 2 0; " +
 		"runbook 2",
 }
@@ -64,8 +79,13 @@ type incident struct {
 	heads     map[string]int
 	rollbacks []string
 	targets   map[string][]int
-	planned   string
-	// open has the open keys of each wanted rollback.
+	// waiting is the rollback that is planned or paused.
+	waiting   string
+	paused    bool
+	cancelled []string
+	// ballast are older changes of other keys, which a rollback is still deciding when its pause arrives.
+	ballast []ref
+	// open has the open keys of each wanted rollback, and those that it has yet to decide.
 	open map[string][]string
 	// erasing says that the operator has done something that may rightly cost the staff an edit.
 	erasing bool
@@ -75,6 +95,9 @@ func newIncident(c caller, keys int) *incident {
 	in := &incident{
 		caller: c, oracle: oracle{log: []deed{{}}, wanted: map[string][]int{}},
 		keys: c.numbered("k", keys), heads: map[string]int{}, targets: map[string][]int{},
+	}
+	if *pauses {
+		in.ballast = each(c.setAll(c.numbered("b", 9000), 0), record.ref)
 	}
 	for _, key := range in.keys {
 		n := len(in.log)
@@ -87,15 +110,41 @@ func newIncident(c caller, keys int) *incident {
 
 // catchUp adds the changes that the log lacks. A rollback's come in key order, so that a seed always makes the same log.
 func (in *incident) catchUp() {
-	changes := in.audit(filter{Prefix: in.space})
+	changes := in.audit(filter{Keys: in.keys})
 	slices.SortStableFunc(changes, func(a, b change) int { return strings.Compare(a.Key, b.Key) })
 	for _, c := range changes {
 		if !slices.ContainsFunc(in.log, func(d deed) bool { return d.ref() == c.ref() }) {
-			d := deed{change: c, prev: in.heads[c.Key]}
-			must(in.T, json.Unmarshal(c.Value, &d.value))
+			d := deed{change: c, prev: in.heads[c.Key], value: origins{}}
+			if c.Value != nil {
+				must(in.T, json.Unmarshal(c.Value, &d.value))
+			}
+			for _, f := range intentFields {
+				d.value[f] = cmp.Or(d.value[f], in.absence(d, f))
+			}
 			in.heads[c.Key], in.log = len(in.log), append(in.log, d)
 		}
 	}
+}
+
+func (in *incident) placeOf(key, version string) int {
+	return max(0, slices.IndexFunc(in.log, func(d deed) bool { return d.ref() == ref{key, version} }))
+}
+
+// absence returns the origin of a field that the next deed lacks. For an overwrite, a deletion or a restore, the caller corrects it.
+func (in *incident) absence(d deed, field string) int {
+	sources := []int{d.prev}
+	switch d.Op {
+	case "revert":
+		sources = []int{in.placeOf(d.Key, d.Restores)}
+	case "resolve":
+		sources = append(sources, slices.Sorted(slices.Values(each(d.drawn(), func(v string) int { return in.placeOf(d.Key, v) })))...)
+	}
+	for _, place := range sources {
+		if origin := in.log[place].value[field]; origin < 0 {
+			return origin
+		}
+	}
+	return -len(in.log)
 }
 
 func (in *incident) play(words []string) {
@@ -107,17 +156,26 @@ func (in *incident) play(words []string) {
 		}
 	}
 	switch verb := words[0]; verb {
-	case "undo", "plan":
-		in.create(verb == "plan", func(d deed) bool { return d.job != "" && strings.Contains(words[1], d.job) })
+	case "undo", "plan", "pause":
+		byJobs := func(d deed) bool { return d.job != "" && strings.Contains(words[1], d.job) }
+		if verb != "pause" {
+			in.create(verb == "plan", byJobs)
+		} else {
+			in.create(true, byJobs, in.ballast...)
+			in.pause()
+		}
+	case "cancel":
+		in.cancel()
 	case "undo-rollback":
 		in.create(false, func(d deed) bool { return d.Op == "revert" && d.Rollback == in.rollbacks[numbers[0]] })
 		in.erasing = true
 	case "undo-resolve":
 		in.create(false, func(d deed) bool { return d.ref() == in.log[numbers[0]].ref() })
 	case "start":
-		in.control(in.planned, "start").ok()
-		in.finish(in.planned)
-		in.planned = ""
+		id, action := in.waiting, map[bool]string{false: "start", true: "resume"}[in.paused]
+		in.waiting, in.paused = "", false
+		in.control(id, action).ok()
+		in.finish(id)
 	case "keep", "merge", "restore", "set":
 		in.resolve(verb, in.rollbacks[numbers[0]], in.keys[numbers[1]])
 		in.erasing = in.erasing || verb == "restore" || verb == "set"
@@ -125,7 +183,8 @@ func (in *incident) play(words []string) {
 		in.runbook(each(numbers, func(n int) string { return in.rollbacks[n] }))
 	case "is":
 		same(in.T, "the open keys", in.allOpen(), nil)
-		same(in.T, "the record", in.log[in.heads[in.keys[numbers[0]]]].value, origins{"p": numbers[1], "q": numbers[2], "r": numbers[3]})
+		value := in.log[in.heads[in.keys[numbers[0]]]].value
+		same(in.T, "the record", each(intentFields, func(f string) int { return max(value[f], 0) }), numbers[1:])
 	default:
 		in.write(verb, words[1], in.keys[numbers[0]], append(numbers, 0)[1])
 	}
@@ -140,10 +199,13 @@ func (in *incident) look() {
 	for id := range in.wanted {
 		in.open[id] = in.conflictKeys(id, bigPage, "state", "open")
 	}
+	if id := in.waiting; in.paused && in.wanted[id] != nil {
+		in.open[id] = append(in.open[id], in.undecided(id)...)
+	}
 	for key, head := range in.heads {
 		for id := range in.wanted {
 			for _, f := range in.spoiltFields(id, head, len(in.log)) {
-				if open := in.allOpen(); len(open) == 0 || in.isBad(id, in.log[head].value[f]) && !slices.Contains(open, key) {
+				if open := in.allOpen(); len(open) == 0 || in.isBad(id, in.log[head].value.origin(f)) && !slices.Contains(open, key) {
 					in.Fatalf("%s is %v, whose %s is spoilt for rollback %d, and only %v are open", key, in.log[head].value, f, slices.Index(in.rollbacks, id), open)
 				}
 			}
@@ -151,12 +213,43 @@ func (in *incident) look() {
 	}
 }
 
-func (in *incident) write(job, field, key string, read int) {
+func (in *incident) undecided(id string) (keys []string) {
+	decided := in.list(rollbackPath(id)+"/keys", bigPage).Keys
+	for _, place := range in.targets[id] {
+		if key := in.log[place].Key; !slices.ContainsFunc(decided, func(k keyOutcome) bool { return k.Key == key }) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// requestFor returns the write of a shape, or no method if there is nothing to remove.
+func requestFor(shape string, n int, head deed) (method string, body object) {
+	field, removes := strings.CutPrefix(shape, "-")
+	switch {
+	case shape == "put":
+		return "PUT", object{"value": origins{"p": n, "q": n, "r": n}, "overwrite": true}
+	case shape == "put-r":
+		return "PUT", object{"value": origins{"p": n, "q": n}, "overwrite": true}
+	case removes && head.value[field] < 0, head.Value == nil && strings.HasPrefix(shape, "delete"):
+		return "", nil
+	case shape == "delete!":
+		return "DELETE", object{"overwrite": true}
+	case shape == "delete":
+		return "DELETE", object{"if_version": head.Version}
+	case removes:
+		return "PATCH", object{"patch": object{field: nil}, "if_version": head.Version}
+	case head.Value == nil:
+		return "PUT", object{"value": origins{field: n}}
+	}
+	return "PATCH", object{"patch": origins{field: n}, "if_version": head.Version}
+}
+
+func (in *incident) write(job, shape, key string, read int) {
 	n, was := len(in.log), in.open
-	body := object{"value": origins{"p": n, "q": n, "r": n}, "overwrite": true}
-	method := "PUT"
-	if field != "put" {
-		method, body = "PATCH", object{"patch": origins{field: n}, "if_version": in.log[in.heads[key]].Version}
+	method, body := requestFor(shape, n, in.log[in.heads[key]])
+	if method == "" {
+		return
 	}
 	if read != 0 {
 		body["reads"] = []ref{in.log[read].ref()}
@@ -165,8 +258,13 @@ func (in *incident) write(job, field, key string, read int) {
 	in.actingFor(fmt.Sprint(job, n)).call(method, recordPath(key), body).ok()
 	in.catchUp()
 	d := &in.log[n]
-	if d.job, d.read, d.overwrite = job, read, field == "put"; !d.overwrite {
-		d.field = field
+	if d.job, d.read, d.overwrite = job, read, body["overwrite"] != nil; slices.Contains(intentFields, shape) {
+		d.field = shape
+	}
+	for f, origin := range d.value {
+		if origin < 0 && (d.overwrite || method == "DELETE") {
+			d.value[f] = -n
+		}
 	}
 	in.look()
 	for id, open := range was {
@@ -176,20 +274,51 @@ func (in *incident) write(job, field, key string, read int) {
 	}
 }
 
-func (in *incident) create(plan bool, selects func(deed) bool) {
+func (in *incident) create(plan bool, selects func(deed) bool, also ...ref) {
 	var targets []int
 	for place, d := range in.log {
 		if selects(d) {
 			targets = append(targets, place)
 		}
 	}
-	id := in.createRollback(object{"select": filter{Changes: each(targets, func(place int) ref { return in.log[place].ref() })}, "dry_run": plan}).ID
+	changes := append(each(targets, func(place int) ref { return in.log[place].ref() }), also...)
+	id := in.createRollback(object{"select": filter{Changes: changes}, "dry_run": plan}).ID
 	in.rollbacks, in.targets[id] = append(in.rollbacks, id), targets
 	if plan {
-		in.planned = in.await(id, "planned").ID
+		in.waiting = in.await(id, "planned").ID
 	} else {
 		in.finish(id)
 	}
+}
+
+// pause starts the plan, and tries to pause it from before that call has returned.
+func (in *incident) pause() {
+	id := in.waiting
+	var starter sync.WaitGroup
+	starter.Go(func() { in.control(id, "start").ok() })
+	for !in.Failed() {
+		if in.control(id, "pause").Error.Code == "" || in.status(id).State == "complete" {
+			break
+		}
+	}
+	starter.Wait()
+	in.paused = true
+	in.want(id, in.targets[id])
+	in.look()
+	in.Logf("it is %s, with %d targets undecided", in.status(id).State, len(in.undecided(id)))
+}
+
+func (in *incident) cancel() {
+	id := in.waiting
+	if in.status(id).State != "complete" {
+		in.control(id, "cancel").ok()
+		delete(in.wanted, id)
+		if in.paused {
+			in.cancelled, in.erasing = append(in.cancelled, id), true
+		}
+	}
+	in.waiting, in.paused = "", false
+	in.look()
 }
 
 func (in *incident) finish(id string) {
@@ -207,13 +336,14 @@ func (in *incident) review(id, key string) (shown, bool) {
 // resolve leaves a restore to a bulk job, which may skip the key.
 func (in *incident) resolve(action, id, key string) {
 	review, open := in.review(id, key)
-	if !open || action == "merge" && review.Merged == nil {
+	if !open || action == "merge" && review.Merged == nil || id == in.waiting {
 		return
 	}
 	n, head := len(in.log), in.log[in.heads[key]]
 	operator, body := in.actingFor(fmt.Sprint("oncall", n)), object{"key": key, "action": action, "if_version": head.Version}
 	if action == "set" {
-		body["value"] = origins{"p": n, "q": head.value["q"], "r": head.value["r"]}
+		value := head.value.present()
+		value["p"], body["value"] = n, value
 	}
 	if action != "restore" {
 		operator.call("POST", rollbackPath(id)+"/resolve", body).ok()
@@ -221,6 +351,13 @@ func (in *incident) resolve(action, id, key string) {
 		return
 	}
 	in.catchUp()
+	for f, origin := range in.log[n].value {
+		if origin < 0 && action == "restore" {
+			in.log[n].value[f] = cmp.Or(in.log[in.placeOf(key, review.Before)].value[f], -n)
+		} else if origin < 0 && action == "merge" && origin == head.value[f] && slices.Contains(in.targets[id], -origin) {
+			in.log[n].value[f] = -n // the targets also added what they removed
+		}
+	}
 	if wronged := in.judge(n, action, review, in.targets[id]); len(wronged) > 0 {
 		in.Fatalf("%s took %s from %v to %v, altering %v, and its review was %+v", action, key, head.value, in.log[n].value, wronged, review)
 	}
@@ -230,7 +367,7 @@ func (in *incident) resolve(action, id, key string) {
 func (in *incident) runbook(order []string) {
 	values := func() (all []int) {
 		for _, head := range in.heads {
-			all = slices.AppendSeq(all, maps.Values(in.log[head].value))
+			all = slices.AppendSeq(all, maps.Values(in.log[head].value.present()))
 		}
 		return all
 	}
@@ -269,15 +406,15 @@ func playRandomIncident(c caller, rng *rand.Rand) {
 		if n >= opening && rng.IntN(3) > 0 {
 			job = "s"
 		}
-		if !plain && rng.IntN(6) == 0 {
-			field = "put"
+		if !plain && rng.IntN(5) < 2 {
+			field = pick(rng, []string{"put", "put", "put-r", "put-r", "-r", "-r", "-r", "-p", "delete", "delete!"})
 		}
 		if !plain && rng.IntN(3) == 0 {
 			read = 1 + rng.IntN(len(in.log)-1)
 		}
 		play(fmt.Sprint(job, " ", field, " ", rng.IntN(len(in.keys)), " ", read))
 	}
-	if in.planned != "" {
+	if in.waiting != "" {
 		play("start")
 	}
 	step := "runbook"
@@ -292,25 +429,32 @@ func playRandomIncident(c caller, rng *rand.Rand) {
 // moves returns the steps that an operator could take now.
 func (in *incident) moves() (steps []string) {
 	const maxRollbacks = 4
-	if in.planned != "" {
-		steps = append(steps, "start")
+	if in.waiting != "" {
+		steps = append(steps, "start", "cancel")
 	}
 	for place, d := range in.log {
 		switch {
 		case len(in.rollbacks) == maxRollbacks:
 		case d.job != "" && d.job != "s":
 			steps = append(steps, "undo "+d.job, "undo A"+d.job)
-			if in.planned == "" {
+			if in.waiting == "" {
 				steps = append(steps, "plan "+d.job)
+			}
+			if in.waiting == "" && *pauses {
+				steps = append(steps, "pause "+d.job)
 			}
 		case d.Op == "resolve":
 			steps = append(steps, fmt.Sprint("undo-resolve ", place))
-		case d.Op == "revert" && in.wanted[d.Rollback] != nil:
+		case d.Op == "revert" && d.Rollback != in.waiting && (in.wanted[d.Rollback] != nil || slices.Contains(in.cancelled, d.Rollback)):
 			steps = append(steps, fmt.Sprint("undo-rollback ", slices.Index(in.rollbacks, d.Rollback)))
 		}
 	}
 	for n, id := range in.rollbacks {
-		for _, key := range in.open[id] {
+		open := in.open[id]
+		if slices.Contains(in.cancelled, id) {
+			open = in.conflictKeys(id, bigPage, "state", "open")
+		}
+		for _, key := range open {
 			for _, action := range []string{"keep", "merge", "restore", "set"} {
 				steps = append(steps, fmt.Sprint(action, " ", n, " ", slices.Index(in.keys, key)))
 			}

@@ -197,6 +197,7 @@ type finding struct {
 	onset        change   // of an open conflict
 	since        []change // the line from the onset on
 	stranded     []change // older changes that a restore would discard
+	settled      []change // of a resolved one: the flagged changes on the line, from the onset that was settled last
 	adrift       bool     // it is open only because a later rollback went further back than a targeted revert
 }
 
@@ -207,7 +208,7 @@ func (m *model) finding(key string) (finding, bool) {
 		f.kind = "edited"
 	}
 	trail, skipped := m.walk(key, head, true)
-	hasTarget, everResolved := false, false
+	hasTarget, everResolved, lastOnset := false, false, ""
 	for _, c := range trail {
 		switch {
 		case m.isTarget(c):
@@ -218,7 +219,7 @@ func (m *model) finding(key string) (finding, bool) {
 			f.flagged = append(f.flagged, c)
 		}
 		if m.tainted(c.ref()) && f.onset.Version == "" {
-			f.onset = c
+			f.onset, lastOnset = c, c.Version
 		}
 		if m.tainted(c.ref()) && !m.isTarget(c) && f.firstTainted.Version == "" {
 			f.firstTainted = c
@@ -245,6 +246,11 @@ func (m *model) finding(key string) (finding, bool) {
 		f.flagged = slices.Concat(f.flagged, m.others(f.stranded), m.others(f.since))
 		slices.SortFunc(f.flagged, func(a, b change) int { return strings.Compare(a.Version, b.Version) })
 		f.flagged = slices.CompactFunc(f.flagged, func(a, b change) bool { return a.Version == b.Version })
+	}
+	for _, c := range m.line(key, head) {
+		if c.Version >= lastOnset && slices.ContainsFunc(f.flagged, func(flagged change) bool { return flagged.Version == c.Version }) {
+			f.settled = append(f.settled, c)
+		}
 	}
 	return f, listed
 }

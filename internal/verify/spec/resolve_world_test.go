@@ -160,6 +160,9 @@ func (c caller) checkReview(detail page, m *model, key string) {
 	if f, _ := m.finding(key); f.state == "open" {
 		same(c.T, "the later actors of "+key, detail.Actors, actorsOf(m.later(key)))
 		same(c.T, "the later fields of "+key, detail.Fields, m.history.touched(m.later(key)))
+	} else {
+		same(c.T, "the actors of the resolved "+key, detail.Actors, actorsOf(f.settled))
+		same(c.T, "the fields of the resolved "+key, detail.Fields, m.history.touched(f.settled))
 	}
 	if slices.ContainsFunc(m.history[key], func(c change) bool { return fieldsOf(c.Value)["."] != nil }) {
 		return // not a world's values
@@ -220,9 +223,9 @@ func (w *world) checkGroups(m *model) {
 	same(w.T, "the groups", got, want)
 	same(w.T, "the total", reply.Total, len(m.open()))
 	for _, example := range slices.Sorted(maps.Keys(want)) {
-		if g := want[example]; len(g.Actors) == 1 {
+		if g := want[example]; len(g.Actors) <= 1 {
 			mergeable := map[bool]string{true: "true", false: "false"}[g.Mergeable]
-			keys := w.conflictKeys(m.id, w.pageRows, "state", "open", "kind", g.Kind, "actor", g.Actors[0], "match", "exact", "mergeable", mergeable)
+			keys := w.conflictKeys(m.id, w.pageRows, "state", "open", "kind", g.Kind, "actor", append(g.Actors, "(none)")[0], "match", "exact", "mergeable", mergeable)
 			same(w.T, "the members of a group", keys, members[example])
 		}
 	}

@@ -153,6 +153,9 @@ func rollbackSpoilers() []spoiler {
 		{"rollback-outcomes", "a human's edit erased", func(s *scene) { addRevert(s, s.zEdit, nil) }},
 		{"rollback-outcomes", "a key with no outcome", func(s *scene) { s.rollback.Outcomes[0].Keys = s.rollback.Outcomes[0].Keys[:1] }},
 		{"rollback-outcomes", "a conflict called undone", func(s *scene) { s.rollback.Outcomes[0].Keys[1].Outcome = pb.Outcome_OUTCOME_ALREADY_UNDONE }},
+		{"rollback-outcomes", "a conflict from an edit after the end", func(s *scene) {
+			s.rollback.Record = append(s.rollback.Record, &pb.Change{Version: s.zEdit.Version - 1, Value: []byte(`{"state":"complete"}`)})
+		}},
 		{"rollback-outcomes", "a dry run that writes", func(s *scene) { s.rollback.Released = history.Moment{} }},
 		{"rollback-outcomes", "a wrong count", func(s *scene) { s.rollback.Statuses[0].Counts.Targets++ }},
 		{"no-double-revert", "a second revert", func(s *scene) { addRevert(s, s.revert, s.xGood) }},

@@ -91,9 +91,9 @@ type standing struct {
 	kind pb.ConflictKind
 	// firstTainted is the first tainted flagged change, and onset the first target or tainted change since the last resolve.
 	firstTainted, onset *entry
-	// overtaken is the key's first target, if that is a revert and an edited key has no target and no resolve on its trail.
-	// It is then the onset, or the key is not open on its account. Which depends on how the key became a conflict,
-	// and that leaves no trace in the ledger. Only so do mustBeOpen and mayBeOpen differ.
+	// overtaken is the key's first target, if the key may have become a conflict with no target on its line, and has
+	// no target and no resolve on its trail. The moment of a decision leaves no trace in the ledger, so mustBeOpen and
+	// mayBeOpen differ if the key was a conflict of both sorts while the rollback ran.
 	overtaken             *entry
 	mustBeOpen, mayBeOpen bool
 }
@@ -125,10 +125,18 @@ func (u *undo) standing(head *entry) (s standing) {
 	default:
 		return standing{}
 	}
+	surely := false
 	if targets := u.targets[head.Key]; s.kind == edited && oldestTarget == nil && !resolved && len(targets) > 0 && targets[0].Op == pb.Op_OP_REVERT {
-		s.overtaken = targets[0]
+		heads := u.decidedOn(head.Key, conflict, complete)
+		all := len(heads)
+		heads = slices.DeleteFunc(heads, func(e *entry) bool {
+			return slices.ContainsFunc(u.line(e), func(e *entry) bool { return u.isTarget[e] })
+		})
+		if len(heads) > 0 {
+			s.overtaken, surely = targets[0], len(heads) == all
+		}
 	}
-	s.mustBeOpen, s.mayBeOpen = s.onset != nil, s.onset != nil || s.overtaken != nil
+	s.mustBeOpen, s.mayBeOpen = s.onset != nil || surely, s.onset != nil || s.overtaken != nil
 	return s
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -107,12 +108,30 @@ func (u *undo) judge(key string, head *entry) (outcome pb.Outcome, restores uint
 	return alreadyUndone, 0
 }
 
-// couldBe reports whether the key had the outcome at some moment between the cut and by.
-func (u *undo) couldBe(key string, outcome pb.Outcome, by uint64) bool {
-	heads := append([]*entry{u.at(key, u.cut)}, above(u.byKey[key], u.cut)...)
-	return slices.ContainsFunc(heads, func(head *entry) bool {
+// became returns the first version of the rollback's record that has a state, or otherwise if none is known.
+func (u *undo) became(state string, otherwise uint64) uint64 {
+	for _, c := range u.Record {
+		var record struct{ State string }
+		if json.Unmarshal(c.Value, &record) == nil && record.State == state {
+			return c.Version
+		}
+	}
+	return otherwise
+}
+
+// decidedOn returns the changes on which a key can have got an outcome: those that were its newest while it could
+// be decided, and call for that. A complete rollback decided between the two versions of its record that say so.
+func (u *undo) decidedOn(key string, outcome pb.Outcome, state pb.RollbackState) []*entry {
+	from, by := u.cut, uint64(math.MaxUint64)
+	if len(u.Conflicts) > 0 {
+		by = u.Conflicts[0].AsOf[0]
+	}
+	if state == complete {
+		from, by = u.became("running", from), u.became("complete", by)
+	}
+	return slices.DeleteFunc(append([]*entry{u.at(key, from)}, above(u.byKey[key], from)...), func(head *entry) bool {
 		got, _ := u.judge(key, head)
-		return got == outcome && head.Version <= by
+		return got != outcome || head == nil || head.Version > by
 	})
 }
 
@@ -146,15 +165,11 @@ func (c *checker) rollbackOutcomes() {
 }
 
 func (c *checker) checkOutcomes(u *undo, list history.Outcomes, revertedKeys map[string]bool) map[string]pb.Outcome {
-	decidedBy := uint64(math.MaxUint64)
-	if len(u.Conflicts) > 0 {
-		decidedBy = u.Conflicts[0].AsOf[0]
-	}
 	outcomes := map[string]pb.Outcome{}
 	for _, k := range list.Keys {
 		_, twice := outcomes[k.Key]
 		outcomes[k.Key] = k.Outcome
-		right := len(u.targets[k.Key]) > 0 && u.couldBe(k.Key, k.Outcome, decidedBy)
+		right := len(u.targets[k.Key]) > 0 && len(u.decidedOn(k.Key, k.Outcome, list.State)) > 0
 		// A plan only predicts, and a cancelled rollback may still list its plan.
 		written := list.State == planned || list.State == cancelled && u.Request.DryRun || revertedKeys[k.Key] == (k.Outcome == reverted)
 		if !c.holds(!twice && right && written) {

@@ -17,14 +17,21 @@ import (
 
 // CreateRollback fixes a rollback's cut and records it. The work goes on after it returns.
 func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest) (*recantpb.Rollback, error) {
+	invalid := validate(by, req)
+	if invalid != nil && (by.IdempotencyKey == "" || req.GetSelect() == nil) {
+		return nil, invalid
+	}
 	rec, err := newRecord(by, req)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(invalid, err)
 	}
-	if by.IdempotencyKey != "" {
+	if by.IdempotencyKey != "" { // release 0.1.0 may have granted what is now invalid
 		if status, err := s.repeated(ctx, by, req, rec); recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
 			return status, err
 		}
+	}
+	if invalid != nil {
+		return nil, invalid
 	}
 	if req.GetDryRun() {
 		rec.PlannedBy = rec.StartedBy
@@ -76,15 +83,22 @@ func (s *Rollbacks) suspendAndCreate(ctx context.Context, by records.Author, rec
 	return status, err
 }
 
-// newRecord validates a request and returns its record, which lacks a cut and a state.
+func validate(by records.Author, req *recantpb.CreateRollbackRequest) error {
+	if by.Refusal != nil {
+		return by.Refusal
+	}
+	if err := cmp.Or(target.Validate(req.GetSelect()), recantpb.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes)); err != nil {
+		return err
+	}
+	if req.GetSuspendActor() && len(req.GetSelect().GetActors()) == 0 {
+		return recantpb.Invalidf("suspend_actor needs a selector that names an actor")
+	}
+	return nil
+}
+
+// newRecord returns a request's record, which lacks a cut and a state.
 func newRecord(by records.Author, req *recantpb.CreateRollbackRequest) (record.Record, error) {
 	sel := req.GetSelect()
-	if err := cmp.Or(target.Validate(sel), recantpb.CheckText("reason", req.GetReason(), recantpb.MaxReasonBytes)); err != nil {
-		return record.Record{}, err
-	}
-	if req.GetSuspendActor() && len(sel.GetActors()) == 0 {
-		return record.Record{}, recantpb.Invalidf("suspend_actor needs a selector that names an actor")
-	}
 	selectJSON, err := apijson.Marshal(sel)
 	if err != nil {
 		return record.Record{}, err

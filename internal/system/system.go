@@ -230,7 +230,7 @@ func putOnce(w *store.Writer, outcomes *records.Outcomes, req *pb.PutRequest) (*
 func putOrLeave(w *store.Writer, req *pb.PutRequest) (*pb.PutResponse, error) {
 	if len(req.GetValue()) == 0 {
 		head, err := w.VersionAt(req.GetKey(), hlc.Max)
-		return &pb.PutResponse{Version: uint64(head), Raced: uint64(head) != req.GetReplaces() && req.GetReplaces() != anyVersion}, err
+		return &pb.PutResponse{Version: uint64(head), Raced: uint64(head) != req.GetReplaces()}, err
 	}
 	version, err := putRecord(w, req)
 	return &pb.PutResponse{Version: uint64(version), Raced: version == 0}, err

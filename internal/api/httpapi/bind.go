@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/harbor-mutual/recant/internal/api/service"
@@ -67,6 +68,9 @@ func bind[Req, Resp any](
 			return
 		}
 		req, err := decode(in)
+		if vague, ok := errors.AsType[apijson.Vague](err); ok && caller.IdempotencyKey != "" {
+			caller.Refusal, err = vague.Refusal, nil
+		}
 		if err = cmp.Or(err, in.finish(), in.body.ticket.HoldCall(in.body.read, req)); err != nil {
 			h.fail(w, h.service.Refuse(err))
 			return

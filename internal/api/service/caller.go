@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -30,6 +31,15 @@ type Caller struct {
 	IdempotencyKey string
 	// Ticket is the request's part of the caller's share, if the transport has taken one.
 	Ticket *admit.Ticket
+	// Refusal answers a request for a rollback or a resolution, unless it repeats one that was granted.
+	Refusal *recantpb.Error
+}
+
+// chooser is author for a request that may come with a Refusal.
+func (c Caller) chooser() records.Author {
+	by := c.author()
+	by.Refusal = c.Refusal
+	return by
 }
 
 // Authenticate finds the caller from a request's headers. Transports call it before they read a body.

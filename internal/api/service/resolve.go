@@ -129,7 +129,7 @@ func (s *Service) CreateResolution(ctx context.Context, c Caller, req *recantpb.
 		if err != nil {
 			return nil, err
 		}
-		return s.deps.Rollbacks.CreateResolution(ctx, c.author(), req)
+		return s.deps.Rollbacks.CreateResolution(ctx, c.chooser(), req)
 	})
 }
 

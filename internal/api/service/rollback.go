@@ -47,7 +47,7 @@ func (s *Service) CreateRollback(ctx context.Context, c Caller, req *recantpb.Cr
 		if err != nil {
 			return nil, err
 		}
-		return s.deps.Rollbacks.CreateRollback(ctx, c.author(), req)
+		return s.deps.Rollbacks.CreateRollback(ctx, c.chooser(), req)
 	})
 }
 

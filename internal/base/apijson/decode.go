@@ -33,16 +33,32 @@ func Decode(body []byte, form any, opts ...json.Options) error {
 // A null there is refused, as it is what a script's unset variable gives.
 func decodeChoosing(body []byte, form any, field string) error {
 	if err := Decode(body, form); err != nil {
+		reflect.ValueOf(form).Elem().SetZero()
+		if Decode(body, form, emptyNames) == nil {
+			return Vague{recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
+		}
 		return err
 	}
 	dec := jsontext.NewDecoder(bytes.NewBuffer(body))
 	for token, end := dec.ReadToken(); end == nil; token, end = dec.ReadToken() {
 		if token.Kind() == 'n' && jsontext.Pointer("/"+field).Contains(dec.StackPointer()) {
-			return recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", dec.StackPointer())
+			return Vague{recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", dec.StackPointer())}
 		}
 	}
 	return nil
 }
+
+// Vague refuses a filter with an empty name or a null. Release 0.1.0 took some of those for absent fields, and may have
+// granted the request. So that a repeat can be recognized, it comes with the request as that release read it.
+type Vague struct{ Refusal *recantpb.Error }
+
+func (v Vague) Error() string { return v.Refusal.Error() }
+
+func (v Vague) Unwrap() error { return v.Refusal }
+
+var emptyNames = json.WithUnmarshalers(json.UnmarshalFromFunc(func(dec *jsontext.Decoder, n *name) error {
+	return json.UnmarshalDecode(dec, (*string)(n))
+}))
 
 // explain rewords a decoding error for someone who sees the JSON and not the Go types.
 func explain(err error) *recantpb.Error {

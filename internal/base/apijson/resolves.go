@@ -23,7 +23,7 @@ func (c choice[E]) MarshalText() ([]byte, error) { return []byte(Name(c.value)),
 func (c *choice[E]) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	var text name
 	err := json.UnmarshalDecode(dec, &text)
-	if err == nil {
+	if err == nil && text != "" {
 		c.value, err = ParseName[E](string(text))
 	}
 	return err

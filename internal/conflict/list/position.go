@@ -70,7 +70,9 @@ func (s *Lists) fixMoment(ctx context.Context, l *Position, after, asOf hlc.Time
 	case l.IsEmpty():
 		l.At.AsOf = l.Record.Version
 	default:
-		l.At.AsOf, err = s.trace.Now(ctx, l.Record, after)
+		if _, err = s.rollbacks.RulesSince(ctx, l.Record.ID); err == nil { // so that a job can be given this moment
+			l.At.AsOf, err = s.trace.Now(ctx, l.Record, after)
+		}
 	}
 	if err != nil || asOf == 0 && !l.Pass.GetDry() {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -129,6 +130,9 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 			return nil, system.BeforeWriting(err)
 		}
 	}
+	if by.Refusal != nil {
+		return nil, by.Refusal
+	}
 	stored, err := s.startResolution(ctx, by, j)
 	if err == nil {
 		return s.describeResolution(stored, settledTotals{}, 0), nil
@@ -202,7 +206,7 @@ func (s *Resolver) startResolution(ctx context.Context, by records.Author, j res
 
 // momentOf checks that a job may start, and returns the moment whose conflicts it resolves.
 func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution) (hlc.Timestamp, error) {
-	rec, err := s.rollbacks.LoadEnded(ctx, j.Rollback, j.asOf)
+	rec, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
 	if err != nil {
 		return 0, err
 	}
@@ -322,23 +326,27 @@ func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []by
 		_, err := s.resolutionStatus(ctx, j)
 		return err
 	}
-	rec, err := s.rollbacks.Load(ctx, j.Rollback)
-	if err != nil {
+	starter := func() *pb.Author { return &pb.Author{Actor: j.StartedBy, Via: j.Via} }
+	rec, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID { // only release 0.1.0 can have accepted it
+		j.Reason = strings.TrimSpace(j.Reason + " (cancelled by the upgrade from 0.1.0; review the conflicts again)")
+		return s.finishResolution(ctx, j, record.Cancelled, starter())
+	} else if err != nil {
 		return err
 	}
 	if err := s.trace.Await(ctx, rec.Pass(), j.asOf); err != nil {
 		return err
 	}
-	filter, by := proto.CloneOf(j.filter), &pb.Author{Actor: j.StartedBy, Via: j.Via}
+	filter := proto.CloneOf(j.filter)
 	filter.State = open
 	progress := fanout.UntilDone(ctx, s.terms, j.key(), s.rt.Layout().AllGroups(), s.settle, &pb.SettleRequest{
 		Scope: &pb.Scope{Pass: rec.Pass(), Targets: rec.Targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
-		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: by, Reason: j.Reason,
+		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: starter(), Reason: j.Reason,
 	})
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	end, state := &pb.Author{Actor: j.StartedBy, Via: j.Via}, record.Complete
+	end, state := starter(), record.Complete
 	for _, settled := range progress {
 		j.Totals.add(settled)
 		end.After = max(end.GetAfter(), settled.GetSettledAt())
@@ -346,7 +354,12 @@ func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []by
 	if j.DryRun {
 		state = record.Planned
 	}
-	if _, err := s.moveResolution(ctx, *j, state, end); !errors.Is(err, system.ErrRaced) {
+	return s.finishResolution(ctx, j, state, end)
+}
+
+// finishResolution leaves alone a job whose record has moved on.
+func (s *Resolver) finishResolution(ctx context.Context, j *resolution, state recantpb.RollbackState, by *pb.Author) error {
+	if _, err := s.moveResolution(ctx, *j, state, by); !errors.Is(err, system.ErrRaced) {
 		return err
 	}
 	return nil

@@ -42,15 +42,13 @@ func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb
 	// Without a key of the caller's, one is still needed to repeat the call through a failover.
 	id := max(1, xxhash.Sum64(fmt.Appendf(nil, "resolve %q %q", by.Subject, cmp.Or(by.IdempotencyKey, rand.Text()))))
 	detail, err := s.lookUp(ctx, by, req)
-	if by.IdempotencyKey != "" && records.FinalRefusal(err) != nil {
-		err = s.system.RefuseRequest(ctx, req.GetKey(), outcomeID(id), err)
-	}
-	if err != nil {
+	refusal := records.FinalRefusal(err)
+	if err != nil && (refusal == nil || by.IdempotencyKey == "") {
 		return nil, system.BeforeWriting(err)
 	}
 	resp, err := s.resolve.CallFor(ctx, req.GetKey(), &pb.ResolveOneRequest{
 		Resolve: req, Detail: detail, Author: system.AuthorOf(by),
-		RequestId: id,
+		RequestId: id, Refusal: refusal,
 	})
 	if err != nil {
 		return nil, err
@@ -83,6 +81,7 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 		return nil, system.BeforeWriting(err)
 	}
 	planned, refusal := s.planResolve(ctx, r.Store(), req)
+	wrote := false
 	if errors.Is(refusal, admit.ErrNoRoom) {
 		return nil, refusal
 	}
@@ -99,19 +98,21 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 			return nil
 		}
 		suspended, err := records.CheckSuspension(w, by.GetActor(), by.GetVia())
-		if suspended != nil {
-			moved = suspended
+		if graver := cmp.Or(req.GetRefusal(), suspended); graver != nil {
+			moved = graver
 		}
 		if refusal = cmp.Or(moved, refusal); refusal != nil || err != nil {
 			return err
 		}
 		w.Raise(hlc.Timestamp(max(by.GetAfter(), req.GetDetail().GetAsOf())))
 		version, err = planned.write(w, change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
+		wrote = err == nil
 		return err
 	}
 	body := request.Body ^ uint32(xxhash.Sum64(fmt.Append(nil, asked.GetIfVersion())))
 	write := func(w *store.Writer) error {
 		outcomes := s.system.Outcomes(r, w)
+		wrote = false
 		first, err := outcomes.Find(asked.GetKey(), outcomeID(request.ID))
 		if err != nil {
 			return err
@@ -126,7 +127,7 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 		return outcomes.Add(asked.GetKey(), outcomeID(request.ID), records.Outcome{Version: version, Refusal: records.FinalRefusal(refusal), Body: body})
 	}
 	mark := func(m *marks.Marks) {
-		if refusal == nil {
+		if wrote { // a repeat's conflict may have opened again
 			m.Set(asked.GetId(), version, marks.SettledHere, asked.GetKey())
 		}
 	}
@@ -177,6 +178,9 @@ func checkUnmoved(w *store.Writer, asked *recantpb.ResolveRequest, request chang
 
 // planResolve returns what to write if the key turns out to be at the version asked for.
 func (s *Resolver) planResolve(ctx context.Context, g *store.Group, req *pb.ResolveOneRequest) (*resolve, error) {
+	if req.GetRefusal() != nil {
+		return nil, req.GetRefusal()
+	}
 	asked, detail := req.GetResolve(), req.GetDetail()
 	key := asked.GetKey()
 	head, err := g.VersionAt(key, hlc.Timestamp(detail.GetAsOf()))

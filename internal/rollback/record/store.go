@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -17,12 +18,17 @@ import (
 type Store struct {
 	rt     *route.Router
 	system *system.Records
+
+	askRulesSince *route.Method[*pb.Pass, *pb.Stamp]
+	rulesSince    sync.Map // its answers, which never change, by ID
 }
 
 // NewStore returns a node's store.
 func NewStore(rt *route.Router, sys *system.Records) *Store {
 	system.Date(sys, Prefix, Parse)
-	return &Store{rt, sys}
+	s := &Store{rt: rt, system: sys}
+	s.askRulesSince = route.Register(rt, "rollback.rulesSince", route.Leader, s.handleRulesSince)
+	return s
 }
 
 // Load returns a rollback's newest record.
@@ -64,7 +70,7 @@ func (s *Store) LoadEnded(ctx context.Context, id string, asOf hlc.Timestamp) (*
 	case !rec.Started():
 		err = recantpb.Invalidf("rollback %s is only a plan; start it before resolving its conflicts", id)
 	case !rec.Ended():
-		err = recantpb.Invalidf("rollback %s is %s; resolve its conflicts once it is complete or cancelled", id, rec.StateName)
+		err = recantpb.Invalidf("rollback %s has not ended; resolve its conflicts once it is complete or cancelled", id)
 	case asOf != 0 && asOf < rec.Version:
 		var then recantpb.RollbackState
 		if then, err = s.StateAt(ctx, rec, asOf); err == nil && then != rec.State {

@@ -107,7 +107,9 @@ type ResolveOneRequest struct {
 	Detail *DetailRequest `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	Author *Author        `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	// The same for every attempt at one request.
-	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, it is the outcome of a request that has had none, and there is no detail.
+	Refusal       *recantpb.Error `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *ResolveOneRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ResolveOneRequest) GetRefusal() *recantpb.Error {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 // Scope is the conflicts that pass a filter at one moment, up to which the trace has been saved.
@@ -1304,13 +1313,14 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x127\n" +
 	"\x05entry\x18\x03 \x01(\v2!.recant.rollback.ConflictResponseR\x05entry\x12\x16\n" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x14\n" +
-	"\x05brief\x18\x05 \x01(\bR\x05brief\"\xd0\x01\n" +
+	"\x05brief\x18\x05 \x01(\bR\x05brief\"\xfc\x01\n" +
 	"\x11ResolveOneRequest\x123\n" +
 	"\aresolve\x18\x01 \x01(\v2\x19.recant.v1.ResolveRequestR\aresolve\x126\n" +
 	"\x06detail\x18\x02 \x01(\v2\x1e.recant.rollback.DetailRequestR\x06detail\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xc6\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x12*\n" +
+	"\arefusal\x18\x05 \x01(\v2\x10.recant.v1.ErrorR\arefusal\"\xc6\x01\n" +
 	"\x05Scope\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x13\n" +
@@ -1443,17 +1453,18 @@ var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*ConflictResponse)(nil),        // 23: recant.rollback.ConflictResponse
 	(*recantpb.ResolveRequest)(nil), // 24: recant.v1.ResolveRequest
 	(*Author)(nil),                  // 25: recant.rollback.Author
-	(*Pass)(nil),                    // 26: recant.rollback.Pass
-	(*recantpb.ConflictFilter)(nil), // 27: recant.v1.ConflictFilter
-	(recantpb.Facet)(0),             // 28: recant.v1.Facet
-	(*recantpb.Conflict)(nil),       // 29: recant.v1.Conflict
-	(*recantpb.ConflictGroup)(nil),  // 30: recant.v1.ConflictGroup
-	(recantpb.ResolveAction)(0),     // 31: recant.v1.ResolveAction
-	(*recantpb.Skip)(nil),           // 32: recant.v1.Skip
-	(*recantpb.Ref)(nil),            // 33: recant.v1.Ref
-	(*recantpb.ScanRange)(nil),      // 34: recant.v1.ScanRange
-	(*recantpb.PathStep)(nil),       // 35: recant.v1.PathStep
-	(*recantpb.Sample)(nil),         // 36: recant.v1.Sample
+	(*recantpb.Error)(nil),          // 26: recant.v1.Error
+	(*Pass)(nil),                    // 27: recant.rollback.Pass
+	(*recantpb.ConflictFilter)(nil), // 28: recant.v1.ConflictFilter
+	(recantpb.Facet)(0),             // 29: recant.v1.Facet
+	(*recantpb.Conflict)(nil),       // 30: recant.v1.Conflict
+	(*recantpb.ConflictGroup)(nil),  // 31: recant.v1.ConflictGroup
+	(recantpb.ResolveAction)(0),     // 32: recant.v1.ResolveAction
+	(*recantpb.Skip)(nil),           // 33: recant.v1.Skip
+	(*recantpb.Ref)(nil),            // 34: recant.v1.Ref
+	(*recantpb.ScanRange)(nil),      // 35: recant.v1.ScanRange
+	(*recantpb.PathStep)(nil),       // 36: recant.v1.PathStep
+	(*recantpb.Sample)(nil),         // 37: recant.v1.Sample
 }
 var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
 	22, // 0: recant.rollback.DetailRequest.targets:type_name -> recant.rollback.Targets
@@ -1461,38 +1472,39 @@ var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
 	24, // 2: recant.rollback.ResolveOneRequest.resolve:type_name -> recant.v1.ResolveRequest
 	0,  // 3: recant.rollback.ResolveOneRequest.detail:type_name -> recant.rollback.DetailRequest
 	25, // 4: recant.rollback.ResolveOneRequest.author:type_name -> recant.rollback.Author
-	26, // 5: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
-	22, // 6: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
-	27, // 7: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
-	2,  // 8: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
-	28, // 9: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
-	29, // 10: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
-	30, // 11: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
-	2,  // 12: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
-	31, // 13: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
-	25, // 14: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
-	19, // 15: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
-	20, // 16: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
-	32, // 17: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
-	32, // 18: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
-	26, // 19: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
-	33, // 20: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
-	26, // 21: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
-	34, // 22: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
-	22, // 23: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
-	33, // 24: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
-	35, // 25: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
-	33, // 26: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
-	34, // 27: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
-	26, // 28: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
-	22, // 29: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
-	36, // 30: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
-	21, // 31: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 5: recant.rollback.ResolveOneRequest.refusal:type_name -> recant.v1.Error
+	27, // 6: recant.rollback.Scope.pass:type_name -> recant.rollback.Pass
+	22, // 7: recant.rollback.Scope.targets:type_name -> recant.rollback.Targets
+	28, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
+	2,  // 9: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
+	29, // 10: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
+	30, // 11: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
+	31, // 12: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
+	2,  // 13: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
+	32, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
+	25, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
+	19, // 16: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
+	20, // 17: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
+	33, // 18: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
+	33, // 19: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
+	27, // 20: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
+	34, // 21: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
+	27, // 22: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
+	35, // 23: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
+	22, // 24: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
+	34, // 25: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
+	36, // 26: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
+	34, // 27: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
+	35, // 28: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
+	27, // 29: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
+	22, // 30: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
+	37, // 31: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
+	21, // 32: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_resolve_proto_init() }

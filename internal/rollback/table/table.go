@@ -45,8 +45,19 @@ func IndexRows(p *pb.Pass) string { return PassRows(p) + "i" }
 
 // Release 0.1.0 traced by other rules, so its traces are made again from history.
 
-// OldTraceRows begins its trace, in the group of the rollback's record. It matters only whether a plan has one.
+// OldTraceRows begins its trace, in the group of the rollback's record. It matters only whether a pass has one.
 func OldTraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
+
+// HasOldTrace is for the group of the rollback's record.
+func HasOldTrace(r *replica.Replica, p *pb.Pass) (bool, error) {
+	for _, err := range SpaceOf(r, OldTraceRows(p)).Scan("", "") {
+		return true, err
+	}
+	return false, nil
+}
+
+// RulesSinceRow holds, beside such a trace, the moment from which its pass has been reviewed by the present rules.
+func RulesSinceRow(p *pb.Pass) string { return OldTraceRows(p) + "/since" }
 
 // OldFiledRow is another that it kept there. Nothing reads it.
 func OldFiledRow(p *pb.Pass) string { return PassRows(p) + "f" }

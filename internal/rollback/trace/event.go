@@ -70,6 +70,8 @@ type event struct {
 	wasRead bool
 	// followed is for a search, and says that it has all the key's later changes.
 	followed bool
+	// withdraws says that a Target is a resolve, or that a Resolve declared a read.
+	withdraws bool
 }
 
 // events are some of one group's, by number. Number zero stands for none. Only scans have pointers.
@@ -109,6 +111,7 @@ func (x *events) place(version hlc.Timestamp) uint32 {
 func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 	e := &x.list[number]
 	e.kind, e.follows, e.hash, e.text = kind, c.Prev, hashOf(c.Key), x.keep(c.Key)
+	e.withdraws = c.Op == change.Resolve && (kind == Target || len(c.Reads) > 0)
 	if kind.reverts() {
 		e.follows = c.Restores
 	}

@@ -31,11 +31,17 @@ func (p *Part) take(number uint32, k hashed) error {
 	case Target:
 		p.progress.Targets++
 		next.state |= tainted | targeted | unsettled | aimed
+		if e.withdraws {
+			next.state |= withdrawing
+		}
 	case Resolve:
 		if s == nil || s.first == 0 {
 			return nil // only a listed key can be resolved, and a search finds the changes of no others
 		}
-		next.state = was&^(tainted|unsettled) | resolved
+		// A keep or a set of release 0.1.0 read nothing, and so opened no undone resolve's conflict again. Another has to.
+		if next.state &^= tainted | withdrawing; e.withdraws || !was.has(withdrawing) {
+			next.state = next.state&^unsettled | resolved
+		}
 	case Conflict:
 		next.state |= edited
 	case Overtaken:
@@ -122,6 +128,7 @@ func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 		if err := p.leap(s, next, drawSpan, c.version); err != nil {
 			return err
 		}
+		next.state &^= withdrawing
 	case e.kind.plain() == Edit && was.has(tainted):
 		c = cause{key: next.key, version: e.follows}
 	case c.version == 0:

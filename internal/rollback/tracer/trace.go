@@ -75,12 +75,9 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 		LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
 	if !p.GetDry() && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
-		c.Adopt = true
-		for _, err := range table.SpaceOf(lead.Replica, table.OldTraceRows(&pb.Pass{Id: p.GetId(), Dry: true})).Scan("", "") {
-			if c.Adopt = false; err != nil {
-				return nil, err
-			}
-			break
+		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})
+		if c.Adopt = !old; err != nil {
+			return nil, err
 		}
 	}
 	t.driver, err = trace.NewDriver(c)

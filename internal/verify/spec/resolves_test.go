@@ -128,6 +128,7 @@ func testMatchOnlyNeedsAName(c caller) {
 	c.undo(c.everythingBy("bot"))
 	same(c.T, "the open keys", c.conflictKeys(id, 10, "state", "open"), []string{c.name("k")})
 	same(c.T, "those that only ann edited", c.conflictKeys(id, 10, "actor", c.name("ann"), "match", "only"), nil)
+	same(c.T, "those that nobody edited", c.conflictKeys(id, 10, "actor", "(none)", "field", "(none)", "match", "exact"), []string{c.name("k")})
 }
 
 func testResolutionKeys(c caller) {
@@ -298,6 +299,11 @@ func testBadResolves(c caller) {
 		`{"action":"keep","filter":{"state":"resolved"}}`, `{"action":"keep","filter":{"match":"only"}}`, `{"action":"keep","filter":{"actors":"a"}}`,
 	} {
 		c.call("POST", rollback+"/resolutions", body).fails("invalid")
+		c.once(body).call("POST", rollback+"/resolutions", body).fails("invalid")
+	}
+	for _, vague := range []object{{"prefix": ""}, {"keys": nil}} {
+		vague["actor"], vague["all_time"] = c.name("ann"), true
+		c.once(fmt.Sprint(vague)).call("POST", "/v1/rollbacks", object{"select": vague}).fails("invalid")
 	}
 	for _, query := range []string{"/groups?by=", "/groups?by=colour", "/groups?mergeable=1", "/conflicts?actor=", "/conflicts?as_of=2200-01-01T00:00:00Z"} {
 		c.call("GET", rollback+query, nil).fails("invalid")

@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,7 +16,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -138,12 +136,9 @@ func spoil(s site, c *client.Client, b build, run string) string {
 // traces as having nothing open.
 func bringBack(s site, c *client.Client) string {
 	ctx := s.t.Context()
-	undo := func(selector *pb.Selector) string {
-		return must(c.WaitRollback(ctx, must(c.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: selector})).Id, nil)).Id
-	}
 	check(c.Write(ctx, []client.Write{{Op: client.OpPut, Key: "twice", Value: []byte("999"), Actor: "job", Run: "twice"}})[0].Err)
-	first, second := undo(&pb.Selector{Run: "twice"}), undo(&pb.Selector{Run: "twice"})
-	undo(&pb.Selector{Rollback: first})
+	first, second := s.undo(c, &pb.Selector{Run: "twice"}), s.undo(c, &pb.Selector{Run: "twice"})
+	s.undo(c, &pb.Selector{Rollback: first})
 	if open := must(c.Rollback(ctx, second)).Counts.Open; open != 0 {
 		s.t.Fatalf("the first release has %d open", open)
 	}
@@ -161,7 +156,7 @@ func reviewBills(s site, c *client.Client) *pb.CreateResolutionRequest {
 	}
 	put("mailer", "bill", put("rates", "rate"))
 	put("billing", "bill")
-	id := must(c.WaitRollback(ctx, must(c.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: &pb.Selector{Run: "rates"}})).Id, nil)).Id
+	id := s.undo(c, &pb.Selector{Run: "rates"})
 	req := &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, Filter: &pb.ConflictFilter{Actors: []string{"billing"}}, DryRun: true}
 	counted := must(c.WaitResolution(ctx, id, must(c.CreateResolution(ctx, req)).Id, nil))
 	if counted.Counts.Matched != 0 {
@@ -175,6 +170,7 @@ func allNodes(s site, first, this build) {
 	t, ctx, c, kept := s.t, s.t.Context(), s.dial(s.Token), s.t.TempDir()
 	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
 	retraced, reviewed := bringBack(s, c), reviewBills(s, c)
+	afterwards := []func(){keepTwice(s, c), askLoosely(s, c)}
 	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
 	revoke := handOut(s, first, this)
 	key := s.run(first, "checkpoint", "key")
@@ -185,7 +181,9 @@ func allNodes(s site, first, this build) {
 
 	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_START))
 	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_PAUSE))
+	afterwards = append(afterwards, keepWhilePaused(s, c, plans["paused"], "paused/0"))
 	must(c.ControlRollback(ctx, plans["running"], pb.RollbackAction_ROLLBACK_ACTION_START))
+	afterwards = append(afterwards, runReviewed(s, c, reviewed))
 	s.killAll()
 	killed := client.VersionAt(time.Now())
 
@@ -194,12 +192,18 @@ func allNodes(s site, first, this build) {
 	if state := must(c.Rollback(ctx, plans["paused"])).State; state != pb.RollbackState_ROLLBACK_STATE_PAUSED {
 		t.Errorf("the paused rollback is %v", state)
 	}
+	for _, verify := range afterwards {
+		verify()
+	}
 	must(c.ControlRollback(ctx, plans["paused"], pb.RollbackAction_ROLLBACK_ACTION_RESUME))
 	for run, id := range plans {
 		counts := must(c.WaitRollback(ctx, id, nil)).Counts
 		reverts, after := map[string]int{}, 0
 		for change, err := range c.Audit(ctx, &pb.AuditRequest{Rollback: id}) {
-			if reverts[must(change, err).Key]++; client.Version(change.Version) > killed {
+			if must(change, err).Op == pb.Op_OP_RESOLVE {
+				continue
+			}
+			if reverts[change.Key]++; client.Version(change.Version) > killed {
 				after++
 			}
 			if reverts[change.Key] > 1 || string(change.Value) != `{"premium":100}` {
@@ -214,11 +218,6 @@ func allNodes(s site, first, this build) {
 	if status := must(c.WaitRollback(ctx, retraced, nil)); status.Counts.Open != 1 {
 		t.Errorf("an old rollback should be traced again, by this release's rules: %v", status)
 	}
-	var broken error
-	if job, err := c.CreateResolution(ctx, reviewed); err == nil && must(c.WaitResolution(ctx, reviewed.Id, job.Id, nil)).Counts.Resolved > 0 {
-		broken = errors.New("a job with the as_of of a dry run from before the upgrade restored a key that this had not counted")
-	}
-	knownbug.Shows(t, "review-before-upgrade-takes-more", broken)
 
 	revoke()
 	must(s.dial(token).Get(ctx, "paused/1"))

@@ -1,0 +1,71 @@
+package record
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// RulesSince returns a moment that is above every review of a rollback that release 0.1.0 gave, or zero if that gave none.
+// The release had other rules for conflicts. The first call fixes the moment, and any present taken after it is no earlier.
+func (s *Store) RulesSince(ctx context.Context, id string) (hlc.Timestamp, error) {
+	if since, ok := s.rulesSince.Load(id); ok {
+		return since.(hlc.Timestamp), nil
+	}
+	resp, err := s.askRulesSince.CallFor(ctx, Prefix+id, &pb.Pass{Id: id})
+	if err != nil {
+		return 0, system.BeforeWriting(err)
+	}
+	s.rulesSince.Store(id, hlc.Timestamp(resp.GetStamp()))
+	return hlc.Timestamp(resp.GetStamp()), nil
+}
+
+func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.Pass) (*pb.Stamp, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	row := table.RulesSinceRow(p)
+	since, err := table.ReadVersion(r.Store(), row)
+	if err != nil || since != 0 {
+		return &pb.Stamp{Stamp: uint64(since)}, err
+	}
+	if traced, err := table.HasOldTrace(r, p); err != nil || !traced {
+		return &pb.Stamp{}, err
+	}
+	now, err := s.system.Now(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = r.Update(ctx, replica.Foreground, func(w *store.Writer) (err error) {
+		if since, err = table.ReadVersion(w, row); err == nil && since == 0 {
+			w.Raise(now)
+			since = w.Tick()
+			w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(since)))
+		}
+		return err
+	})
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_OUTCOME_UNKNOWN { // the write is not the caller's
+		err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s could not note the upgrade of rollback %s", s.rt.Layout().Describe(r.ID()), p.GetId())
+	}
+	return &pb.Stamp{Stamp: uint64(since)}, err
+}
+
+// LoadReviewed is LoadEnded for a job, which must take only what a review as of its moment showed.
+func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, error) {
+	rec, err := s.LoadEnded(ctx, id, asOf)
+	if err != nil {
+		return nil, err
+	}
+	since, err := s.RulesSince(ctx, id)
+	if asOf != 0 && asOf < since {
+		err = recantpb.Invalidf("at %s, rollback %s was still judged by the rules of release 0.1.0; review its conflicts again, and give that list's as_of", asOf, id)
+	}
+	return rec, err
+}

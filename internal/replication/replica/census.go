@@ -15,6 +15,10 @@ import (
 // If every voter answers, the floor comes down to the best of those ends: an acknowledged entry is on a
 // majority of the disks, and so on one that is sound. If some are missing, that takes a vouch. Either way a
 // floor never falls below a log that a running voter holds.
+//
+// A floor may also be in the log of a newcomer whose seat is not known to be committed. That one cannot lead, so its
+// log does not count. What it holds was acknowledged only if a majority of the old voters hold it too, unless it holds
+// the change after the one that seats it. But that shows its seat to be committed, and the census starts again with it as a voter.
 
 // census is what the voters have said since the replica began to wait, and since it learned of the known membership.
 type census struct {
@@ -77,6 +81,9 @@ func (h *Host) takeCensusAnswer(from cluster.NodeID, answers *wire.Census) {
 			continue
 		}
 		r.learn(members{a.Known})
+		if n := len(a.Pending); n > 1 { // a change is proposed only once the last is committed
+			r.learn(members{a.Pending[n-2]})
+		}
 		if c := r.census; c != nil && a.Nonce == c.nonce {
 			c.answers[from] = a
 			c.voters.requireOf(a.Pending...)
@@ -106,11 +113,13 @@ func (r *Replica) endOf(id cluster.NodeID) entryID {
 	return entryID{r.census.answers[id].GetTerm(), r.census.answers[id].GetIndex()}
 }
 
-// bestHeld returns the best end of this replica's log and those of some voters.
+// bestHeld returns the best end of this replica's log and those of some nodes, as far as they are known to be voters.
 func (r *Replica) bestHeld(voters []cluster.NodeID) entryID {
 	best := r.log.end()
 	for _, id := range voters {
-		best = laterOf(best, r.endOf(id))
+		if r.voter.known.isVoter(id) {
+			best = laterOf(best, r.endOf(id))
+		}
 	}
 	return best
 }

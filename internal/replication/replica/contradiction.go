@@ -72,7 +72,7 @@ func (r *Replica) contradict(by cluster.NodeID) {
 
 func (r *Replica) setContradicted(contradicted bool) {
 	r.stopRaft()
-	r.voter.contradicted = contradicted
+	r.voter.contradicted, r.voter.floor = contradicted, entryID{} // a floor is in the other history, and would be passed on to emptied disks
 	r.store.SetDisputed(contradicted)
 	r.persist(&wire.LogRecord{}, nil)
 	r.start()

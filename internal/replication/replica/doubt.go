@@ -350,6 +350,9 @@ func (r *Replica) settleDoubt() {
 	default:
 		r.voter.term, r.voter.vote, r.voter.floor = d.term+1, 0, d.end
 	}
+	if r.voter.contradicted { // see setContradicted
+		r.voter.floor = entryID{}
+	}
 	r.doubt, r.census, r.voter.doubtful, r.voter.lost = nil, nil, false, false
 	r.persist(&wire.LogRecord{}, nil)
 	r.start()

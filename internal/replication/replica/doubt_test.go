@@ -168,3 +168,24 @@ func TestADoubtfulHeirOutnumbersItsParentsSeal(t *testing.T) {
 		t.Errorf("it has the incarnation %x", r.incarnations().of(1))
 	}
 }
+
+func TestANewcomersLogCountsOnlyOnceItsSeatIsCommitted(t *testing.T) {
+	joint, after := membership(2, 1, 2, 4), membership(3, 1, 2, 4)
+	joint.Outgoing = []uint32{1, 2, 3}
+	for floor, pending := range map[entryID][]*wire.Membership{{2, 20}: {joint}, {3, 35}: {joint, after}} {
+		r := rebooted(t)
+		first := r.voter.known.Membership
+		r.answer(2, &wire.Standing{Known: first, Term: 2, EndTerm: 2, EndIndex: 20, Pending: pending[:1]})
+		r.answer(3, &wire.Standing{Known: first, Term: 1, EndTerm: 1, EndIndex: 1})
+		r.answer(4, &wire.Standing{Known: first, Term: 3, EndTerm: 3, EndIndex: 35, Pending: pending})
+		r.host.askCensus()
+		nonce := r.census.nonce
+		for i, end := range []*wire.LogEnd{{Term: 2, Index: 20, Pending: pending[:1]}, {Term: 1, Index: 1}, {Term: 3, Index: 35, Pending: pending}} {
+			end.Known, end.Nonce = first, nonce
+			r.host.takeCensusAnswer(cluster.NodeID(2+i), &wire.Census{Groups: []*wire.LogEnd{end}})
+		}
+		if r.voter.floor != floor || r.voter.known.isVoter(4) != (len(pending) > 1) {
+			t.Errorf("with %d changes in the newcomer's log, it has become %+v", len(pending), r.voter)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,4 +86,33 @@ func TestAMoveOutlastsRebootsInItsJointMembership(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader sends entries before it has written them, so the newcomer's quick disk has the longest log, and it cannot yet lead.
+func TestAPowerCutAsANewcomerGetsItsVoteNeedsNoOperator(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
+		old := holders(s.awaitRest().Groups[0], s.machines)
+		leader := old[0].leader()
+		followers := slices.DeleteFunc(slices.Clone(old), func(m *machine) bool { return m == leader })
+		s.drainUntil(followers[1], "shards", 1)
+		for _, m := range followers {
+			m.disk.SetSyncTime(time.Minute)
+		}
+		time.Sleep(2 * time.Second) // the leader logs the joint membership, and cannot commit it
+		leader.disk.SetSyncTime(time.Minute)
+		time.AfterFunc(100*time.Millisecond, func() {
+			for _, m := range s.machines {
+				m.losePower(0)
+				m.disk.SetSyncTime(s.syncTime)
+			}
+		})
+		if _, err := s.tryWrite(leader); err == nil {
+			t.Fatal("a write was acknowledged")
+		}
+		time.Sleep(time.Second)
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.awaitRest()
+	})
 }

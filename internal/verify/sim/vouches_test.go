@@ -172,7 +172,7 @@ func TestAVouchThatIsNotEnoughSaysSoAtOnce(t *testing.T) {
 }
 
 // contradict has a wrong vouch leave the leader contradicted. It returns that, and the writes that it holds.
-func (s *scenario) contradict() (holder *machine, held []*recantpb.Ref) {
+func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held []*recantpb.Ref) {
 	holder, others := s.roles()
 	old, third := others[0], others[1]
 	image := old.disk.Snapshot()
@@ -181,7 +181,7 @@ func (s *scenario) contradict() (holder *machine, held []*recantpb.Ref) {
 	s.write(holder, 3)
 	old.swapDisk(image)
 	_, _ = s.tryWrite(holder) // it stays in the log, and is never applied
-	holder.kill()
+	end(holder)
 	old.start()
 	third.start()
 	old.awaitState("doubtful", holder)
@@ -194,27 +194,35 @@ func (s *scenario) contradict() (holder *machine, held []*recantpb.Ref) {
 }
 
 func TestOneVouchKeepsTheHistoryOfAContradictedNodeThatHasRebooted(t *testing.T) {
-	runScenario(t, oneGroup(3), func(s *scenario) {
-		holder, held := s.contradict()
-		time.Sleep(time.Second)
-		holder.losePower(0)
-		holder.start()
-		for _, m := range s.except(holder) {
-			m.lose(dataDir)
-		}
-		for _, m := range s.except(holder) {
-			m.start()
-		}
-		time.Sleep(5 * time.Second)
-		s.acked = held
-		s.vouchFor(holder, holder)
-	})
+	reboot := func(m *machine) { m.losePower(0) }
+	rebootAndPoll := func(m *machine) { reboot(m); m.start(); time.Sleep(5 * time.Second); m.kill() }
+	for name, ends := range map[string][2]func(*machine){
+		"before": {reboot, (*machine).kill}, "since, beside the others": {(*machine).kill, rebootAndPoll}, "just now": {(*machine).kill, reboot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				holder, held := s.contradict(ends[0])
+				time.Sleep(time.Second)
+				ends[1](holder)
+				holder.start()
+				for _, m := range s.except(holder) {
+					m.lose(dataDir)
+				}
+				for _, m := range s.except(holder) {
+					m.start()
+				}
+				time.Sleep(5 * time.Second)
+				s.acked = held
+				s.vouchFor(holder, holder)
+			})
+		})
+	}
 }
 
 // Its other groups go on, and must not be kept from dropping old log files.
 func TestAContradictedReplicaDoesNotFillTheDisk(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		holder, _ := s.contradict()
+		holder, _ := s.contradict((*machine).kill)
 
 		oldest := func(disk *simdisk.Disk) string {
 			return slices.Min(slices.DeleteFunc(disk.Files(logDir), func(name string) bool { return !strings.HasSuffix(name, ".log") }))

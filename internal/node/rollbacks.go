@@ -52,7 +52,8 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 		Lookup: history, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers,
 	})
 	resolver := resolve.New(resolve.Deps{
-		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions, Trace: traces, Index: indexes, Lists: lists,
+		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
+		Decider: decider, Trace: traces, Index: indexes, Lists: lists,
 	})
 	return rollbackCalls{requests, lists, resolver, suspensions}
 }

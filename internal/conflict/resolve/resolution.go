@@ -210,6 +210,14 @@ func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution
 	if err != nil {
 		return 0, err
 	}
+	// A cancel is recorded before the groups have heard of it. This stops them.
+	stopped, err := s.decider.SumTallies(ctx, rec)
+	if err != nil {
+		return 0, err
+	}
+	if j.asOf != 0 && j.asOf < stopped.DecidedAt {
+		return 0, recantpb.Invalidf("rollback %s was still deciding keys at %s; review its conflicts again, and give that list's as_of", rec.ID, j.asOf)
+	}
 	if !j.DryRun {
 		if err := s.suspensions.CheckNotSuspended(ctx, by); err != nil {
 			return 0, err

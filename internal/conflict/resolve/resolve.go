@@ -65,6 +65,10 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.
 	if err != nil {
 		return nil, err
 	}
+	// A cancel is recorded before the groups have heard of it. This stops them.
+	if _, err := s.decider.SumTallies(ctx, rec); err != nil {
+		return nil, err
+	}
 	asOf, err := s.trace.AwaitNow(ctx, rec, by.After)
 	if err != nil {
 		return nil, err

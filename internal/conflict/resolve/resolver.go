@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -25,6 +26,7 @@ type Deps struct {
 	System      *system.Records
 	Rollbacks   *record.Store
 	Suspensions *suspension.Suspensions
+	Decider     *decide.Decider
 	Trace       list.Trace
 	Index       *index.Index
 	Lists       *list.Lists
@@ -38,6 +40,7 @@ type Resolver struct {
 	system      *system.Records
 	rollbacks   *record.Store
 	suspensions *suspension.Suspensions
+	decider     *decide.Decider
 	trace       list.Trace
 	index       *index.Index
 	lists       *list.Lists
@@ -52,7 +55,7 @@ type Resolver struct {
 func New(d Deps) *Resolver {
 	s := &Resolver{
 		rt: d.Router, budget: d.Budget, terms: d.Terms, system: d.System, rollbacks: d.Rollbacks,
-		suspensions: d.Suspensions, trace: d.Trace, index: d.Index, lists: d.Lists,
+		suspensions: d.Suspensions, decider: d.Decider, trace: d.Trace, index: d.Index, lists: d.Lists,
 	}
 	s.resolve = route.Register(s.rt, "rollback.resolve", route.Leader|route.Writes, s.handleResolve).Metered(needToResolve)
 	s.settle = route.Register(s.rt, "rollback.settle", route.Leader, s.handleSettle)

@@ -85,6 +85,8 @@ type Progress struct {
 	Groups []*recantpb.GroupProgress
 	// Lately is how many of the targets were met since the rollback was last started or resumed.
 	Lately uint64
+	// DecidedAt covers the decisions that are counted. It is zero for a pass that has finished.
+	DecidedAt hlc.Timestamp
 }
 
 // SumTallies adds up the groups' progress. For a paused or cancelled rollback it also makes sure
@@ -102,13 +104,14 @@ func (s *Decider) SumTallies(ctx context.Context, rec *record.Record) (sum Progr
 		if sum.Add(tally); tally.GetOrder() == uint64(rec.Version) {
 			sum.Lately += tally.GetTargetsOfOrder()
 		}
-		s.rt.Clock().Observe(hlc.Timestamp(tally.GetDecidedAt()))
+		sum.DecidedAt = max(sum.DecidedAt, hlc.Timestamp(tally.GetDecidedAt()))
 		first, last := s.rt.Layout().ShardRange(g)
 		sum.Groups = append(sum.Groups, &recantpb.GroupProgress{
 			FirstShard: first, LastShard: last, Done: tally.GetDone(), Targets: tally.GetTargets(),
 			Keys: tally.GetReverted() + tally.GetConflict() + tally.GetAlreadyUndone(),
 		})
 	}
+	s.rt.Clock().Observe(sum.DecidedAt)
 	slices.SortFunc(sum.Groups, func(a, b *recantpb.GroupProgress) int { return cmp.Compare(a.GetFirstShard(), b.GetFirstShard()) })
 	return sum, err
 }

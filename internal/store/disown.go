@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/store/codec"
@@ -12,6 +13,9 @@ import (
 
 // disownedFile, beside a group's segments, makes Disown outlast a restart.
 const disownedFile = "disowned"
+
+// evidenceDir is in the store's folder.
+const evidenceDir = "diverged"
 
 var errDisowned = codec.Damaged("this replica's history differs from the other replicas'")
 
@@ -43,9 +47,9 @@ func (g *Group) Ancestry() (Position, []byte) {
 // Disown declares that the history is not the group's, although its checksums hold. The group
 // becomes Damaged, gives no copy, and keeps none of its files at the next Import.
 //
-// First it saves the evidence in a new folder, keepIn, which must be on the store's file system:
-// hard links to the segments, the state row that describes them, and the reason. The group is
-// disowned even if that fails.
+// First it saves the evidence in a new folder, keepIn: hard links to the segments, the state row
+// that describes them, and the reason. If that is on another volume, the links go in the store's
+// evidenceDir, under the same name. The group is disowned even if that fails.
 func (g *Group) Disown(keepIn, reason string) error {
 	if g.disowned.Swap(true) {
 		return nil
@@ -66,15 +70,27 @@ func (g *Group) keepEvidence(dir, reason string) error {
 	if err != nil {
 		return err
 	}
-	names, err := files.List(g.dir)
-	for _, name := range names {
-		err = errors.Join(err, files.Link(files.PathJoin(g.dir, name), files.PathJoin(dir, name)))
+	if err = g.linkFiles(dir); errors.Is(err, syscall.EXDEV) {
+		inStore := files.PathJoin(g.store.dir, evidenceDir, files.PathBase(dir))
+		err, reason = g.linkFiles(inStore), fmt.Sprintf("%s\nThe segments are in %s.\n", reason, inStore)
 	}
 	parent := files.PathDir(dir)
 	return errors.Join(err,
 		durable.Write(files, files.PathJoin(dir, "state"), []byte(state)),
 		durable.Write(files, files.PathJoin(dir, "reason.txt"), []byte(reason)),
 		durable.SyncDir(files, parent), durable.SyncDir(files, files.PathDir(parent)))
+}
+
+func (g *Group) linkFiles(dir string) error {
+	files := g.store.fs
+	if err := durable.MakeDir(files, dir); err != nil {
+		return err
+	}
+	names, err := files.List(g.dir)
+	for _, name := range names {
+		err = errors.Join(err, files.Link(files.PathJoin(g.dir, name), files.PathJoin(dir, name)))
+	}
+	return errors.Join(err, durable.SyncDir(files, dir))
 }
 
 func (g *Group) recallDisowned() error {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +37,28 @@ func TestADisownedGroupStaysSoThroughACrashUntilItIsReplacedWhole(t *testing.T) 
 			t.Errorf("%s should be in the evidence, and only there", name)
 		}
 	}
+}
+
+// ownVolume lets no link lead out of the store.
+type ownVolume struct{ vfs.FS }
+
+func (v ownVolume) Link(from, to string) error {
+	if !strings.HasPrefix(to, testDir+"/") {
+		return syscall.EXDEV
+	}
+	return v.FS.Link(from, to)
+}
+
+func TestAStoreOnItsOwnVolumeKeepsTheEvidenceThere(t *testing.T) {
+	disk := newDisk(t)
+	sound, h := newDice(1).lead(t, newDisk(t), 150)
+	g := openStore(t, ownVolume{disk}, tiny).Group(sound.id)
+	h.catchUp(t, g)
+	check(t, g.Disown("elsewhere/1", "why"))
+	segments := slices.DeleteFunc(must(disk.List(g.dir))(t), func(name string) bool { return name == disownedFile })
+	check(t, g.Import(exportFor(t, sound, g), 0))
+	kept := must(disk.CrashClone(vfs.CrashCloneCfg{}).List(testDir + "/diverged/1"))(t)
+	same(t, "the segments that are kept", slices.Sorted(slices.Values(kept)), slices.Sorted(slices.Values(segments)))
 }
 
 func TestHistoryInPiecesOfAnySizeLeadsToTheChain(t *testing.T) {

@@ -231,6 +231,27 @@ func Wipe(fs vfs.FS, dir string) error {
 		fs.RemoveAll(fs.PathJoin(dir, receiptFile)), durable.SyncDir(fs, dir))
 }
 
+// SetAside is Wipe, but first moves the history to a folder on the same volume, where HistoryDir finds it.
+// A folder that already has some keeps that, which is older and so more likely to be whole.
+func SetAside(fs vfs.FS, dir, aside string) error {
+	kept := fs.PathJoin(aside, historyDir)
+	if _, err := fs.Stat(kept); err != nil {
+		if err := durable.MakeDir(fs, aside); err != nil {
+			return err
+		}
+		if err := fs.Rename(fs.PathJoin(dir, historyDir), kept); err != nil {
+			return err
+		}
+	}
+	if err := durable.SyncDir(fs, aside); err != nil {
+		return err
+	}
+	return Wipe(fs, dir)
+}
+
+// DiskUsage measures the store's volume.
+func (s *Store) DiskUsage() (vfs.DiskUsage, error) { return s.fs.GetDiskUsage(s.dir) }
+
 // StoredBytes returns the size of all history and live state, and of the rows as of the last checkpoint.
 func (s *Store) StoredBytes() uint64 {
 	total := s.db.StoredBytes()

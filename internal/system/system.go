@@ -201,7 +201,7 @@ func (s *Records) handlePut(ctx context.Context, r *replica.Replica, req *pb.Put
 		}
 		return lead.Assign(w, req.GetKey())
 	}
-	err = store.Fetching(ctx, func() error { return r.Update(ctx, replica.Foreground, put) })
+	err = store.Fetching(ctx, func() error { return r.Update(ctx, replica.Essential, put) })
 	return resp, err
 }
 

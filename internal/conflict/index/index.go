@@ -85,7 +85,7 @@ func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	return m.lead.Replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+	return m.lead.Replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
 		saved, err := table.ReadVersion(w, table.IndexList+m.id)
 		if err == nil && saved < through {
 			w.SetRow(store.Rollbacks, table.IndexList+m.id, binary.BigEndian.AppendUint64(nil, uint64(through)))

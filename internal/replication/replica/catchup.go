@@ -62,7 +62,7 @@ func (r *Replica) forgetWantedLog() {
 // keptLog belongs to the journal's goroutine.
 func (j *journal) keptLog() wal.Keep {
 	h := j.host
-	room := int64(h.disk.free.Load()) + j.log.KeptBytes() - int64(h.disk.reserve.Load())
+	room := int64(h.disk.log.free.Load()) + j.log.KeptBytes() - int64(h.disk.log.reserve.Load())
 	return wal.Keep{MaxBytes: min(max(0, room/keptShare), h.KeptLogBytes), After: func(id cluster.GroupID) uint64 {
 		if r := h.Replica(id); r != nil {
 			return r.wantedAfter.Load()

@@ -18,7 +18,7 @@ const (
 	// neededTicks is how long the others have to commit an entry that this replica refuses.
 	neededTicks = 4
 	// lastReserveShare of the reserve stays free even then, for checkpoints and elections.
-	lastReserveShare = 16
+	lastReserveShare = 1.0 / 16
 	reofferTicks     = 20
 )
 
@@ -43,7 +43,7 @@ func (r *Replica) takes(m *raftpb.Message) bool {
 	if s.tick == 0 || s.commit != m.GetCommit() {
 		s.commit, s.tick = m.GetCommit(), h.ticks
 	}
-	return h.ticks >= s.tick+neededTicks && h.disk.free.Load() > h.disk.reserve.Load()/lastReserveShare+uint64(bytesOf(m.Entries))
+	return h.ticks >= s.tick+neededTicks && h.disk.leaves(lastReserveShare, uint64(bytesOf(m.Entries)))
 }
 
 // holdsBack reports whether a leader should drop an append that probes a full follower with a backlog of committed entries.

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -21,12 +23,31 @@ const (
 	barrierBytes = 48
 )
 
-type diskSpace struct{ free, reserve atomic.Uint64 }
+type volume struct{ free, reserve atomic.Uint64 }
 
-func (d *diskSpace) full() bool { return d.free.Load() < d.reserve.Load() }
+func (v *volume) set(usage vfs.DiskUsage) {
+	v.free.Store(usage.AvailBytes)
+	v.reserve.Store(min(usage.TotalBytes/10, maxReserveBytes))
+}
+
+func (v *volume) leaves(share float64, bytes uint64) bool {
+	return v.free.Load() >= uint64(share*float64(v.reserve.Load()))+bytes
+}
+
+// diskSpace has the volumes of the log and the store, which may be one. Every write goes to both.
+type diskSpace struct{ log, store volume }
+
+// leaves reports whether a share of each reserve would be free after writing so many bytes.
+func (d *diskSpace) leaves(share float64, bytes uint64) bool {
+	return d.log.leaves(share, bytes) && d.store.leaves(share, bytes)
+}
+
+func (d *diskSpace) free() uint64 { return min(d.log.free.Load(), d.store.free.Load()) }
+
+func (d *diskSpace) full() bool { return !d.leaves(1, 0) }
 
 // spent reports whether half of the reserve has gone too.
-func (d *diskSpace) spent() bool { return d.free.Load() < d.reserve.Load()/2 }
+func (d *diskSpace) spent() bool { return !d.leaves(0.5, 0) }
 
 // refuses reports whether a follower must leave entries to the others. It takes the control
 // group's, and changes of members, as those are what brings a node with room.
@@ -35,23 +56,24 @@ func (r *Replica) refuses(entries []*raftpb.Entry) bool {
 		slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return len(e.Data) > barrierBytes && !changesMembers(e) })
 }
 
-// DiskSpace returns the bytes that are free, and whether that is too few to take writes.
-func (h *Host) DiskSpace() (free uint64, full bool) { return h.disk.free.Load(), h.disk.full() }
+// DiskSpace returns the bytes that are free on the volume with fewest, and whether that is too few to take writes.
+func (h *Host) DiskSpace() (free uint64, full bool) { return h.disk.free(), h.disk.full() }
 
 func (h *Host) watchDisk(ctx context.Context) error {
 	for awake := true; awake; awake = wait.Sleep(ctx, 2*tickEvery) {
-		usage, err := h.WAL.FS.GetDiskUsage(h.WAL.Dir)
-		if err != nil {
+		ofLog, logErr := h.WAL.FS.GetDiskUsage(h.WAL.Dir)
+		ofStore, storeErr := h.Store.DiskUsage()
+		if err := cmp.Or(logErr, storeErr); err != nil {
 			return fmt.Errorf("measuring free space: %w", err)
 		}
 		if err := h.journal.log.Sweep(); err != nil {
 			return fmt.Errorf("deleting a spare file of the log: %w", err)
 		}
 		wasFull := h.disk.full()
-		h.disk.free.Store(usage.AvailBytes)
-		h.disk.reserve.Store(min(usage.TotalBytes/10, maxReserveBytes))
+		h.disk.log.set(ofLog)
+		h.disk.store.set(ofStore)
 		if full := h.disk.full(); full != wasFull {
-			h.Log.Warn("the disk's state has changed", "nearly_full", full, "free_bytes", usage.AvailBytes)
+			h.Log.Warn("the disk's state has changed", "nearly_full", full, "free_bytes", h.disk.free())
 			h.journal.queue.put(journalItem{then: func() {}}) // has the journal give up the log that it keeps for peers
 		}
 	}
@@ -60,7 +82,7 @@ func (h *Host) watchDisk(ctx context.Context) error {
 
 func (h *Host) errDiskFull() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disk of node %s is nearly full (%d MiB free); writes resume when there is room",
-		h.Layout().Node(h.Self).Name, h.disk.free.Load()>>20)
+		h.Layout().Node(h.Self).Name, h.disk.free()>>20)
 }
 
 // checkSpace refuses a write that no majority with this leader in it has room for. A voter that takes no part has none.
@@ -71,8 +93,12 @@ func (l *leadership) checkSpace(priority Priority) error {
 	}
 	h := r.host
 	lacksRoom, peerLacksRoom := h.disk.full(), h.probes.diskFull
-	if priority == Essential {
+	switch priority {
+	case Essential:
 		lacksRoom, peerLacksRoom = h.disk.spent(), h.probes.diskSpent
+	case Derived: // a peer says only whether it is full or spent
+		lacksRoom, peerLacksRoom = !h.disk.leaves(0.75, 0), h.probes.diskSpent
+	case Foreground, Bulk:
 	}
 	if lacksRoom {
 		return h.errDiskFull()

@@ -18,11 +18,13 @@ const (
 	Bulk
 	// Essential is Foreground for the few bytes with which an operator runs the cluster. It may draw on the disks' reserve.
 	Essential
+	// Derived is Bulk for rows that follow from history and that reads wait for, as a trace's do. It may draw on a quarter of the reserve.
+	Derived
 )
 
 // Proposals in flight are bounded for the whole node, because a backlog only makes a slow cluster
 // slower. Bulk's bound holds the largest batch, and about a second of the peak.
-var maxProposedBytes = [...]int64{Foreground: 128 << 20, Bulk: 64 << 20, Essential: 128 << 20}
+var maxProposedBytes = [...]int64{Foreground: 128 << 20, Bulk: 64 << 20, Essential: 128 << 20, Derived: 64 << 20}
 
 const overloadRetryMs = 100
 
@@ -83,7 +85,7 @@ func (r *Replica) ProposeAfter(ctx context.Context, priority Priority, prepare f
 		err.RetryAfterMs = overloadRetryMs
 		return nil, err
 	}
-	if priority != Bulk {
+	if priority != Bulk && priority != Derived {
 		prepare()
 		return l.transact(ctx, fn)
 	}

@@ -122,7 +122,7 @@ func Obey(ctx context.Context, r *replica.Replica, row string, order hlc.Timesta
 	if obeyed, err := ReadVersion(r.Store(), row); err != nil || obeyed >= order {
 		return err
 	}
-	return r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+	return r.Update(ctx, replica.Essential, func(w *store.Writer) error {
 		if obeyed, err := ReadVersion(w, row); err != nil || obeyed >= order {
 			return err
 		}
@@ -198,7 +198,7 @@ func (s Space) Save(ctx context.Context, rows []store.Row) error {
 		chunk := rows[:n]
 		rows = rows[n:]
 		updates.Go(func() error {
-			return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+			return s.replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
 				for _, row := range chunk {
 					w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
 				}
@@ -211,7 +211,7 @@ func (s Space) Save(ctx context.Context, rows []store.Row) error {
 
 // Raise implements trace.Rows.
 func (s Space) Raise(ctx context.Context, row store.Row) error {
-	return s.replica.Update(ctx, replica.Bulk, func(w *store.Writer) error {
+	return s.replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
 		stored, err := w.Row(store.Rollbacks, s.prefix+row.Key)
 		if err == nil && bytes.Compare(stored, row.Value) < 0 {
 			w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)

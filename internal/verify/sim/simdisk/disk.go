@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +27,10 @@ type Disk struct {
 	rng         *rand.Rand
 	data, tmpfs *vfs.MemFS
 	free        uint64
-	syncTime    time.Duration
-	trap        func(Op) error
+	// volumes has the free space of each folder that is a volume of its own.
+	volumes  map[string]uint64
+	syncTime time.Duration
+	trap     func(Op) error
 	// reads, unless it is nil, holds up the reads of history until it is closed.
 	reads chan struct{}
 	// killed is closed when the present process ends.
@@ -41,7 +44,7 @@ type span struct{ at, size int64 }
 
 // New returns a disk that holds a durable copy of dir.
 func New(seed uint64, from vfs.FS, dir string) *Disk {
-	return &Disk{rng: rand.New(rand.NewPCG(seed, 0)), data: clone(from, dir), tmpfs: vfs.NewMem(), free: Capacity / 2, dropped: map[string]span{}}
+	return &Disk{rng: rand.New(rand.NewPCG(seed, 0)), data: clone(from, dir), tmpfs: vfs.NewMem(), free: Capacity / 2, volumes: map[string]uint64{}, dropped: map[string]span{}}
 }
 
 func clone(from vfs.FS, dir string) *vfs.MemFS {
@@ -202,6 +205,23 @@ func (d *Disk) SetFree(bytes uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.free = bytes
+}
+
+// SetVolume makes a folder a volume of its own, with so much free space. It cannot be renamed, and no link leads out of it.
+func (d *Disk) SetVolume(dir string, free uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.volumes[dir] = free
+}
+
+// volumeOf returns "" for a name on the main volume. The caller holds mu.
+func (d *Disk) volumeOf(name string) string {
+	for dir := range d.volumes {
+		if strings.HasPrefix(path.Join("/", name)+"/", dir+"/") {
+			return dir
+		}
+	}
+	return ""
 }
 
 // SetSyncTime makes each sync of a log file take between half of t and all of it. Other syncs take no

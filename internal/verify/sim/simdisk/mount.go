@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,11 +105,20 @@ func (m *mount) OpenDir(name string) (vfs.File, error) {
 }
 
 func (m *mount) Link(from, to string) error {
-	return m.do(Op{Name, to}, func() error { return m.FS.Link(from, to) })
+	return m.withinVolume(from, to, m.FS.Link)
 }
 
 func (m *mount) Rename(from, to string) error {
-	return m.do(Op{Name, to}, func() error { return m.FS.Rename(from, to) })
+	return m.withinVolume(from, to, m.FS.Rename)
+}
+
+func (m *mount) withinVolume(from, to string, name func(from, to string) error) error {
+	return m.do(Op{Name, to}, func() error {
+		if m.disk.volumeOf(from) != m.disk.volumeOf(to) {
+			return &os.LinkError{Op: string(Name), Old: from, New: to, Err: syscall.EXDEV}
+		}
+		return name(from, to)
+	})
 }
 
 func (m *mount) Remove(name string) error {
@@ -123,10 +133,14 @@ func (m *mount) MkdirAll(name string, perm os.FileMode) error {
 	return m.do(Op{Name, name}, func() error { return m.FS.MkdirAll(name, perm) })
 }
 
-func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (m *mount) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
-	return vfs.DiskUsage{AvailBytes: m.disk.free, TotalBytes: Capacity, UsedBytes: Capacity - m.disk.free}, nil
+	free, own := m.disk.volumes[m.disk.volumeOf(dir)]
+	if !own {
+		free = m.disk.free
+	}
+	return vfs.DiskUsage{AvailBytes: free, TotalBytes: Capacity, UsedBytes: Capacity - free}, nil
 }
 
 type file struct {

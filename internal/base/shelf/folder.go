@@ -15,7 +15,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/durable"
 )
 
-// folder is a shelf that only its owner can read.
+// folder is a shelf that only its owner can read. Whoever reads a whole object checks it, so
+// that comes from the disk: the system's cache may hold a sound copy of one that has rotted.
 type folder string
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
@@ -32,6 +33,7 @@ func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error)
 		return nil, err
 	}
 	defer file.Close()
+	durable.Forget(file.Fd(), 0, 0)
 	return io.ReadAll(io.LimitReader(file, limit))
 }
 
@@ -41,6 +43,11 @@ func (f folder) ReadAt(_ context.Context, name string, buf []byte, offset int64)
 		return err
 	}
 	defer file.Close()
+	if offset == 0 {
+		if info, err := file.Stat(); err == nil && info.Size() <= int64(len(buf)) {
+			durable.Forget(file.Fd(), 0, 0)
+		}
+	}
 	if _, err = file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", file.Name(), io.ErrUnexpectedEOF)
 	}

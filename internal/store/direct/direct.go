@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/durable"
 )
 
 // MaxBytes bounds a Range that is read directly.
@@ -57,4 +59,11 @@ func ReadAll(ranges []Range, visit Visitor) {
 // ReadOnlyDirectly fills buf with a range, and reports whether it could do so without the system's cache.
 func ReadOnlyDirectly(r Range, buf []byte) bool {
 	return len(readDirectly([]Range{r}, func(_ int, data []byte) { copy(buf, data) })) == 0
+}
+
+// Forget is durable.Forget for a file that may be in memory.
+func Forget(file vfs.File, offset, length int64) {
+	if file.Fd() != vfs.InvalidFd {
+		durable.Forget(file.Fd(), offset, length)
+	}
 }

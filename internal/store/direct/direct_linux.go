@@ -44,13 +44,6 @@ func bypassCache(file vfs.File) bool {
 	return err == nil
 }
 
-// Forget drops the clean pages of a part of a file from the system's cache. A length of zero means all the rest.
-func Forget(file vfs.File, offset, length int64) {
-	if file.Fd() != vfs.InvalidFd {
-		_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED) // it is only advice
-	}
-}
-
 // readCached fills data if that takes no wait for the disk.
 func readCached(file vfs.File, data []byte, offset int64) bool {
 	if file.Fd() == vfs.InvalidFd {

@@ -7,9 +7,6 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // Open returns nil, as only Linux reads directly.
 func Open(vfs.FS, string) vfs.File { return nil }
 
-// Forget does nothing here.
-func Forget(vfs.File, int64, int64) {}
-
 func bypassCache(vfs.File) bool { return false }
 
 func readCached(vfs.File, []byte, int64) bool { return false }

@@ -6,6 +6,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -152,6 +153,11 @@ func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*t
 		t.unfit.Do(func() {
 			t.Log.Warn("a peer's build shares no format with this one, so they do not connect; see the runbook on upgrades",
 				"peer", node.Name, "this_build", cluster.Supported.String(), "active_format", t.View.Layout().ActiveFormat())
+		})
+	} else if errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.unfit.Do(func() {
+			t.Log.Warn("a peer's certificate is from another authority, so they do not connect; "+
+				"one of the two has another cluster's node.json, or one from before the authority was replaced", "peer", node.Name)
 		})
 	}
 	return conn, err

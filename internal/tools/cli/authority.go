@@ -63,6 +63,9 @@ func (a *app) authorityStep(name, short string, step func(*cluster.Identity, clu
 		}
 		return a.result(map[string]string{"step": name}, func() {
 			a.printf("Restart the node. Take this step on every node before the next step on any.\n")
+			if name == "only" {
+				a.printf("Keep a new copy of this node.json, for when a disk is replaced. Earlier copies no longer work.\n")
+			}
 		})
 	}
 	return cmd

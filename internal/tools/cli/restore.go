@@ -14,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/internal/tools/local"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func (a *app) restoreCommand() *cobra.Command {
@@ -59,6 +60,9 @@ the cluster on this machine, as "recant local up" does.`,
 		if err != nil {
 			return err
 		}
+		if len(o.Nodes) == 2 && o.Replicas == 0 && b.Replicas() != 1 {
+			return recantpb.Invalidf("two nodes would keep one replica of each shard, and that cannot be changed later; name more nodes, or say --replicas 1")
+		}
 		if *prepare {
 			return a.prepareRestore(ctx, b, o)
 		}
@@ -82,7 +86,7 @@ the cluster on this machine, as "recant local up" does.`,
 			err = a.restoreHere(ctx, here)
 		}
 		if err == nil {
-			a.notef("Restored backup %s, with %s of each shard. Check the running cluster with: %s",
+			a.notef("Restored backup %s, with %s of each shard, which cannot be changed later. Check the running cluster with: %s",
 				formOfBackup(b), counted(replicas, "replica"), commandLine("verify", []string{filepath.Join(o.Dir, backup.CheckpointFile)}, "--signed-by", b.Key()))
 		}
 		return err

@@ -103,6 +103,8 @@ func Open(c Config) (*Host, error) {
 	for _, g := range c.Store.Groups() {
 		c.WAL.Stored = append(c.WAL.Stored, g.ID())
 	}
+	_, err := c.WAL.FS.Stat(c.WAL.FS.PathJoin(c.WAL.Dir, store.LabelFile))
+	c.WAL.Unlabelled = err != nil
 	log, logged, err := wal.Open(c.WAL)
 	if err != nil {
 		return nil, err

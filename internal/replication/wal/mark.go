@@ -47,10 +47,11 @@ func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
 
 // vouchesFor reports whether a log that ends at p holds every frame that was acknowledged on this machine.
 func (m *bootMark) vouchesFor(p position) bool {
-	lineage, sequence, boot := binary.BigEndian.Uint64(m.buf[:]), m.sequence(), binary.BigEndian.Uint64(m.buf[16:])
+	lineage, sequence, boot := m.lineage(), m.sequence(), binary.BigEndian.Uint64(m.buf[16:])
 	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
 }
 
+func (m *bootMark) lineage() uint64  { return binary.BigEndian.Uint64(m.buf[:]) }
 func (m *bootMark) sequence() uint64 { return binary.BigEndian.Uint64(m.buf[8:]) }
 
 func (m *bootMark) set(p position) error {

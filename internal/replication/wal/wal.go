@@ -39,6 +39,8 @@ type Options struct {
 	Boot     string
 	// Stored has the groups that have data beside the log. If it has lost something, it may have lost all word of them.
 	Stored []cluster.GroupID
+	// Unlabelled says that the log may be another node's, which the mark says nothing about.
+	Unlabelled bool
 	// FileBytes is the size at which a file is closed.
 	FileBytes int64
 	// Synced, if it is set, is told how long each Append took.
@@ -104,10 +106,10 @@ func (l *Log) open(groups map[cluster.GroupID]*Group) (err error) {
 	}
 	whole, lost := l.mark != nil && l.mark.vouchesFor(l.position), false
 	if !whole {
-		l.position.lineage = rand.Uint64()
 		if lost, err = l.hasLost(end); err != nil {
 			return err
 		}
+		l.position.lineage = rand.Uint64()
 	}
 	for _, id := range l.Stored {
 		if lost && groups[id] == nil {

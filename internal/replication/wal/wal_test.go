@@ -107,6 +107,21 @@ func TestTellsALossFromAReboot(t *testing.T) {
 	}
 }
 
+func TestAMarkSaysNothingOfALogThatMayBeAnothers(t *testing.T) {
+	own, other := onBoot("first"), onBoot("first")
+	for entries, o := range map[uint64]Options{5: own, 1: other} {
+		l, _, err := Open(o)
+		must(0, err)
+		for index := range entries {
+			add(t, l, index+1, 1)
+		}
+	}
+	own.FS, own.Unlabelled = other.FS, true
+	if _, groups, err := Open(own); err != nil || !groups[7].State.Doubtful || groups[7].State.Lost {
+		t.Errorf("it has the state %v, %v", groups[7].State, err)
+	}
+}
+
 func TestDoubtsAnyDiskThatMayHaveForgotten(t *testing.T) {
 	flipByteOf := func(disk vfs.FS, pick func(names []string) string) {
 		f := must(disk.OpenReadWrite("/log/"+pick(must(disk.List("/log"))), vfs.WriteCategoryUnspecified))

@@ -108,7 +108,7 @@ func TestTellsALossFromAReboot(t *testing.T) {
 }
 
 func TestAMarkSaysNothingOfALogThatMayBeAnothers(t *testing.T) {
-	own, other := onBoot("first"), onBoot("first")
+	own, other := onBoot("first"), onBoot("elsewhere")
 	for entries, o := range map[uint64]Options{5: own, 1: other} {
 		l, _, err := Open(o)
 		must(0, err)

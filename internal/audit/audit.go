@@ -40,7 +40,7 @@ func New(rt *route.Router, b *budget.Budget) *Audits {
 		read := func(ctx context.Context, r *replica.Replica, req *wire.AuditWants) (*wire.AuditRows, error) {
 			return a.readRows(ctx, r, size, req)
 		}
-		a.read[size] = route.Register(rt, fmt.Sprint("audit.Read", size), route.AnyReplica, read).Metered(needOfRows)
+		a.read[size] = route.Register(rt, fmt.Sprint("audit.Read", size), route.AnyReplica, read).Metered(needOfRows).Divided()
 	}
 	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch)
 	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount)

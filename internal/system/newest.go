@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -132,6 +133,8 @@ const (
 	statusBytes = 1 << 10
 	// readAtOnce records fit in a reply even if each has the largest selector.
 	readAtOnce = 8
+	// parsedCopies of a record are held: its text, and what is made of that.
+	parsedCopies = 2
 )
 
 type pageRequest interface {
@@ -158,7 +161,7 @@ func NewestFirst[T dated](ctx context.Context, s *Records, by records.Author, fo
 			return nil, "", err
 		}
 		for some := range slices.Chunk(keys, readAtOnce) {
-			found, err := s.records.Get(ctx, &recantpb.GetRequest{Keys: some, AsOf: uint64(last.AsOf)})
+			found, err := s.records.Get(admit.WithTicket(ctx, by.Ticket), &recantpb.GetRequest{Keys: some, AsOf: uint64(last.AsOf)})
 			if err != nil {
 				return nil, "", err
 			}
@@ -171,6 +174,9 @@ func NewestFirst[T dated](ctx context.Context, s *Records, by records.Author, fo
 					continue
 				case len(page) == int(limit) || !recantpb.Fits(len(page), bytes, size):
 					return page, cursor.Encode(last, query), nil
+				}
+				if err := by.Ticket.HoldRows(int64(found.SizeVT() + parsedCopies*(bytes+size))); err != nil {
+					return nil, "", err
 				}
 				item, err := parse(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
 				if err != nil {

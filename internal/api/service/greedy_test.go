@@ -201,7 +201,7 @@ func TestAPeerNeedsTheClustersCertificate(t *testing.T) {
 
 func TestALargeReadNeedsRoomInItsCallersShare(t *testing.T) {
 	l := startAlone(t)
-	job, sizes := l.token("job", `["writer"]`, "null"), []int{3, 1 << 20, 20_000, 3, 1 << 20, 1 << 20, 40_000, 3}
+	job, sizes := l.token("job", `["writer","auditor"]`, "null"), []int{3, 1 << 20, 20_000, 3, 1 << 20, 1 << 20, 40_000, 3}
 	var keys []string
 	for i, size := range sizes {
 		keys = append(keys, fmt.Sprint(i))
@@ -213,12 +213,19 @@ func TestALargeReadNeedsRoomInItsCallersShare(t *testing.T) {
 		got = append(got, len(record.Value))
 	}
 	wantEqual(t, got, sizes)
+	selected := make([]string, 1000)
+	for i := range selected {
+		selected[i] = fmt.Sprintf("%0900d", i)
+	}
+	l.mustHTTP(l.Token, `POST /v1/rollbacks {"dry_run":true,"select":{"run":"bad","keys":["%s"]}}`, strings.Join(selected, `","`))
+	l.mustHTTP(job, "GET /v1/rollbacks")
 
 	for range 5 {
 		l.begin(job, "POST /v1/write", "Content-Length: 60000000\r\n\r\n"+strings.Repeat(" ", 51<<20))
 	}
 	l.await("the uploads have arrived", func() bool { return l.metric("recant_request_bytes_in_flight") > 254<<20 })
 	l.wantCode(job, read, "overloaded")
+	l.wantCode(job, "GET /v1/rollbacks", "overloaded")
 	l.mustHTTP(job, `POST /v1/read {"keys":["0","3"]}`)
 	l.mustHTTP(l.Token, "%s", read)
 }

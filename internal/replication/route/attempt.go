@@ -23,11 +23,23 @@ import (
 var errStalled = fmt.Errorf("%w: its disk does not answer", ErrWithheld)
 
 func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
-	if to.node == m.router.host.Self {
-		m.runMetered(ctx, tasks).Release() // from here on, the caller has room for the replies
-	} else {
+	if to.node != m.router.host.Self {
 		m.runOn(ctx, to, tasks)
+		return
 	}
+	var size load
+	if m.room != nil {
+		for _, t := range tasks {
+			size = size.plus(t.req.SizeVT())
+		}
+	}
+	held, err := m.room.toServe(ctx, size, false, 0)
+	if err != nil {
+		turnAway(tasks, err)
+		return
+	}
+	defer held.Release()
+	m.runMetered(ctx, tasks).Release() // from here on, the caller has room for the replies
 }
 
 func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp]) {
@@ -71,10 +83,16 @@ func (t *task[Req, Resp]) finishHere() {
 // serve is runHere, or relay, for another node.
 func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply {
 	tasks := make([]*task[Req, Resp], len(call.Parts))
+	var size load
+	for _, part := range call.Parts {
+		size = size.plus(len(part.Body))
+	}
+	held, noRoom := m.room.toServe(ctx, size, call.Relay, size.encoded)
+	defer held.Release()
 	var sound []*task[Req, Resp]
 	for i, part := range call.Parts {
 		tasks[i] = &task[Req, Resp]{group: cluster.GroupID(part.Group)}
-		if tasks[i].err = checkRange(m.router.Layout(), part); tasks[i].err != nil {
+		if tasks[i].err = cmp.Or(noRoom, checkRange(m.router.Layout(), part)); tasks[i].err != nil {
 			tasks[i].elsewhere = true
 		} else if tasks[i].req, tasks[i].err = decode[Req](part.Body); tasks[i].err == nil {
 			sound = append(sound, tasks[i])

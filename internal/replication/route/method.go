@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -62,8 +61,7 @@ type Method[Req, Resp Message] struct {
 	need   func(Req) Need
 	// A call through a relay takes longer, so each kind has its own pace.
 	directPace, relayedPace pace
-	// waveBytes is the size of the waves that are in flight.
-	waveBytes atomic.Int64
+	room                    *requestRoom
 }
 
 // Result is one group's answer. Err is a *recantpb.Error.
@@ -74,9 +72,11 @@ type Result[Resp any] struct {
 
 // Register defines a method. A local call is not serialized, so the handler must not change its request.
 func Register[Req, Resp Message](rt *Router, name string, mode Mode, handler func(context.Context, *replica.Replica, Req) (Resp, error)) *Method[Req, Resp] {
-	return RegisterInSteps(rt, name, mode, func(ctx context.Context, r *replica.Replica, req Req) Rest[Resp] {
+	m := RegisterInSteps(rt, name, mode, func(ctx context.Context, r *replica.Replica, req Req) Rest[Resp] {
 		return Rest[Resp]{Apart: true, Run: func() (Resp, error) { return handler(ctx, r, req) }}
 	})
+	m.room = new(requestRoom)
+	return m
 }
 
 // Call runs the method on one group.
@@ -105,9 +105,7 @@ func (m *Method[Req, Resp]) CallEach(ctx context.Context, reqs map[cluster.Group
 	for g, req := range reqs {
 		calls = append(calls, NewCall[Resp](g, req))
 	}
-	for wave := range inWaves(calls, &m.waveBytes) {
-		m.Run(ctx, wave)
-	}
+	m.Run(ctx, calls)
 	results := make(map[cluster.GroupID]Result[Resp], len(reqs))
 	for i := range calls {
 		resp, err := calls[i].Result()
@@ -193,16 +191,15 @@ func describe(err error) string {
 // It overwrites the slice.
 func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp], giveUp time.Time) {
 	inParallel(m.assign(tasks), func(tasks []*task[Req, Resp]) {
-		to := tasks[0].to
-		if m.mode == AnyReplica {
-			m.attemptHedged(ctx, to, tasks)
+		to, giveUp := tasks[0].to, giveUp
+		if giveUp.IsZero() { // a relay has room already
+			m.attemptAsModeSays(ctx, to, tasks)
 		} else {
-			m.attempt(ctx, to, tasks)
+			giveUp = giveUp.Add(m.attemptInWaves(ctx, to, tasks))
 		}
 		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, to.node) }); len(tasks) == 0 {
 			return
 		}
-		giveUp := giveUp
 		if !giveUp.IsZero() && slices.ContainsFunc(tasks, func(t *task[Req, Resp]) bool { return awaitsHeir(t.err) }) {
 			giveUp = time.Now().Add(patience)
 		}

@@ -23,6 +23,7 @@ func Failed[Resp any](err error) Rest[Resp] {
 }
 
 // RegisterInSteps is Register for a handler in two steps. The other groups of the call wait while start runs.
+// Its requests must be Divided.
 func RegisterInSteps[Req, Resp Message](rt *Router, name string, mode Mode, start func(context.Context, *replica.Replica, Req) Rest[Resp]) *Method[Req, Resp] {
 	m := &Method[Req, Resp]{router: rt, name: name, mode: mode, start: start}
 	rt.methods[name] = m.serve

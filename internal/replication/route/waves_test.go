@@ -1,48 +1,77 @@
 package route
 
 import (
-	"iter"
+	"context"
+	"errors"
 	"slices"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestLargeRequestsToManyGroupsGoInWaves(t *testing.T) {
 	const groups = 512
-	for bytes, most := range map[int]int{100: groups, 1 << 20: 47, 60 << 20: 1} {
-		req, calls := &wire.Part{Body: make([]byte, bytes)}, make([]Call[*wire.Part, *wire.Part], groups)
-		for g := range calls {
-			calls[g] = NewCall[*wire.Part](cluster.GroupID(g), req)
+	for bytes, most := range map[int]int{100: groups, 50 << 10: 13, 1 << 20: 3, maxWaveBytes + 1: 1} {
+		req, tasks := &wire.Part{Body: make([]byte, bytes)}, make([]*task[*wire.Part, *wire.Part], groups)
+		for g := range tasks {
+			tasks[g] = &task[*wire.Part, *wire.Part]{group: cluster.GroupID(g), req: req}
 		}
-		sent := 0
-		for wave := range inWaves(calls, new(atomic.Int64)) {
-			if len(wave) != min(most, groups-sent) || wave[0].task.group != cluster.GroupID(sent) {
-				t.Fatalf("with %d bytes each, after %d calls comes a wave of %d", bytes, sent, len(wave))
-			}
-			sent += len(wave)
-		}
-		if sent != groups {
-			t.Errorf("with %d bytes each, %d calls were sent", bytes, sent)
+		waves, _ := inWaves(tasks)
+		if !slices.EqualFunc(waves, slices.Collect(slices.Chunk(tasks, most)), slices.Equal) {
+			t.Errorf("with %d bytes each, there are %d waves, and the first has %d calls; want %d in each", bytes, len(waves), len(waves[0]), most)
 		}
 	}
 }
 
-func TestWavesThatRunTogetherShareTheirBytes(t *testing.T) {
-	var inFlight atomic.Int64
-	t.Cleanup(func() {
-		if left := inFlight.Load(); left != 0 {
-			t.Errorf("%d bytes are still counted", left)
+// wholePool is more than any pool has.
+const wholePool = 1 << 30
+
+func TestOnlyACallersReadGivesUpItsWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &Method[*wire.AuditPart, *wire.Part]{room: new(requestRoom)}
+		m.Metered(func(req *wire.AuditPart) Need { return Need{Caller: req.Caller} })
+		send := func(caller string, bytes int64) error {
+			held, err := m.roomToSend(t.Context(), &wire.AuditPart{Caller: caller}, bytes)
+			time.AfterFunc(time.Minute, held.Release)
+			return err
+		}
+		began := time.Now()
+		if err := errors.Join(send("job", wholePool), send("staff", 0)); err != nil || time.Since(began) > 0 {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		if err := send("job", 1<<20); recantpb.CodeOf(err) != recantpb.Code_CODE_OVERLOADED {
+			t.Errorf("a read with no room got %v", err)
+		}
+		if err := send("", 1<<20); err != nil || time.Since(began) != time.Minute {
+			t.Errorf("the node's own work got %v after %v", err, time.Since(began))
 		}
 	})
-	for _, c := range []struct{ bytes, want int }{{1 << 20, 47}, {1 << 20, 1}, {1 << 20, 1}, {100, 512}} {
-		call := NewCall[*wire.Part](0, &wire.Part{Body: make([]byte, c.bytes)})
-		next, stop := iter.Pull(inWaves(slices.Repeat([]Call[*wire.Part, *wire.Part]{call}, 512), &inFlight))
-		t.Cleanup(stop)
-		if wave, _ := next(); len(wave) != c.want {
-			t.Errorf("a wave of %d calls of %d bytes, want %d", len(wave), c.bytes, c.want)
+}
+
+func TestANodeTurnsAwayWhatItCannotQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var room requestRoom
+		serve := func(ctx context.Context, relay bool) error {
+			_, err := room.toServe(ctx, load{wholePool, wholePool}, relay, wholePool)
+			return err
 		}
-	}
+		began := time.Now()
+		if err := errors.Join(serve(t.Context(), true), serve(t.Context(), false)); err != nil {
+			t.Fatalf("a relay and the replica that it waits for got %v", err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = serve(ctx, false) }()
+		synctest.Wait()
+		if err := serve(t.Context(), false); !awaitsHeir(err) || time.Since(began) > 0 {
+			t.Errorf("behind a full queue, a request got %v after %v", err, time.Since(began))
+		}
+		cancel()
+		if synctest.Wait(); room.queuedBytes.Load() != 0 {
+			t.Errorf("%d bytes are still counted", room.queuedBytes.Load())
+		}
+	})
 }

@@ -110,6 +110,12 @@ func (r *Reservation) Wait(ctx context.Context, size int64) error {
 	if r.lane != nil {
 		return r.raise(size)
 	}
+	return r.Queue(ctx, size)
+}
+
+// Queue is Wait for one that has not had a turn, and leaves the spare part alone.
+func (r *Reservation) Queue(ctx context.Context, size int64) error {
+	size = min(size, limits().queued)
 	p, w := r.pool, &waiter{bytes: size, granted: make(chan struct{})}
 	l := p.join(laneKey{r.caller, bits.Len64(uint64(size))}, w)
 	timeout := time.NewTimer(longestWait)

@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -40,7 +43,7 @@ func TestFewCopiesOfALargeFilterAreUnpackedAtOnce(t *testing.T) {
 	// The largest pool has room for 26 requests of a megabyte.
 	const nodes, keys, mostOnANode = 3, 100, 26
 	ctx, c := t.Context(), nodetest.Start(t, nodes).Dial()
-	writes, actors := make([]client.Write, keys), make([]string, 3900)
+	writes, actors := make([]client.Write, keys), megabyteOfActors()
 	for i := range writes {
 		writes[i] = client.Write{Op: client.OpPut, Key: fmt.Sprint("k", i), Value: []byte("1"), Run: "bad"}
 	}
@@ -48,9 +51,6 @@ func TestFewCopiesOfALargeFilterAreUnpackedAtOnce(t *testing.T) {
 		if result.Err != nil {
 			t.Fatal(result.Err)
 		}
-	}
-	for i := range actors {
-		actors[i] = fmt.Sprintf("%0250d", i)
 	}
 	page, err := c.AuditPage(ctx, &recantpb.AuditRequest{Run: "bad"})
 	if err != nil {
@@ -83,4 +83,48 @@ func TestFewCopiesOfALargeFilterAreUnpackedAtOnce(t *testing.T) {
 	if most == 0 || most > nodes*mostOnANode {
 		t.Errorf("%d groups were sampled at once", most)
 	}
+}
+
+func liveHeapMiB() int {
+	runtime.GC()
+	runtime.GC() // the first only ages what pools hold
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc >> 20)
+}
+
+func TestANodeKeepsOneCopyOfAPlansSelector(t *testing.T) {
+	const groups, plans = 48, 3
+	ctx := t.Context()
+	c := nodetest.StartWith(t, 2, func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		o.Replicas, o.Groups = 1, groups
+		return node.Init(fs, o)
+	}).Dial()
+	plan := func(actors []string) {
+		t.Helper()
+		made, err := c.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: actors, Run: "bad"}, DryRun: true})
+		if err == nil {
+			_, err = c.WaitRollback(ctx, made.Id, nil)
+		}
+		succeed(t, err)
+	}
+	_, err := c.Put(ctx, client.Write{Key: "k", Value: []byte("1"), Run: "bad"})
+	succeed(t, err)
+	plan(nil)
+	before := liveHeapMiB()
+	for range plans {
+		plan(megabyteOfActors())
+	}
+	// Half of the groups are on the node that does not drive the trace, and each gets its own copy.
+	if grown := liveHeapMiB() - before; grown > plans*groups/4 {
+		t.Errorf("%d plans with selectors of a megabyte hold %d MiB", plans, grown)
+	}
+}
+
+func megabyteOfActors() []string {
+	actors := make([]string, 3900)
+	for i := range actors {
+		actors[i] = fmt.Sprintf("%0250d", i)
+	}
+	return actors
 }

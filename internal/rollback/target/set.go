@@ -59,6 +59,13 @@ func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
 	return s
 }
 
+// CutAt returns the same selector's targets at another cut.
+func (s *Set) CutAt(cut hlc.Timestamp) *Set {
+	other := *s
+	other.cut = cut
+	return &other
+}
+
 // Selects reports whether the selector names c, on whichever side of the cut.
 func (s *Set) Selects(c *change.Change) bool {
 	if s.listed != nil {

@@ -171,8 +171,8 @@ func callerOf(req *pb.StepRequest) string {
 }
 
 func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trace.Part {
-	r, p, targets := all.lead.Replica, req.GetPass(), req.GetTargets()
-	source := &source{Group: r.Store(), pass: p, targets: targets, set: target.SetOf(targets), job: job, holds: fanout.HeldBy(s.rt, r)}
+	r, p, targets := all.lead.Replica, req.GetPass(), target.Share(req.GetTargets())
+	source := &source{Group: r.Store(), pass: p, targets: targets, job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,

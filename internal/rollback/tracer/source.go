@@ -18,8 +18,7 @@ import (
 type source struct {
 	*store.Group
 	pass    *pb.Pass
-	targets *pb.Targets
-	set     *target.Set
+	targets *target.Shared
 	job     *budget.Job
 	holds   func(key string) bool
 	// labels is only for no pass, and takes the names of each change that is read.
@@ -30,7 +29,7 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 	var late, unconditional trace.Kind
 	if s.labels != nil {
 		s.labels.Add(c)
-	} else if s.set.Selects(c) {
+	} else if s.targets.Set.Selects(c) {
 		if uint64(c.Version) <= s.targets.GetCut() {
 			return trace.Target
 		}
@@ -56,7 +55,7 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 }
 
 func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.Change, error] {
-	return target.NewSet(s.targets.GetSelect(), r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
+	return s.targets.Set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
 }
 
 func (s *source) Decisions(r store.Range) iter.Seq2[trace.Decision, error] {

@@ -7636,7 +7636,7 @@ func (x *NodeStatus) GetArchiveProblem() string {
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// leader, follower, candidate, doubtful, catching_up, healing, repairing, contradicted, disputed, joining, left or down.
+	// leader, follower, candidate, doubtful, catching_up, healing, repairing, stalled, contradicted, disputed, joining, left or down.
 	// One that is healing votes, and may lead, but is still fetching history.
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`

@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -97,7 +98,9 @@ func (d *dating) fill(ctx context.Context, r *replica.Replica, creating bool) er
 			}
 			return nil
 		})
-		if err != nil {
+		if errors.Is(err, replica.ErrNotLeader) {
+			return err // the router finds the next leader
+		} else if err != nil {
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the records under %s could not be put in order: %s", d.prefix, err)
 		}
 	}

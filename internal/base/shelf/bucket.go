@@ -10,20 +10,24 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
 	// stallLimit ends a transfer in which no byte has moved. The library times only the wait for a reply's headers.
 	stallLimit = time.Minute
-	// getAttempts is for a download that breaks off. The library repeats a request only until its reply begins.
-	getAttempts = 5
+	// attempts is for what the library does not repeat: a reply that breaks off, and an upload that was spoiled on its way.
+	attempts = 5
+	// retryPause is doubled for each of those.
+	retryPause = 25 * time.Millisecond
 )
 
 // bucket is a shelf under a prefix in a bucket that exists.
@@ -95,9 +99,31 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 		return recantpb.Invalidf(`the prefix %q has "//", ".", ".." or a backslash, which S3 servers read differently; write to one without`, b.prefix)
 	}
 	// In one part, an interrupted upload leaves nothing behind. Buckets with object lock require the MD5.
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
-	return b.about(name, err)
+	return b.about(name, repeat(ctx, func() error {
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+		return err
+	}))
+}
+
+// repeat makes a request again after a failure that another attempt may well be spared.
+func repeat(ctx context.Context, request func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := request()
+		if err == nil || attempt == attempts || !passing(err) || !wait.Sleep(ctx, retryPause<<attempt) {
+			return err
+		}
+	}
+}
+
+func passing(err error) bool {
+	if _, repeated := errors.AsType[*url.Error](err); repeated { // the library has, as no reply began
+		return false
+	}
+	_, broken := errors.AsType[*net.OpError](err)
+	reply := minio.ToErrorResponse(err)
+	return broken || errors.Is(err, io.ErrUnexpectedEOF) ||
+		reply.StatusCode == http.StatusConflict || reply.Code == "BadDigest" || reply.Code == "IncompleteBody"
 }
 
 func (b *bucket) Get(ctx context.Context, name string, limit int64) (data []byte, err error) {
@@ -133,14 +159,19 @@ func (b *bucket) ReadAt(ctx context.Context, name string, buf []byte, offset int
 // download starts again if read fails.
 func (b *bucket) download(ctx context.Context, name string, opts minio.GetObjectOptions, read func(io.Reader, http.Header) error) error {
 	for attempt := 1; ; attempt++ {
-		body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, opts)
+		var body io.ReadCloser
+		var header http.Header
+		err := repeat(ctx, func() (err error) {
+			body, _, header, err = minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, opts)
+			return err
+		})
 		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 			err = fs.ErrNotExist
 		}
 		if err != nil {
 			return b.about(name, err)
 		}
-		if err = errors.Join(read(body, header), body.Close()); err == nil || attempt == getAttempts {
+		if err = errors.Join(read(body, header), body.Close()); err == nil || attempt == attempts {
 			return b.about(name, err)
 		}
 	}
@@ -148,13 +179,20 @@ func (b *bucket) download(ctx context.Context, name string, opts minio.GetObject
 
 func (b *bucket) List(ctx context.Context, section string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + section + "/", Recursive: true}) {
-		if object.Err != nil {
-			return nil, b.about(section, object.Err)
+	err := repeat(ctx, func() error {
+		clear(sizes)
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + section + "/", Recursive: true}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			sizes[strings.TrimPrefix(object.Key, b.prefix)] = object.Size
 		}
-		sizes[strings.TrimPrefix(object.Key, b.prefix)] = object.Size
+		return ctx.Err() // a cancelled listing just ends
+	})
+	if err != nil {
+		return nil, b.about(section, err)
 	}
-	return sizes, ctx.Err() // a cancelled listing just ends
+	return sizes, nil
 }
 
 func (b *bucket) about(name string, err error) error {

@@ -34,7 +34,7 @@ func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
 	for name, c := range map[string]struct {
 		failures int32
 		stalls   bool
-	}{"cut": {2, false}, "stalled": {1, true}, "cut every time": {getAttempts, false}} {
+	}{"cut": {2, false}, "stalled": {1, true}, "cut every time": {attempts, false}} {
 		t.Run(name, func(t *testing.T) {
 			var requests atomic.Int32
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -48,7 +48,7 @@ func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
 			}))
 			defer server.Close()
 			got, err := testBucket(t, server.URL).Get(t.Context(), "piece", 1<<20)
-			if hopeless := c.failures == getAttempts; hopeless != (err != nil) || !hopeless && !bytes.Equal(got, want) {
+			if hopeless := c.failures == attempts; hopeless != (err != nil) || !hopeless && !bytes.Equal(got, want) {
 				t.Errorf("got %d of %d bytes in %d requests: %v", len(got), len(want), requests.Load(), err)
 			}
 		})
@@ -82,5 +82,49 @@ func TestNothingIsWrittenUnderAPrefixThatServersTidy(t *testing.T) {
 		if b.prefix = prefix + "/"; b.Put(t.Context(), "pieces/1", nil) == nil {
 			t.Errorf("%s took an object", prefix)
 		}
+	}
+}
+
+func TestARequestThatWasSpoiledOnItsWayIsRepeated(t *testing.T) {
+	const listing = `<ListBucketResult><Contents><Key>pieces/a</Key><Size>5</Size></Contents></ListBucketResult>`
+	refusal := func(code string) string { return "<Error><Code>" + code + "</Code></Error>" }
+	for name, c := range map[string]struct {
+		status      int
+		body        string
+		cut, isList bool
+		hopeless    bool
+	}{
+		"a listing that breaks off": {status: 200, body: listing, cut: true, isList: true},
+		"an error that breaks off":  {status: 503, body: refusal("SlowDown"), cut: true},
+		"a bad digest":              {status: 400, body: refusal("BadDigest")},
+		"an incomplete body":        {status: 400, body: refusal("IncompleteBody")},
+		"a conflict":                {status: 409, body: refusal("OperationAborted")},
+		"a denial":                  {status: 403, body: refusal("AccessDenied"), hopeless: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var requests atomic.Int32
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if requests.Add(1) > 1 {
+					_, _ = io.WriteString(w, listing)
+					return
+				}
+				w.Header().Set("Content-Length", fmt.Sprint(len(c.body)))
+				w.WriteHeader(c.status)
+				if c.cut {
+					c.body = c.body[:len(c.body)/2]
+				}
+				_, _ = io.WriteString(w, c.body)
+			}))
+			defer server.Close()
+			b := testBucket(t, server.URL)
+			if !c.isList {
+				if err := b.Put(t.Context(), "pieces/a", []byte("piece")); c.hopeless != (err != nil) {
+					t.Errorf("after %d requests: %v", requests.Load(), err)
+				}
+			} else if sizes, err := b.List(t.Context(), "pieces"); err != nil || sizes["pieces/a"] != 5 {
+				t.Errorf("listed %v: %v", sizes, err)
+			}
+		})
 	}
 }

@@ -12,6 +12,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} knows no leader for {{ $value }} shards. Run recant cluster status."}
+      - alert: RecantControlLeaderless
+        expr: recant_control_leaderless > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} knows no leader for the control group, so no lost node is replaced. Run recant cluster status."}
       - alert: RecantVouchNeeded
         expr: recant_replicas_awaiting_vouch > 0
         labels: {severity: page}

@@ -114,11 +114,12 @@ func TestAlertsUseMetricsThatANodeHas(t *testing.T) {
 	}
 	s.Restart(1)
 	s.await("recant_replicas_doubtful", 13, 13)
+	s.await("recant_control_leaderless", 2, 2)
 
 	s.Restart(2)
 	s.AwaitReady(2)
 	s.up = 3
-	for _, series := range []string{"recant_replicas_doubtful", "recant_shards_under_replicated", `recant_follower_lag_seconds{follower="n3"}`} {
+	for _, series := range []string{"recant_replicas_doubtful", "recant_control_leaderless", "recant_shards_under_replicated", `recant_follower_lag_seconds{follower="n3"}`} {
 		s.await(series, 0, 0)
 	}
 }

@@ -24,6 +24,16 @@ tests:
             exp_annotations: {summary: "n1 knows no leader for 43 shards. Run recant cluster status."}
   - interval: 1m
     input_series:
+      - {series: 'recant_control_leaderless{instance="n1"}', values: '1x20'}
+      - {series: 'recant_control_leaderless{instance="n2"}', values: '0x9 1'}
+    alert_rule_test:
+      - alertname: RecantControlLeaderless
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations: {summary: "n1 knows no leader for the control group, so no lost node is replaced. Run recant cluster status."}
+  - interval: 1m
+    input_series:
       - {series: 'recant_chain_comparisons_total{instance="n1", result="diverged"}', values: '0 0 1x20'}
       - {series: 'recant_chain_comparisons_total{instance="n2", result="agreed"}', values: '0+5x20'}
     alert_rule_test:

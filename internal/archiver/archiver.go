@@ -40,6 +40,10 @@ type Archiver struct {
 	host     *replica.Host
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 
+	// Only the scrub uses these.
+	markerChecked time.Time
+	markerError   error
+
 	mu       sync.Mutex
 	progress map[*replica.Replica]*progress
 }

@@ -29,7 +29,18 @@ func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replic
 	every := min(max(a.host.Layout().Archive.KeepLocal, shortestBetweenPasses), longestBetweenPasses)
 	found, err := r.Store().ScrubArchive(ctx, job, a.host.Clock.Now(), every)
 	err = cmp.Or(a.record(ctx, job, r, found), err)
-	return found.More && err == nil, err
+	return found.More && err == nil, cmp.Or(err, a.checkMarker(ctx, job, r))
+}
+
+// checkMarker looks once in a round for the whole node. Otherwise a lost marker would show only when history next has to leave.
+func (a *Archiver) checkMarker(ctx context.Context, job archive.Job, r *replica.Replica) error {
+	if a.host.Layout().Archive.Off {
+		return nil
+	}
+	if time.Since(a.markerChecked) >= a.pause() {
+		a.markerError, a.markerChecked = r.Store().CheckArchiveMarker(ctx, job), time.Now()
+	}
+	return a.markerError
 }
 
 func (a *Archiver) record(ctx context.Context, job archive.Job, r *replica.Replica, found *store.ArchiveFindings) error {

@@ -50,6 +50,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 		})
 	}
 	replicas("replicas_awaiting_vouch", "Replicas here that stay down until a missing node returns, or an operator vouches.", (*replica.Replica).NeedsVouch)
+	replicas("control_leaderless", "1 if this node is in the control group, and knows no leader for it.", func(r *replica.Replica) bool { return r.ID() == cluster.ControlGroup && !r.Following() })
 	replicas("replicas_contradicted", "Replicas here that hold committed history that their group has gone on without.", (*replica.Replica).Contradicted)
 	gauge("layout_version", "The newest layout that this node knows.", func() float64 { return float64(h.Layout().Version) })
 	gauge("active_format", "The format that the cluster writes.", func() float64 { return float64(h.Layout().ActiveFormat()) })

@@ -144,3 +144,9 @@ func (g *Group) uploadAgain(ctx context.Context, job archive.Job, b Bundle) erro
 	}
 	return g.notice(err)
 }
+
+// CheckArchiveMarker fails unless the place to which history goes is still the one that was set.
+func (g *Group) CheckArchiveMarker(ctx context.Context, job archive.Job) error {
+	_, err := g.store.opts.Archive.Present(ctx, job)
+	return err
+}

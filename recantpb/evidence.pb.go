@@ -348,7 +348,7 @@ type Alteration struct {
 	After uint64 `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
 	UpTo  uint64 `protobuf:"fixed64,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// If only one change in that span differs: "altered", "removed" or "inserted", and its version.
-	// Otherwise "unlocated".
+	// Otherwise "unlocated". With "rows", the history is intact, and the replica's tables differed from the others' at `up_to`.
 	Kind    string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	Version uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
 	// As they are stored now. A removed change has none.

@@ -19,7 +19,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
-	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -70,14 +69,16 @@ func (s *Source) BeginBackup(ctx context.Context, by records.Author, req *recant
 }
 
 func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author, signRows bool) (*recantpb.BackupCut, error) {
+	var missed hlc.Timestamp
 	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
 		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
 		if err != nil {
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
-		cursors, final, err := s.pinAll(ctx, layout.AllGroups(), cut)
+		cursors, final, err := s.pinAll(ctx, layout.AllGroups(), cut, missed)
 		if errors.Is(err, store.ErrMissed) {
+			missed = cut
 			continue
 		} else if err != nil {
 			return nil, err
@@ -93,10 +94,10 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 }
 
 // pinAll also reports whether all the groups were read-only at the cut.
-func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.Timestamp) (cursors []string, readOnly bool, err error) {
+func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut, missed hlc.Timestamp) (cursors []string, readOnly bool, err error) {
 	reqs := map[cluster.GroupID]*sourcepb.Position{}
 	for _, g := range groups {
-		reqs[g] = &sourcepb.Position{Cut: uint64(cut)}
+		reqs[g] = &sourcepb.Position{Cut: uint64(cut), Replaces: uint64(missed)}
 	}
 	pinned, err := s.pin.CallAll(ctx, reqs)
 	if err != nil {
@@ -118,33 +119,20 @@ func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut hlc.T
 
 func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb.Position) (*sourcepb.Position, error) {
 	cut := hlc.Timestamp(req.Cut)
-	pin := r.Store().Pin(cut)
-	err := s.pass(ctx, r, cut)
-	if err == nil {
-		err = pin.Settle()
+	s.held.drop(r.ID(), hlc.Timestamp(req.Replaces))
+	pin, err := s.notary.Pin(ctx, r, cut)
+	if errors.Is(err, store.ErrMissed) {
+		return &sourcepb.Position{}, nil
+	} else if err != nil {
+		return nil, err
 	}
-	readOnly := false
-	if err == nil {
-		readOnly, err = pin.ReadOnly()
-	}
+	readOnly, err := pin.ReadOnly()
 	if err != nil {
-		if pin.Close(); errors.Is(err, store.ErrMissed) {
-			return &sourcepb.Position{}, nil
-		}
+		pin.Close()
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
 	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly}, nil
-}
-
-// pass returns once the replica has applied a stamp above the cut. It waits out the notice, as a barrier
-// before then would move the clocks. It does not wait for the clock to pass the cut: while versions
-// are ahead of the time, that stands still.
-func (s *Source) pass(ctx context.Context, r *replica.Replica, cut hlc.Timestamp) error {
-	if now := s.router.Clock().Now(); now <= cut && !wait.Sleep(ctx, time.Duration(cut+1-now)) {
-		return ctx.Err()
-	}
-	return s.router.Reach(ctx, r, cut+1)
 }
 
 // cursor signs the hash of the pages so far, so that a caller can neither alter it nor skip a page.

@@ -58,6 +58,20 @@ func (hs *holdings) add(g cluster.GroupID, cut hlc.Timestamp, pin *store.Pin) {
 	}
 }
 
+// drop releases the pin at a cut, if there is one.
+func (hs *holdings) drop(g cluster.GroupID, cut hlc.Timestamp) {
+	var dropped *holding
+	hs.mu.Lock()
+	if i := slices.IndexFunc(hs.byGroup[g], func(h *holding) bool { return h.cut == cut }); i >= 0 {
+		dropped = hs.byGroup[g][i]
+		hs.byGroup[g] = slices.Delete(hs.byGroup[g], i, i+1)
+	}
+	hs.mu.Unlock()
+	if dropped != nil {
+		dropped.release()
+	}
+}
+
 // renew returns a pin, which it holds for d from now, or nil if there is none.
 func (hs *holdings) renew(g cluster.GroupID, cut hlc.Timestamp, d time.Duration) *store.Pin {
 	hs.mu.Lock()

@@ -27,12 +27,14 @@ const (
 
 // Notary signs checkpoints and manifests, and checks history against checkpoints.
 type Notary struct {
-	signer  *Signer
-	watch   *Watch
-	router  *route.Router
-	digest  *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
-	history *route.Method[*evidencepb.HistoryRequest, *evidencepb.History]
-	change  *route.Method[*evidencepb.Place, *recantpb.Change]
+	signer   *Signer
+	watch    *Watch
+	router   *route.Router
+	digest   *route.Method[*evidencepb.DigestRequest, *evidencepb.Digest]
+	history  *route.Method[*evidencepb.HistoryRequest, *evidencepb.History]
+	change   *route.Method[*evidencepb.Place, *recantpb.Change]
+	tables   *route.Method[*evidencepb.TablesRequest, *evidencepb.Tables]
+	rowFiles *route.Method[*evidencepb.RowFiles, *evidencepb.RowFiles]
 	// last reads a group's part of the last checkpoint, and keep replaces it.
 	last, keep *route.Method[*evidencepb.Spans, *evidencepb.Spans]
 }
@@ -43,6 +45,8 @@ func NewNotary(signer *Signer, watch *Watch) *Notary {
 	n.digest = route.Register(n.router, "evidence.Digest", route.AnyReplica, n.serveDigest)
 	n.history = route.Register(n.router, "evidence.History", route.AnyReplica, n.serveHistory)
 	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)
+	n.tables = route.Register(n.router, "evidence.Tables", route.AnyReplica, n.serveTables)
+	n.rowFiles = route.Register(n.router, "evidence.RowFiles", route.AnyReplica, n.serveRowFiles)
 	n.last = route.Register(n.router, "evidence.Last", route.Leader, serveLast)
 	n.keep = route.Register(n.router, "evidence.Keep", route.Writes, serveKeep)
 	return n

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -32,7 +33,16 @@ type replicaID struct {
 	node  cluster.NodeID
 }
 
-// Verify hashes every replica's stored history, and compares the results with a checkpoint. A
+func compareReplicas(a, b replicaID) int {
+	return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.node, b.node))
+}
+
+// lostIn reports whether a layout no longer counts on the replica.
+func (r replicaID) lostIn(layout *cluster.Layout) bool {
+	return layout.Ended(r.group) || !slices.Contains(layout.Established(r.group), r.node)
+}
+
+// Verify hashes every replica's stored history, and compares the results with a checkpoint. It then checks the rows. A
 // replica that cannot answer is listed, and the history is then not called intact.
 func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.VerifyRequest) (*recantpb.Verification, error) {
 	checkpoint, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.PublicKey()))
@@ -51,7 +61,17 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 	if err := groups.Wait(); err != nil {
 		return nil, err
 	}
-	return report(n.router.Layout(), checkpoint, checks), nil
+	reported := map[replicaID]bool{}
+	for _, c := range slices.Concat(checks...) {
+		for _, r := range c.replicas {
+			reported[r] = reported[r] || c.err != nil || c.first != nil
+		}
+	}
+	rows := n.checkRows(ctx, by.Subject, reported)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return report(n.router.Layout(), checkpoint, checks, rows), nil
 }
 
 // checkGroup checks one of a checkpoint's groups against the replicas of its heirs, and then any that
@@ -59,9 +79,7 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 func (n *Notary) checkGroup(ctx context.Context, caller string, shards cluster.Span, chain Chain) (checks []*check) {
 	for ctx.Err() == nil {
 		layout, covered := n.router.Layout(), map[replicaID]bool{}
-		lost := func(r replicaID) bool {
-			return layout.Ended(r.group) || !slices.Contains(layout.Established(r.group), r.node)
-		}
+		lost := func(r replicaID) bool { return r.lostIn(layout) }
 		checks = slices.DeleteFunc(checks, func(c *check) bool { return c.err != nil && c.first == nil && slices.ContainsFunc(c.replicas, lost) })
 		for _, c := range checks {
 			for _, r := range c.replicas {
@@ -110,9 +128,14 @@ func pickReplicas(layout *cluster.Layout, groups []cluster.GroupID, covered map[
 	return replicas
 }
 
-func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check) *recantpb.Verification {
+func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check, rows *rowCheck) *recantpb.Verification {
 	v := &recantpb.Verification{Cut: uint64(checkpoint.Cut)}
 	checked := map[replicaID]bool{}
+	unchecked := func(r replicaID, err error) {
+		v.Unchecked = append(v.Unchecked, &recantpb.UncheckedReplica{
+			Node: layout.Node(r.node).Name, Shards: layout.Describe(r.group), Reason: recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message,
+		})
+	}
 	for _, group := range checks {
 		var changes uint64
 		for _, c := range group {
@@ -123,11 +146,9 @@ func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check) *
 			for _, r := range c.replicas {
 				if c.err == nil {
 					checked[r] = true
-					continue
+				} else {
+					unchecked(r, c.err)
 				}
-				v.Unchecked = append(v.Unchecked, &recantpb.UncheckedReplica{
-					Node: layout.Node(r.node).Name, Shards: layout.Describe(r.group), Reason: recantpb.AsError(c.err, recantpb.Code_CODE_UNAVAILABLE).Message,
-				})
 			}
 		}
 		v.Changes += changes
@@ -135,6 +156,15 @@ func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check) *
 	slices.SortStableFunc(v.Alterations, func(a, b *recantpb.Alteration) int {
 		return cmp.Compare(max(a.Version, a.After), max(b.Version, b.After))
 	})
+	for _, r := range slices.SortedFunc(maps.Keys(rows.differ), compareReplicas) {
+		v.Alterations = append(v.Alterations, &recantpb.Alteration{
+			Node: layout.Node(r.node).Name, Shards: layout.Describe(r.group), Kind: RowsDiffer, UpTo: uint64(rows.differ[r]),
+		})
+	}
+	for _, r := range slices.SortedFunc(maps.Keys(rows.failed), compareReplicas) {
+		delete(checked, r)
+		unchecked(r, rows.failed[r])
+	}
 	v.ReplicasChecked, v.Intact = uint32(len(checked)), len(v.Alterations) == 0 && len(v.Unchecked) == 0
 	return v
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
@@ -34,6 +35,12 @@ func (g *Group) CheckStored(span Range, step func() error) error {
 		err = g.checkDerived(span, step, func(hlc.Timestamp) error { return nil })
 	}
 	return g.notice(err)
+}
+
+// CheckRowFiles reads the files that hold all groups' rows from the disk, by their names, for about some time. It begins
+// at zero, and returns where to go on, or zero at the end.
+func (s *Store) CheckRowFiles(below uint64, limit time.Duration, step func() error) (next uint64, err error) {
+	return s.db.CheckFiles(below, limit, step)
 }
 
 // checkDerived compares the stored rows with the durable changes in a range. It calls atBlock before each block of change records.

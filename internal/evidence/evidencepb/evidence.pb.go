@@ -395,6 +395,174 @@ func (x *Digest) GetWithin() uint64 {
 	return 0
 }
 
+// TablesRequest asks for a hash of one page of a replica's tables, as they will be at a stamp.
+type TablesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint64                 `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Caller        string                 `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TablesRequest) Reset() {
+	*x = TablesRequest{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TablesRequest) ProtoMessage() {}
+
+func (x *TablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
+func (*TablesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TablesRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *TablesRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *TablesRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+type Tables struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the replica missed the stamp.
+	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Empty after the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tables) Reset() {
+	*x = Tables{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tables) ProtoMessage() {}
+
+func (x *Tables) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
+func (*Tables) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tables) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Tables) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// RowFiles is a place among a node's files of rows. Zero is the start in a request, and the end in an answer.
+type RowFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Below         uint64                 `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
+	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowFiles) Reset() {
+	*x = RowFiles{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowFiles) ProtoMessage() {}
+
+func (x *RowFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowFiles.ProtoReflect.Descriptor instead.
+func (*RowFiles) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RowFiles) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+func (x *RowFiles) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
@@ -427,7 +595,17 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06moment\x18\x04 \x01(\x06R\x06moment\x12\x16\n" +
-	"\x06within\x18\x05 \x01(\x04R\x06withinB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
+	"\x06within\x18\x05 \x01(\x04R\x06within\"K\n" +
+	"\rTablesRequest\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
+	"\x06caller\x18\x03 \x01(\tR\x06caller\"0\n" +
+	"\x06Tables\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"8\n" +
+	"\bRowFiles\x12\x14\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06callerB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
 
 var (
 	file_internal_evidence_evidencepb_evidence_proto_rawDescOnce sync.Once
@@ -441,7 +619,7 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
 	(*Place)(nil),          // 0: recant.evidence.Place
 	(*DigestRequest)(nil),  // 1: recant.evidence.DigestRequest
@@ -449,6 +627,9 @@ var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
 	(*History)(nil),        // 3: recant.evidence.History
 	(*Spans)(nil),          // 4: recant.evidence.Spans
 	(*Digest)(nil),         // 5: recant.evidence.Digest
+	(*TablesRequest)(nil),  // 6: recant.evidence.TablesRequest
+	(*Tables)(nil),         // 7: recant.evidence.Tables
+	(*RowFiles)(nil),       // 8: recant.evidence.RowFiles
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
 	0, // 0: recant.evidence.DigestRequest.start:type_name -> recant.evidence.Place
@@ -471,7 +652,7 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

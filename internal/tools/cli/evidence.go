@@ -118,10 +118,17 @@ func (a *app) printVerification(v *recantpb.Verification) {
 		return
 	}
 	if len(v.Alterations) > 0 {
-		a.printf("ALTERED: history differs from the checkpoint of %s. The first difference on each replica:\n", timeText(v.Cut))
+		what := "history differs from the checkpoint of " + timeText(v.Cut)
+		if v.Alterations[0].Kind == evidence.RowsDiffer { // those come last
+			what = "history is intact, but replicas differ in their rows of rollbacks, retries or suspensions"
+		}
+		a.printf("ALTERED: %s. The first difference on each replica:\n", what)
 		rows := [][]string{heading("node", "shards", "kind", "version", "key", "actor", "later spans")}
 		for _, alt := range v.Alterations {
 			version := cmp.Or(readable.Version(alt.Version), fmt.Sprintf("%s to %s", readable.Version(alt.After+1), readable.Version(alt.UpTo)))
+			if alt.Kind == evidence.RowsDiffer {
+				version = "-"
+			}
 			rows = append(rows, []string{alt.Node, alt.Shards, alt.Kind, version, cmp.Or(alt.Key, "-"), cmp.Or(alt.Actor, "-"), fmt.Sprint(alt.LaterSpans)})
 		}
 		a.printTable(rows)

@@ -1,0 +1,8 @@
+# The manual's check of a signature failed on U+007F
+
+- **Found by:** A model tester, on release 0.1.0.
+- **How it showed:** The `jq` and OpenSSL recipe refused a sound manifest whose query held that character.
+- **Cause:** `jq` escapes it, and RFC 8785 does not.
+- **Fix:** The recipe undoes that escape.
+- **Cost:** It needs Perl.
+- **Test:** None in the repository. The recipe's filter was run by hand on such a text.

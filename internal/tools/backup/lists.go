@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -31,13 +33,17 @@ func (t *taker) withLists(ctx context.Context) ([]group, error) {
 }
 
 // readLists is the inverse of withLists.
-func (b *Backup) readLists(ctx context.Context) error {
+func (b *Backup) readLists(ctx context.Context, asBase bool) error {
+	b.lostLists = make([]piece, len(b.Groups))
 	return eachGroup(ctx, b.Groups, func(ctx context.Context, i int) error {
 		g := &b.Groups[i]
 		var older []run
 		for _, list := range g.Older {
 			text, err := b.read(ctx, list)
-			if err != nil {
+			if asBase && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) {
+				g.History, b.lostLists[i] = nil, list
+				break
+			} else if err != nil {
 				return err
 			}
 			var runs []run

@@ -52,6 +52,8 @@ type Backup struct {
 	Checkpoint *evidence.Checkpoint `json:"-"`
 	shelf      shelf.Shelf
 	decoder    *zstd.Decoder
+	// lostLists has, for each group, the list that could not be read, if it was opened as a base.
+	lostLists []piece
 }
 
 type group struct {
@@ -125,6 +127,11 @@ func List(ctx context.Context, s shelf.Shelf) (ids []hlc.Timestamp, err error) {
 
 // Open reads a backup's manifest. A zero ID means the newest. Unless key is "", it must have signed it.
 func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Backup, error) {
+	return open(ctx, s, id, key, false)
+}
+
+// open is Open. For a backup that is only to be built on, a group's history ends where a list of its runs is lost.
+func open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string, asBase bool) (*Backup, error) {
 	if id == 0 {
 		ids, err := List(ctx, s)
 		if err != nil {
@@ -141,7 +148,7 @@ func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Ba
 	}
 	b := &Backup{shelf: s, decoder: newDecoder()}
 	if err = b.decode(text, id, key); err == nil {
-		err = b.readLists(ctx)
+		err = b.readLists(ctx, asBase)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %s", manifestName(id), recantpb.AsError(err, recantpb.Code_CODE_INVALID).Message)

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/zstd"
@@ -17,6 +18,8 @@ const (
 	// maxPieceBytes leaves room for the page that passes pieceBytes, and for the largest row.
 	maxPieceBytes = 256 << 20
 )
+
+var errDamaged = errors.New("damaged")
 
 // piece names an object by the hash of its content, which is stored with Zstandard in Bytes.
 type piece struct {
@@ -47,7 +50,7 @@ func (b *Backup) read(ctx context.Context, p piece) ([]byte, error) {
 	}
 	content, err := b.decoder.DecodeAll(stored, nil)
 	if err != nil || sha256.Sum256(content) != p.SHA256 {
-		return nil, fmt.Errorf("%s is damaged", p.name())
+		return nil, fmt.Errorf("%s is %w", p.name(), errDamaged)
 	}
 	return content, nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,24 +24,29 @@ func (b *Backup) labelSeries(ctx context.Context) error {
 type contents struct {
 	// clusters are those whose backups are known to be there.
 	clusters []string
+	// series is the newest that had a label.
+	series hlc.Timestamp
 	// base is the backup to build on, or nil.
 	base *Backup
+}
+
+func readLabels(ctx context.Context, s shelf.Shelf) (c contents, err error) {
+	labels, err := s.List(ctx, seriesSection)
+	for name := range labels {
+		text, cluster, _ := strings.Cut(strings.TrimPrefix(name, seriesSection+"/"), "-")
+		if id, err := hlc.Parse(text); err == nil {
+			c.series, c.clusters = max(c.series, id), append(c.clusters, cluster)
+		}
+	}
+	return c, err
 }
 
 // survey finds the newest backup of the newest series. That need not be the newest of all: one
 // that began during a full backup has a later ID, and may need the very piece that was damaged.
 // With full, it only finds out whose the place is.
 func survey(ctx context.Context, s shelf.Shelf, full bool) (c contents, err error) {
-	labels, err := s.List(ctx, seriesSection)
-	if err != nil {
+	if c, err = readLabels(ctx, s); err != nil {
 		return c, err
-	}
-	var series hlc.Timestamp
-	for name := range labels {
-		text, cluster, _ := strings.Cut(strings.TrimPrefix(name, seriesSection+"/"), "-")
-		if id, err := hlc.Parse(text); err == nil {
-			series, c.clusters = max(series, id), append(c.clusters, cluster)
-		}
 	}
 	ids, err := List(ctx, s)
 	if err != nil || full && len(c.clusters) > 0 {
@@ -48,10 +54,10 @@ func survey(ctx context.Context, s shelf.Shelf, full bool) (c contents, err erro
 	}
 	var unreadable error
 	for _, id := range slices.Backward(ids) {
-		if id < series {
+		if id < c.series {
 			break
 		}
-		b, err := Open(ctx, s, id, "")
+		b, err := open(ctx, s, id, "", true)
 		switch {
 		case err != nil && full:
 			unreadable = err
@@ -61,7 +67,7 @@ func survey(ctx context.Context, s shelf.Shelf, full bool) (c contents, err erro
 		}
 		if c.clusters = append(c.clusters, b.Checkpoint.Cluster); full {
 			return c, nil
-		} else if hlc.Timestamp(b.Series) >= series {
+		} else if hlc.Timestamp(b.Series) >= c.series {
 			c.base = b
 			return c, nil
 		}
@@ -77,4 +83,20 @@ func (c contents) checkOwner(cluster string) error {
 		return recantpb.Invalidf("that place holds the backups of cluster %s, and this is cluster %s; give each cluster its own folder or prefix", c.clusters[i], cluster)
 	}
 	return nil
+}
+
+// claimSection has an object for each cluster that has found the place empty and gone on to its first manifest.
+const claimSection = "claims"
+
+// claim lets at most one of the clusters whose first backups overlap go on, as each looks only after it has written.
+func (b *Backup) claim(ctx context.Context) error {
+	if err := b.shelf.Put(ctx, claimSection+"/"+b.Checkpoint.Cluster, []byte("\n")); err != nil {
+		return err
+	}
+	claims, err := b.shelf.List(ctx, claimSection)
+	var found contents
+	for name := range claims {
+		found.clusters = append(found.clusters, strings.TrimPrefix(name, claimSection+"/"))
+	}
+	return cmp.Or(err, found.checkOwner(b.Checkpoint.Cluster))
 }

@@ -62,6 +62,12 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 		if err != nil {
 			return nil, err
 		}
+		// A full backup that ends after this cut adds one with a later cut. One that has ended before it must be built on.
+		if labels, err := readLabels(ctx, s); err != nil {
+			return nil, err
+		} else if labels.series > found.series && !full {
+			return Take(ctx, cluster, s, false, progress)
+		}
 		if len(t.Groups) > groups { // a split ends its parent's hold on rows too, and splits come to an end
 			attempt = 1
 		}
@@ -74,6 +80,11 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 	}
 	if err := eachGroup(ctx, t.Groups, t.copyHistory); err != nil {
 		return nil, err
+	}
+	if len(found.clusters) == 0 {
+		if err := t.claim(ctx); err != nil {
+			return nil, err
+		}
 	}
 	ids, err := t.finish(ctx)
 	if err != nil {
@@ -152,6 +163,9 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 		return cut.RowCursors, nil
 	}
 	t.Series = base.Series
+	for _, list := range base.lostLists {
+		delete(t.shelved, list.name())
+	}
 	ancestors, ok := base.Checkpoint.Ancestors(t.Checkpoint.GroupRanges())
 	if !ok {
 		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node has yet to hear of a split that the last backup knows")

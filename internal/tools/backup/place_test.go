@@ -1,0 +1,75 @@
+package backup_test
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+)
+
+func wantSoundNewest(t *testing.T, s shelf.Shelf) {
+	t.Helper()
+	if err := must(backup.Open(t.Context(), s, 0, "")).Check(t.Context(), &backup.Progress{}); err != nil {
+		t.Errorf("the newest backup: %v", err)
+	}
+}
+
+func TestHistoryIsSentAgainIfAListOfItsPiecesIsLost(t *testing.T) {
+	backup.SetRunsInAList(t, 2)
+	for _, harm := range []func(path string){func(path string) { must(0, os.Remove(path)) }, func(path string) { flipABit(t, path) }} {
+		original, dir := start(t, 1), t.TempDir()
+		var b *backup.Backup
+		for range 5 {
+			original.put("job", 100)
+			b, _ = original.take(folderShelf(dir))
+		}
+		var stored struct {
+			Groups []struct{ Older []struct{ SHA256 string } }
+		}
+		must(0, json.Unmarshal(must(os.ReadFile(manifestPath(dir, b))), &stored))
+		harm(filepath.Join(dir, "pieces", stored.Groups[0].Older[1].SHA256+".zst"))
+		if next, _ := original.take(folderShelf(dir)); next.Series != b.Series {
+			t.Error("the next backup began a new series")
+		}
+		wantSoundNewest(t, folderShelf(dir))
+	}
+}
+
+func TestOfTwoClustersFirstBackupsAtOnceOnlyOneIsKept(t *testing.T) {
+	one, other, to := start(t, 1), start(t, 1), folderShelf(t.TempDir())
+	meanwhile := sync.OnceFunc(func() { other.take(to) })
+	_, err := backup.Take(t.Context(), troubled{one.Backups(), meanwhile, func() {}}, to, false, &backup.Progress{})
+	if client.CodeOf(err) != client.CodeInvalid {
+		t.Errorf("the second to end: %v", err)
+	}
+	other.take(to)
+}
+
+// slowToList calls a function before it lists the pieces.
+type slowToList struct {
+	shelf.Shelf
+	meanwhile func()
+}
+
+func (s slowToList) List(ctx context.Context, section string) (map[string]int64, error) {
+	if section == "pieces" {
+		s.meanwhile()
+	}
+	return s.Shelf.List(ctx, section)
+}
+
+func TestABackupThatIsSlowToListDoesNotUndoAFullOne(t *testing.T) {
+	original, dir := start(t, 1), t.TempDir()
+	to := folderShelf(dir)
+	original.put("loader", 500)
+	first, _ := original.take(to)
+	flipABit(t, filepath.Join(dir, "pieces", first.Groups[0].History[0].Piece.SHA256.String()+".zst"))
+	original.take(slowToList{to, sync.OnceFunc(func() { must(backup.Take(t.Context(), original.Backups(), to, true, &backup.Progress{})) })})
+	wantSoundNewest(t, to)
+}

@@ -54,6 +54,17 @@ func (c *Control) recordUpTo(ctx context.Context, r *replica.Replica, layout *cl
 	if layout.Configured > recorded {
 		states = append(states, settingsState(layout))
 	}
+	if row == nil {
+		inherited, err := c.inherited(ctx, layout)
+		if err != nil {
+			return err
+		}
+		for _, s := range inherited {
+			if !slices.ContainsFunc(states, func(other state) bool { return other.key == s.key }) {
+				states = append(states, s)
+			}
+		}
+	}
 	if len(states) == 0 {
 		return nil
 	}
@@ -66,6 +77,35 @@ func (c *Control) recordUpTo(ctx context.Context, r *replica.Replica, layout *cl
 		w.SetRow(store.Control, recordedRow, versionText(layout.Version))
 		return nil
 	})
+}
+
+// inherited returns what the records that a restore has brought along should say here. A node that this cluster lacks is removed.
+func (c *Control) inherited(ctx context.Context, layout *cluster.Layout) (states []state, _ error) {
+	for _, prefix := range []string{nodeKeyPrefix, settingsKey} {
+		for cursor, more := "", true; more; more = cursor != "" {
+			page, err := c.records.Scan(ctx, records.Author{Subject: cluster.Actor}, &recantpb.ScanRequest{Prefix: prefix, Limit: recantpb.DefaultPageRows, Cursor: cursor})
+			if err != nil {
+				return nil, err
+			}
+			for _, record := range page.Records {
+				var was nodeRecord
+				if json.Unmarshal(record.Value, &was) != nil || was.Cluster == layout.ID {
+					continue
+				}
+				switch i := slices.IndexFunc(layout.Nodes, func(n cluster.Node) bool { return n.Name == was.Name }); {
+				case prefix == settingsKey:
+					states = append(states, settingsState(layout))
+				case i >= 0:
+					states = append(states, nodeState(layout, layout.Nodes[i]))
+				case was.State != cluster.Removed:
+					was.State, was.Changed = cluster.Removed, 0
+					states = append(states, nodeState(layout, was.Node))
+				}
+			}
+			cursor = page.Cursor
+		}
+	}
+	return states, nil
 }
 
 // age is the part of a record that says which layout made the change. A restored cluster numbers its layouts anew.
@@ -81,12 +121,14 @@ type state struct {
 	value any
 }
 
+type nodeRecord struct {
+	cluster.Node
+	Cluster string `json:"cluster"`
+}
+
 func nodeState(layout *cluster.Layout, n cluster.Node) state {
 	n.State = cmp.Or(n.State, "active")
-	return state{age{layout.ID, n.Changed}, nodeKeyPrefix + n.Name, struct {
-		cluster.Node
-		Cluster string `json:"cluster"`
-	}{n, layout.ID}}
+	return state{age{layout.ID, n.Changed}, nodeKeyPrefix + n.Name, nodeRecord{n, layout.ID}}
 }
 
 func settingsState(layout *cluster.Layout) state {

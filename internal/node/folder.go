@@ -52,6 +52,8 @@ type InitOptions struct {
 	Ranges cluster.Ranges
 	// Cut is a restored backup's. The token is dated no earlier, or a revocation in the backup could cover it.
 	Cut time.Time
+	// Origin is what a restored cluster is to put on record.
+	Origin *Origin
 }
 
 // InitFunc is Init, or something that stands in for it, as a restore does.
@@ -83,7 +85,11 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 		}
 	}
 	for _, id := range identities {
-		if err := createFolder(fs, fs.PathJoin(o.Dir, layout.Node(id.Self).Name), id); err != nil {
+		dir := fs.PathJoin(o.Dir, layout.Node(id.Self).Name)
+		if err = createFolder(fs, dir, id); err == nil && o.Origin != nil {
+			err = o.Origin.write(fs, dir)
+		}
+		if err != nil {
 			return nil, "", err
 		}
 	}

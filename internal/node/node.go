@@ -4,6 +4,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,6 +53,9 @@ type node struct {
 	backups  *backupsource.Source
 	archiver *archiver.Archiver
 	metrics  *prometheus.Registry
+	records  *records.Records
+	// origin is nil unless a restore has yet to be put on record.
+	origin atomic.Pointer[Origin]
 	// ended is closed when a stop has run out of patience with its callers.
 	ended chan struct{}
 }
@@ -112,6 +116,11 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 }
 
 func (n *node) assemble(st *store.Store, background *budget.Budget) error {
+	origin, err := readOrigin(n.FS, n.Dir)
+	if err != nil {
+		return err
+	}
+	n.origin.Store(origin)
 	self := n.identity.Self
 	clock := hlc.NewClock()
 	n.wall.reload()
@@ -146,8 +155,10 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	notary := evidence.NewNotary(signer, n.watch)
 	n.backups = backupsource.New(n.router, n.host, notary)
 	recs := records.New(n.router, background)
+	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
 	n.tokens = n.newSigner(clock)
+	n.tokens.KnowsRestore = n.checkOrigin
 	n.signIn = signin.New(n.tokens, n.router, peers, recs, n.policyCopy(), n.metrics, n.Log)
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
@@ -156,7 +167,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 		Signer: n.tokens, SignIn: n.signIn,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
-		Cluster: overseer{n.host, n.control}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
+		Cluster: restoredOverseer{overseer{n.host, n.control}, n}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
 	})
 	n.control.CheckJoinToken = n.service.CheckJoinToken
 	return nil
@@ -187,6 +198,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.clearDamagedStore(inner) })
 	tasks.Go(func() error { return n.adoptData(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
+	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error {
 		select {

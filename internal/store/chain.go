@@ -107,6 +107,9 @@ func (g *Group) walk(span Range, visit func(s *step, block hlc.Timestamp) (more 
 		if s.records, err = lent.whole(&s); err != nil {
 			return err
 		}
+		if s.borrows {
+			s.lender = lent.last.Version
+		}
 		if err := advance(dataColumn); err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ const (
 	stepChange byte = iota + 1
 	stepSetRow
 	stepDropRows
+	// stepLender is never in a log. It says from which version the next change borrows its reads, where it is stored.
+	stepLender
 )
 
 // step is one write in a fragment.
@@ -29,6 +31,10 @@ type step struct {
 	records [columnCount][]byte
 	first   bool // of its key; not encoded
 	borrows bool // reads from another change; not encoded
+	// A stepLender has these, and parseEntry gives them to its change. lent is the lender's change record if that came in an
+	// earlier entry, as a backup's pieces may end among one fragment's changes.
+	lender hlc.Timestamp
+	lent   []byte
 
 	table Table
 	key   []byte // of the change or the row, or the bound of the drop; not encoded for a change
@@ -37,7 +43,9 @@ type step struct {
 
 func (s *step) append(dst []byte) []byte {
 	dst = append(dst, s.kind)
-	if s.kind != stepChange {
+	if s.kind == stepLender {
+		return codec.AppendBytes(binary.LittleEndian.AppendUint64(dst, uint64(s.lender)), s.lent)
+	} else if s.kind != stepChange {
 		return codec.AppendBytes(codec.AppendBytes(append(dst, byte(s.table)), s.key), s.value)
 	}
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(s.version))
@@ -56,6 +64,8 @@ func readStep(r *codec.Reader) step {
 		for i := range s.records {
 			s.records[i] = r.Bytes()
 		}
+	case stepLender:
+		s.lender, s.lent = hlc.Timestamp(r.Uint64()), r.Bytes()
 	case stepSetRow, stepDropRows:
 		s.table, s.key, s.value = Table(r.Byte()), r.Bytes(), r.Bytes()
 		if (s.kind == stepSetRow) == (len(s.value) == 0) {
@@ -102,6 +112,12 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 		}
 		for body.More() {
 			s := readStep(&body)
+			if lender, lent := s.lender, s.lent; s.kind == stepLender {
+				if s = readStep(&body); s.kind != stepChange {
+					return nil, 0, errMalformedFragment
+				}
+				s.lender, s.lent = lender, lent
+			}
 			if s.kind == stepChange {
 				if !s.describe() {
 					return nil, 0, errMalformedFragment

@@ -7,7 +7,7 @@ import (
 )
 
 // History returns the first stored changes in an applied range as one fragment, byte for byte as the
-// leader encoded them, so it is the same from every sound replica. The fragment ends after
+// leader encoded them but with each change record whole, so it is the same from every sound replica. The fragment ends after
 // maxChanges, or once it has maxBytes. Its stamp, which is also returned, is its last version, or
 // span.UpTo if no change is left. History calls pace before each change, and stops at its error.
 func (g *Group) History(span Range, maxChanges, maxBytes int, pace func() error) (fragment []byte, reached hlc.Timestamp, err error) {
@@ -20,6 +20,9 @@ func (g *Group) History(span Range, maxChanges, maxBytes int, pace func() error)
 		if changes > 0 && (changes >= maxChanges || len(fragment) >= maxBytes) {
 			reached = last
 			return false, nil
+		}
+		if s.lender != 0 {
+			fragment = (&step{kind: stepLender, lender: s.lender}).append(fragment)
 		}
 		fragment, changes, last = s.append(fragment), changes+1, s.version
 		return true, pace()

@@ -166,6 +166,8 @@ func (steps entrySteps) record(dst []byte, column int, version hlc.Timestamp) ([
 	for i := range steps {
 		if steps[i].version == version {
 			return append(dst, steps[i].records[column]...), nil
+		} else if steps[i].lender == version && len(steps[i].lent) > 0 {
+			return append(dst, steps[i].lent...), nil
 		}
 	}
 	return nil, noVersion(version)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func (d dice) reads(count int) (reads []change.Ref) {
@@ -61,21 +60,48 @@ func TestABatchStoresItsSharedReadsOnce(t *testing.T) {
 
 // Only then can a restored cluster make a lost bundle again.
 func TestARestoreStoresChangeRecordsAsTheyWere(t *testing.T) {
+	for _, changesInAPiece := range []int{1, 7, math.MaxInt} {
+		d, s := newDice(1), openStore(t, newDisk(t), Options{CacheBytes: 1 << 20})
+		g, restored := s.Group(testGroups[0]), s.Group(testGroups[1])
+		w, shared := g.NewWriter(), d.reads(100)
+		for range 4 {
+			w.Begin(2e12)
+			for _, reads := range [][]change.Ref{shared, nil, shared, d.reads(9)} {
+				d.appendBatch(t, w, reads, 5)
+			}
+			flush(t, w)
+		}
+		for end := g.Applied().Stamp; restored.Applied().Stamp < end; {
+			piece, _, err := g.History(Range{restored.Applied().Stamp, end}, changesInAPiece, math.MaxInt, noStep)
+			check(t, err)
+			changes, stamp, err := Unpack(piece, 0)
+			check(t, errors.Join(err, restored.Load(restored.PackAsStored(changes, stamp))))
+		}
+		for _, c := range must(collectChanges(g.Changes(Range{UpTo: hlc.Max})))(t) {
+			if was, is := must(g.record(nil, metaColumn, c.Version))(t), must(restored.record(nil, metaColumn, c.Version))(t); !bytes.Equal(was, is) {
+				t.Fatalf("in pieces of %d changes, a record of %d bytes is restored as %d others", changesInAPiece, len(was), len(is))
+			}
+		}
+		same(t, "the chain", must(restored.Chain(hlc.Max))(t), must(g.Chain(hlc.Max))(t))
+	}
+}
+
+func TestAFalseLenderChangesNoRestoredHistory(t *testing.T) {
 	d, s := newDice(1), openStore(t, newDisk(t), Options{CacheBytes: 1 << 20})
 	g, restored := s.Group(testGroups[0]), s.Group(testGroups[1])
-	w, shared := g.NewWriter(), d.reads(1000)
-	for range 2 {
-		w.Begin(2e12)
-		d.appendBatch(t, w, shared, 10)
-		flush(t, w)
+	w := g.NewWriter()
+	w.Begin(2e12)
+	written := d.appendBatch(t, w, d.reads(20), 200)
+	flush(t, w)
+	changes, _, err := Unpack(wholeHistory(t, g), 0)
+	check(t, err)
+	for _, c := range changes {
+		c.lender = []hlc.Timestamp{0, 1, c.lender, written[d.IntN(len(written))].Version}[d.IntN(4)]
 	}
-	changes, stamp, err := Unpack(wholeHistory(t, g), 0)
-	check(t, errors.Join(err, restored.Load(Pack(changes, stamp))))
-	var broken error
-	if was, is := g.columns[metaColumn].StoredBytes(), restored.columns[metaColumn].StoredBytes(); was != is {
-		broken = fmt.Errorf("the change records took %d bytes, and take %d once restored", was, is)
+	for piece := range slices.Chunk(changes, 50) {
+		check(t, restored.Load(restored.PackAsStored(piece, piece[len(piece)-1].version)))
 	}
-	knownbug.Shows(t, "bundle-not-remade-from-backup", broken)
+	sameChanges(t, must(collectChanges(restored.Changes(Range{UpTo: hlc.Max})))(t), written)
 }
 
 func TestSharedReadsComeBackAsTheyWereDeclared(t *testing.T) {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -35,19 +37,59 @@ func Unpack(fragments []byte, after hlc.Timestamp) (changes []*Packed, reached h
 	return changes, reached, err
 }
 
-// Pack returns one fragment for Load, with the given stamp and changes, which are in order.
-func Pack(changes []*Packed, stamp hlc.Timestamp) []byte {
-	fragment := make([]byte, fragmentHeaderBytes)
-	var sharer readSharer
-	var scratch change.Change
-	for _, c := range changes {
-		s := step(*c)
-		s.records[metaColumn] = sharer.shorten(s.version, s.records[metaColumn], &scratch)
-		fragment = s.append(fragment)
-	}
-	finishFragment(fragment, stamp)
-	return fragment
+// packer makes a fragment for Load.
+type packer struct {
+	fragment []byte
+	sharer   readSharer
+	scratch  change.Change
 }
+
+func (p *packer) add(c *Packed, shares bool) {
+	s := step(*c)
+	if shares {
+		s.records[metaColumn] = p.sharer.shorten(s.version, s.records[metaColumn], &p.scratch)
+	}
+	p.fragment = s.append(p.fragment)
+}
+
+// Pack returns one fragment for Load, with the given stamp and changes, which are in order. They share their reads afresh.
+func Pack(changes []*Packed, stamp hlc.Timestamp) []byte {
+	p := packer{fragment: make([]byte, fragmentHeaderBytes)}
+	for _, c := range changes {
+		p.add(c, true)
+	}
+	finishFragment(p.fragment, stamp)
+	return p.fragment
+}
+
+// PackAsStored is Pack for all the changes that come next in this group, which then stores the very bytes that their
+// source did. No hash covers the lenders, so a change whose lender does not fit just stays whole.
+func (g *Group) PackAsStored(changes []*Packed, stamp hlc.Timestamp) []byte {
+	p := packer{fragment: make([]byte, fragmentHeaderBytes)}
+	for _, c := range changes {
+		borrows := c.lender != 0 && c.lender < c.version
+		if borrows && c.lender != p.sharer.lender {
+			var record []byte
+			earlier := c.lender < changes[0].version
+			if earlier {
+				record, _ = g.record(nil, metaColumn, c.lender) // if there is none, decoding fails
+			} else if i, found := slices.BinarySearchFunc(changes, c.lender, comparePacked); found && changes[i].lender == 0 {
+				record = changes[i].records[metaColumn]
+			}
+			if borrows = decodeMeta(&p.scratch, c.lender, record, nil) == nil; borrows {
+				p.sharer.lend(c.lender, p.scratch.Reads)
+			}
+			if borrows && earlier {
+				p.fragment = (&step{kind: stepLender, lender: c.lender, lent: record}).append(p.fragment)
+			}
+		}
+		p.add(c, borrows)
+	}
+	finishFragment(p.fragment, stamp)
+	return p.fragment
+}
+
+func comparePacked(c *Packed, version hlc.Timestamp) int { return cmp.Compare(c.version, version) }
 
 // Extend returns the hash chain after some changes. Unless each is nil, it is given every change's
 // version and bytes, which last until the next.

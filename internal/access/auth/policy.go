@@ -23,6 +23,8 @@ type Policy struct {
 	Provider *Provider `json:"provider,omitzero"`
 	// ProviderOrigin changes with Provider.
 	ProviderOrigin ProviderOrigin `json:"provider_origin,omitzero"`
+	// RestoredAt is when the cluster was last restored from a backup that may lack revocations. A provider's older tokens are void.
+	RestoredAt time.Time `json:"restored_at,omitzero"`
 	// RevokedTokens has, by ID, when each revoked token expires anyway.
 	RevokedTokens map[string]time.Time `json:"revoked_tokens,omitempty"`
 	// RevokedSubjects has, for a subject, the moment up to which its tokens are void.
@@ -119,6 +121,8 @@ func (p *Policy) Refuses(c *Claims) error {
 		return unauthenticatedf("the identity provider's settings no longer allow the token")
 	case c.provider != nil && p.ProviderOrigin.RevokedWith != "":
 		return unauthenticatedf("the identity provider's settings go back to a token of %q that has been revoked; an operator must set them again", p.ProviderOrigin.RevokedWith)
+	case c.provider != nil && c.issued.Before(p.RestoredAt.Truncate(time.Second)): // providers count in seconds
+		return unauthenticatedf("the token is from before the cluster was restored, at %s; sign in again", p.RestoredAt.Format(time.RFC3339))
 	case c.provider == nil && c.generation < p.Signing.Oldest:
 		return unauthenticatedf("the key that signed the token has been retired")
 	case c.key != "" && !listed:

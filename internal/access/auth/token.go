@@ -105,6 +105,8 @@ type Signer struct {
 	Refresh func() error
 	// KnowsTime returns an error while now is only a guess. Set it before use.
 	KnowsTime func() error
+	// KnowsRestore returns an error until the policy has any RestoredAt that is due. Set it before use.
+	KnowsRestore func() error
 
 	// key is generation 0's. It seals cursors even after it is retired.
 	key       ed25519.PrivateKey
@@ -119,7 +121,7 @@ type Signer struct {
 // so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
 	sure := func() error { return nil }
-	s := &Signer{Refresh: sure, KnowsTime: sure, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
 	return s
@@ -196,6 +198,11 @@ func orError(claims *Claims, err error) (*Claims, error) {
 func (s *Signer) Check(claims *Claims) error {
 	if guessing := s.KnowsTime(); !s.now().Before(claims.Expires) {
 		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
+	}
+	if claims.provider != nil {
+		if err := s.KnowsRestore(); err != nil {
+			return err
+		}
 	}
 	if p := s.policy.Load(); claims.acceptedAt.Load() != uint64(p.version)+1 {
 		if err := p.Refuses(claims); err != nil {

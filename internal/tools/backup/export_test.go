@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/node"
 )
 
 func set[T any](t *testing.T, setting *T, value T) {
@@ -19,4 +22,12 @@ func (b *Backup) Save(t *testing.T) {
 	if err := b.save(t.Context(), b.Groups); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// RestoreUpToTheMoves is Restore without its last renames.
+func (b *Backup) RestoreUpToTheMoves(ctx context.Context, o node.InitOptions) error {
+	return exclusively(o.Dir, func() error {
+		_, err := b.restore(ctx, o, &Progress{}, true)
+		return err
+	})
 }

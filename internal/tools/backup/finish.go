@@ -7,6 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
@@ -31,6 +35,14 @@ type outcome struct {
 
 // commit makes draft the finished cluster of dir.
 func (o *outcome) commit(draft, dir string) error {
+	for _, n := range o.Layout.Nodes { // an empty store must never pass for the loaded one
+		if err := os.RemoveAll(node.StoreDir(filepath.Join(draft, n.Name))); err != nil {
+			return err
+		}
+		if err := durable.SyncDir(vfs.Default, filepath.Dir(node.StoreDir(filepath.Join(draft, n.Name)))); err != nil {
+			return err
+		}
+	}
 	text, err := json.Marshal(o)
 	if err != nil {
 		return err
@@ -41,8 +53,9 @@ func (o *outcome) commit(draft, dir string) error {
 	return rename(draft, filepath.Join(dir, finishedDir))
 }
 
-// finishedIn returns the cluster that waits in dir to be moved into place, or nil.
-func (b *Backup) finishedIn(dir string) (*outcome, error) {
+// finishedIn returns the cluster that waits in dir to be moved into place, or nil. It must be the one that is asked for.
+func (b *Backup) finishedIn(asked node.InitOptions) (*outcome, error) {
+	dir := asked.Dir
 	text, err := os.ReadFile(filepath.Join(dir, finishedDir, outcomeFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -57,17 +70,37 @@ func (b *Backup) finishedIn(dir string) (*outcome, error) {
 		id, _ := o.Backup.MarshalText()
 		return nil, fmt.Errorf("a restore of an earlier backup has all but ended in %s; finish it with --backup %s, or use a new folder", dir, id)
 	}
+	if asked, _, err = b.shape(asked); err != nil {
+		return nil, err
+	}
+	layout, err := cluster.NewLayout(asked.Nodes, asked.Shards, asked.Replicas, asked.Groups)
+	if err != nil {
+		return nil, err
+	}
+	if was := o.Layout; !slices.Equal(layout.Nodes, was.Nodes) || layout.Replicas() != was.Replicas() || len(layout.Groups) != len(was.Groups) {
+		var nodes []string
+		for _, n := range was.Nodes {
+			nodes = append(nodes, n.Name+"="+n.HTTP)
+		}
+		return nil, fmt.Errorf("a restore with --replicas %d, --groups %d and the nodes %s has all but ended in %s; finish it with the same options, or use a new folder",
+			was.Replicas(), len(was.Groups), strings.Join(nodes, ", "), dir)
+	}
 	return o, nil
+}
+
+func hasStore(dir string, n cluster.Node) (bool, error) {
+	_, err := os.Stat(node.StoreDir(filepath.Join(dir, n.Name)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // moveIntoPlace gives each node its store, and then shows the nodes' folders and the files beside them.
 func (o *outcome) moveIntoPlace(dir string) error {
 	finished, prepared := filepath.Join(dir, finishedDir), filepath.Join(dir, PreparedDir)
 	for _, n := range o.Layout.Nodes {
-		if _, err := os.Stat(node.StoreDir(filepath.Join(prepared, n.Name))); errors.Is(err, fs.ErrNotExist) {
-			continue // it has been moved
-		}
-		if err := moveStore(n, prepared, finished); err != nil {
+		if err := giveStore(n, prepared, finished); err != nil {
 			return err
 		}
 	}
@@ -87,4 +120,20 @@ func (o *outcome) moveIntoPlace(dir string) error {
 		return err
 	}
 	return os.RemoveAll(finished)
+}
+
+// giveStore moves a node's store into its folder, unless that has been done.
+func giveStore(n cluster.Node, prepared, finished string) error {
+	if _, err := os.Stat(filepath.Join(finished, n.Name)); errors.Is(err, fs.ErrNotExist) {
+		return nil // the folder is in place, and none goes there before all have their stores
+	}
+	if given, err := hasStore(finished, n); given || err != nil {
+		return err
+	}
+	if waiting, err := hasStore(prepared, n); err != nil {
+		return err
+	} else if !waiting {
+		return fmt.Errorf("%s lacks the history of node %s; delete it and %s to start afresh", prepared, n.Name, finished)
+	}
+	return moveStore(n, prepared, finished)
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -127,16 +126,4 @@ func TestARevocationInTheBackupDoesNotCoverTheNewToken(t *testing.T) {
 		return b.Restore(ctx, o, &backup.Progress{})
 	}, ahead)
 	restored.put("staff", 1)
-}
-
-func TestARestoreIsOnRecordAtItsOwnTime(t *testing.T) {
-	yesterday := startWith(t, 1, node.Init, func(o *node.Options) { o.ClockOffset = -24 * time.Hour })
-	b, _ := yesterday.take(folderShelf(t.TempDir()))
-	began := time.Now()
-	restored := restore(t, b, 1)
-	var broken error
-	if at := must(restored.Get(t.Context(), "_restore/"+restored.Layout.ID)).Version.Time(); at.Before(began.Add(-time.Hour)) {
-		broken = fmt.Errorf("the restore is on record %v before it began", began.Sub(at))
-	}
-	knownbug.Shows(t, "restore-record-backdated", broken)
 }

@@ -3,25 +3,19 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// restoreKeyPrefix begins the system record that says where a cluster came from.
-	restoreKeyPrefix = recantpb.SystemPrefix + "restore/"
 	// dirtyBytes of heads, indexes and rows gather between checkpoints. The nodes share them, down to a floor
 	// that keeps each checkpoint worth its syncs.
 	dirtyBytes, minDirtyBytes = 384 << 20, 8 << 20
@@ -35,8 +29,8 @@ type loader struct {
 	// heirs has an element for each of the backup's groups, and stores one for each node.
 	heirs  [][]cluster.GroupID
 	stores []*store.Store
-	// planned is preparation.Planned.
-	planned bool
+	// planned is preparation.Planned, and finishing says that replicas may come to hold this backup's rows.
+	planned, finishing bool
 }
 
 // open opens the store in each node's folder under dir.
@@ -112,13 +106,26 @@ func (l *loader) stamps(g int) (least, greatest hlc.Timestamp) {
 	return least, greatest
 }
 
+// pack returns a fragment for each heir of a group. One that stays whole gets the very bytes that it had, and so the same bundles.
+func (l *loader) pack(g int, changes []*store.Packed, upTo hlc.Timestamp) ([][]byte, error) {
+	parts, err := heirs{l.layout, l.heirs[g]}.splitHistory(changes)
+	if len(parts) == 1 {
+		return [][]byte{l.replicas(l.heirs[g][0])[0].PackAsStored(parts[0], upTo)}, nil
+	}
+	fragments := make([][]byte, len(parts))
+	for heir, part := range parts {
+		fragments[heir] = store.Pack(part, upTo)
+	}
+	return fragments, err
+}
+
 // loadHistory gives each replica the runs that it lacks. A run is one entry for every heir, even one
 // that it has no change for, so a replica's stamp says which runs it has.
 func (l *loader) loadHistory(ctx context.Context, progress *Progress) error {
 	err := eachGroup(ctx, l.Groups, func(ctx context.Context, g int) error {
 		held, _ := l.stamps(g)
 		return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
-			fragments, err := heirs{l.layout, l.heirs[g]}.splitHistory(changes, upTo)
+			fragments, err := l.pack(g, changes, upTo)
 			if err != nil {
 				return err
 			}
@@ -138,20 +145,25 @@ func (l *loader) loadRows(ctx context.Context) error {
 	if err := eachGroup(ctx, l.Groups, l.loadRowsOf); err != nil {
 		return err
 	}
-	if err := l.recordOrigin(); err != nil {
-		return err
-	}
 	return l.checkpoint(0)
 }
 
 func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 	splitter := heirs{l.layout, l.heirs[g]}.newRowSplitter()
+	// Each page takes one stamp above the cut, so a replica's stamp says which pages it has.
+	stamp := l.Cut()
 	load := func(page []byte) error {
 		pages, err := splitter.split(page)
 		if err != nil {
 			return err
 		}
-		return l.toHeirs(g, func(heir int, replica *store.Group) error { return replica.LoadRows(pages[heir], l.Cut()) })
+		stamp++
+		return l.toHeirs(g, func(heir int, replica *store.Group) error {
+			if replica.Applied().Stamp >= stamp {
+				return nil
+			}
+			return replica.LoadRows(pages[heir], l.Cut())
+		})
 	}
 	if err := l.readRows(ctx, g, load); err != nil {
 		return err
@@ -164,24 +176,4 @@ func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 		return l.toHeirs(g, func(_ int, replica *store.Group) error { return replica.Narrow(r.Span(), l.layout.Shards) })
 	}
 	return nil
-}
-
-// recordOrigin puts the restore in history, so that an auditor can see the seam and find the old key.
-func (l *loader) recordOrigin() error {
-	value, err := json.Marshal(map[string]string{"cluster": l.Checkpoint.Cluster, "backup": l.Cut().String(), "key": l.Key()}, json.Deterministic(true))
-	if err != nil {
-		return err
-	}
-	key := restoreKeyPrefix + l.layout.ID
-	replicas := l.replicas(l.layout.GroupOf(key))
-	w := replicas[0].NewWriter()
-	w.Begin(0)
-	if err := w.Append(&change.Change{Key: key, Op: change.Put, Actor: "admin"}, store.Content{Value: value}); err != nil {
-		return fmt.Errorf("recording the restore: %w", err)
-	}
-	fragment, _ := w.Commit()
-	for _, replica := range replicas {
-		err = errors.Join(err, replica.Load(fragment))
-	}
-	return err
 }

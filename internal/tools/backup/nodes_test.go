@@ -36,5 +36,7 @@ func TestARestoredClusterRecordsChangesToItsNodes(t *testing.T) {
 	original := start(t, 2)
 	original.drainOnRecord(1)
 	b, _ := original.take(folderShelf(t.TempDir()))
-	restore(t, b, 2).drainOnRecord(2)
+	restored := restore(t, b, 2)
+	restored.awaitRecord("_cluster/node/n2", `"active"`)
+	restored.drainOnRecord(3)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -37,6 +38,8 @@ type preparation struct {
 	Groups    []group            `json:"groups"`
 	// Planned says that Prepare has run here, and not only a restore that was interrupted.
 	Planned bool `json:"planned,omitzero"`
+	// Finishing is the cut of the backup whose rows may have been added. A replica past it is the exception to the invariant.
+	Finishing evidence.Stamp `json:"finishing,omitzero"`
 }
 
 func readPreparation(dir string) (*preparation, error) {
@@ -59,6 +62,9 @@ type placing struct {
 
 func (l *loader) preparation() *preparation {
 	p := &preparation{Cluster: l.Checkpoint.Cluster, Placement: map[string]placing{}, Planned: l.planned}
+	if l.finishing {
+		p.Finishing = l.Checkpoint.Cut
+	}
 	for _, n := range l.layout.Nodes {
 		p.Placement[n.Name] = placing{n.ID, l.layout.GroupsOn(n.ID)}
 	}
@@ -126,7 +132,8 @@ func (l *loader) resume(dir string) ([][]run, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.planned = l.planned || was.Planned
+	sameRows := was.Finishing == l.Checkpoint.Cut
+	l.planned, l.finishing = l.planned || was.Planned, l.finishing || sameRows
 	now := l.preparation()
 	if was.Cluster != now.Cluster {
 		return nil, fmt.Errorf("it is of cluster %s, and this backup of %s", was.Cluster, now.Cluster)
@@ -152,6 +159,9 @@ func (l *loader) resume(dir string) ([][]run, error) {
 				here := func(r run) bool { return r.end().Stamp == replica.Applied().Stamp }
 				switch i := slices.IndexFunc(begun.History, here); {
 				case replica.Applied().Stamp == 0 || slices.ContainsFunc(ends[g], here):
+				case sameRows && replica.Applied().Stamp > l.Cut():
+				case i < 0 && was.Finishing != 0:
+					return nil, fmt.Errorf("it was stopped in its last step, which only --backup %s can finish", hlc.Timestamp(was.Finishing))
 				case i < 0:
 					return nil, errors.New("it was stopped in its last step")
 				default:
@@ -211,7 +221,7 @@ func (l *loader) level(ctx context.Context, g int, ends []run) error {
 		} else if len(changes) == 0 {
 			continue
 		}
-		fragments, err := heirs{l.layout, l.heirs[g]}.splitHistory(changes[above(changes, held):], upTo)
+		fragments, err := l.pack(g, changes[above(changes, held):], upTo)
 		if err != nil {
 			return err
 		}

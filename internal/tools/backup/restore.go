@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,7 +33,7 @@ const (
 func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Progress) (_ *cluster.Layout, token string, err error) {
 	var made *outcome
 	err = exclusively(o.Dir, func() (err error) {
-		if made, err = b.finishedIn(o.Dir); err == nil && made == nil {
+		if made, err = b.finishedIn(o); err == nil && made == nil {
 			made, err = b.restore(ctx, o, progress, true)
 		}
 		if err != nil {
@@ -49,36 +50,69 @@ func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Prog
 // Prepare is the long part of Restore: it loads the history into PreparedDir.
 func (b *Backup) Prepare(ctx context.Context, o node.InitOptions, progress *Progress) error {
 	return exclusively(o.Dir, func() error {
+		if _, err := os.Stat(filepath.Join(o.Dir, finishedDir)); err == nil {
+			return fmt.Errorf("a restore has all but ended in %s; finish it without --prepare, or use a new folder", o.Dir)
+		}
 		_, err := b.restore(ctx, o, progress, false)
 		return err
 	})
 }
 
-// exclusively runs work while dir has a staging folder, which no other restore can then make.
+// exclusively runs work while dir has an empty staging folder, which it holds locked against any other restore.
 func exclusively(dir string, work func() error) error {
 	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return err
 	}
 	staging := filepath.Join(dir, stagingDir)
-	if err := os.Mkdir(staging, 0o700); err != nil {
-		return fmt.Errorf("%w; if no other restore is running, delete it", err)
+	leftOver := os.Mkdir(staging, 0o700)
+	held, err := os.Open(staging)
+	if err != nil {
+		return cmp.Or(leftOver, err)
+	}
+	defer held.Close()
+	// Where there are no locks, only the one that made the folder may use it.
+	if err := tryLock(held); errors.Is(err, syscall.EWOULDBLOCK) || !isAt(held, staging) {
+		return fmt.Errorf("another restore is running in %s", dir)
+	} else if err != nil && leftOver != nil {
+		return fmt.Errorf("%w; if no other restore is running, delete it", leftOver)
+	}
+	for _, draft := range []string{finishedDir, PreparedDir} {
+		if err := os.RemoveAll(filepath.Join(staging, draft)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(work(), os.RemoveAll(staging))
 }
 
-// restore loads the history and, to finish, the rows.
-func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, finish bool) (_ *outcome, err error) {
-	l, dir := &loader{Backup: b, planned: !finish}, o.Dir
-	draft, prepared := filepath.Join(dir, stagingDir, finishedDir), filepath.Join(dir, PreparedDir)
-	o.Dir, o.Shards, o.Groups, o.Cut = draft, int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
-	if o.Ranges, l.heirs, err = b.heirsIn(o.Groups); err != nil {
-		return nil, err
+func isAt(file *os.File, path string) bool {
+	opened, err := file.Stat()
+	named, namedErr := os.Stat(path)
+	return err == nil && namedErr == nil && os.SameFile(opened, named)
+}
+
+// shape fills in what a new cluster takes from the backup, and returns what each of the backup's groups becomes there.
+func (b *Backup) shape(o node.InitOptions) (_ node.InitOptions, heirs [][]cluster.GroupID, err error) {
+	o.Shards, o.Groups, o.Cut = int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
+	o.Origin = &node.Origin{Backup: b.Cut().String(), Cluster: b.Checkpoint.Cluster, Final: b.Final(), Key: b.Key()}
+	if o.Ranges, heirs, err = b.heirsIn(o.Groups); err != nil {
+		return o, nil, err
 	}
 	if had := b.Replicas(); o.Replicas == 0 && had > cluster.DefaultReplicas {
 		if o.Replicas = had; len(o.Nodes) < had {
-			return nil, recantpb.Invalidf("the backup's cluster kept %d replicas of each shard; give at least so many nodes, or say --replicas to keep fewer", had)
+			return o, nil, recantpb.Invalidf("the backup's cluster kept %d replicas of each shard; give at least so many nodes, or say --replicas to keep fewer", had)
 		}
 	}
+	return o, heirs, nil
+}
+
+// restore loads the history and, to finish, the rows.
+func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, finish bool) (_ *outcome, err error) {
+	l, dir := &loader{Backup: b, planned: !finish, finishing: finish}, o.Dir
+	draft, prepared := filepath.Join(dir, stagingDir, finishedDir), filepath.Join(dir, PreparedDir)
+	if o, l.heirs, err = b.shape(o); err != nil {
+		return nil, err
+	}
+	o.Dir = draft
 	made, err := b.initialize(o, dir)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -20,8 +19,8 @@ type heirs struct {
 // of returns the position of the heir that holds a key. It is out of range for another group's key.
 func (h heirs) of(key string) int { return int(h.layout.GroupOf(key)) - int(h.groups[0]) }
 
-// splitHistory returns a fragment for each heir, with its changes as they were and the given stamp.
-func (h heirs) splitHistory(changes []*store.Packed, stamp hlc.Timestamp) ([][]byte, error) {
+// splitHistory returns each heir's changes.
+func (h heirs) splitHistory(changes []*store.Packed) ([][]*store.Packed, error) {
 	parts, stored := make([][]*store.Packed, len(h.groups)), h.layout.RangeOf(h.groups[0]).Stored()
 	for _, c := range changes {
 		heir := h.of(c.Key())
@@ -33,11 +32,7 @@ func (h heirs) splitHistory(changes []*store.Packed, stamp hlc.Timestamp) ([][]b
 		}
 		parts[heir] = append(parts[heir], c)
 	}
-	fragments := make([][]byte, len(parts))
-	for heir, part := range parts {
-		fragments[heir] = store.Pack(part, stamp)
-	}
-	return fragments, nil
+	return parts, nil
 }
 
 // rowSplitter turns each of a group's pages of rows, in order, into a page for each heir. The package that

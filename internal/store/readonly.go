@@ -12,9 +12,12 @@ const (
 	readOnlyRow = ""
 	// ReadOnlyPrefix begins the keys of the records that order that row.
 	ReadOnlyPrefix = recantpb.SystemPrefix + "readonly/"
-	// ClusterPrefix begins the keys of the records of nodes and settings, which no restore goes by.
-	ClusterPrefix = recantpb.SystemPrefix + "cluster/"
 )
+
+// IsAboutNodes reports whether a key is that of a record of nodes, settings or vouches, which no restore goes by.
+func IsAboutNodes(key string) bool {
+	return strings.HasPrefix(key, recantpb.SystemPrefix+"cluster/") || strings.HasPrefix(key, recantpb.SystemPrefix+"vouch/")
+}
 
 // errReadOnly is no outcome of a write: the same attempt may succeed later, or in the restored cluster.
 var errReadOnly = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
@@ -38,7 +41,7 @@ func (w *Writer) checkWritable(key string) error {
 	}
 	row, err := w.Row(Suspensions, readOnlyRow)
 	w.writable = err == nil && !saysReadOnly(viewString(row))
-	if w.writable || err != nil || strings.HasPrefix(key, ReadOnlyPrefix) || strings.HasPrefix(key, ClusterPrefix) {
+	if w.writable || err != nil || strings.HasPrefix(key, ReadOnlyPrefix) || IsAboutNodes(key) {
 		return err
 	}
 	return errReadOnly

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
@@ -83,7 +82,7 @@ func (b *Backup) Lacks(ctx context.Context, c *client.Client, answered func()) (
 		if err != nil {
 			return lack, err
 		}
-		if strings.HasPrefix(change.Key, store.ClusterPrefix) {
+		if store.IsAboutNodes(change.Key) {
 			continue
 		}
 		if lack.SystemChanges++; len(lack.SystemKeys) < namedSystemKeys && !slices.Contains(lack.SystemKeys, change.Key) {

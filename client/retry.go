@@ -12,6 +12,8 @@ import (
 const (
 	firstBackoff = 5 * time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
+	// mostLateness is how long after its deadline a retry may still go. With MaxRetryFor, it is inside the time for which a repeat is known.
+	mostLateness = time.Minute
 )
 
 // transient reports whether the same request may succeed later. A nil error is not transient.
@@ -52,12 +54,15 @@ func readError(ctx context.Context, e *Error) error {
 type retrier struct {
 	client   *Client
 	deadline time.Time
-	backoff  time.Duration
-	asked    time.Duration // the longest wait that a node has asked for since the last one
+	// wallDeadline is by the wall clock, which goes on while the machine is suspended.
+	wallDeadline time.Time
+	backoff      time.Duration
+	asked        time.Duration // the longest wait that a node has asked for since the last one
 }
 
 func (c *Client) newRetrier() retrier {
-	return retrier{client: c, deadline: time.Now().Add(c.config.RetryFor), backoff: firstBackoff}
+	deadline := time.Now().Add(c.config.RetryFor)
+	return retrier{client: c, deadline: deadline, wallDeadline: deadline.Round(0), backoff: firstBackoff}
 }
 
 func (r *retrier) note(e *Error) {
@@ -69,7 +74,7 @@ func (r *retrier) wait(ctx context.Context) bool {
 	least := max(r.asked, r.backoff/2)
 	pause := least + rand.N(least)
 	r.asked, r.backoff = 0, min(2*r.backoff, maxBackoff)
-	return time.Until(r.deadline) > pause && r.client.sleep(ctx, pause)
+	return time.Until(r.deadline) > pause && r.client.sleep(ctx, pause) && max(time.Since(r.deadline), time.Since(r.wallDeadline)) < mostLateness
 }
 
 // sleep reports false if ctx ended or the client was closed first.

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -17,6 +19,8 @@ func NotServing(why func() *recantpb.Error) http.Handler {
 			_, _ = io.WriteString(w, `{"status":"ok"}`+"\n") // it fails only if the client has gone
 			return
 		}
+		// Without it, a client would take the refusal for a proxy's, and its write for one that may have been applied.
+		w.Header().Set(service.HeaderAfter, hlc.Timestamp(0).String())
 		text, _ := apijson.Marshal(apijson.Failure{Error: why()}) // an Error's text is valid
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_, _ = w.Write(append(text, '\n'))

@@ -17,6 +17,10 @@ const (
 	readSetGrowth = 6
 	// maxBatchReadSetBytes can stand for 1.3 million reads, which is near what a batch may list outright.
 	maxBatchReadSetBytes = 16 << 20
+	// maxDeclaredBytes let a change fit a page, with its value and the one before. Only scans can pass it, as each has three keys.
+	maxDeclaredBytes = 3 << 19
+	// resentWithin is the longest that a batch is known for a repeat.
+	resentWithin = 20 * time.Minute
 )
 
 // reserveReadSets bounds a batch's read sets, and holds the memory that they will be decoded into.
@@ -49,7 +53,16 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 	return cmp.Or(
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),
+		checkDeclaredBytes(w),
 	)
+}
+
+func checkDeclaredBytes(w *recantpb.Write) error {
+	if len(w.Scans) == 0 {
+		return nil
+	}
+	declared := recantpb.Write{Reads: w.Reads, Scans: w.Scans}
+	return checkCount("bytes of reads and scans", declared.SizeVT(), maxDeclaredBytes)
 }
 
 func (c Caller) checkScan(scan *recantpb.ScanRange) error {
@@ -82,15 +95,15 @@ func (s *Service) admitReads(ctx context.Context, b *batch) {
 	// The items share one wait for the clock.
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	// An item that is unavailable will be sent again, and its record's later ones must not land before it.
-	putOff := map[string]*recantpb.Error{}
+	// The batch may be sent again when the time has reached an item's reads, and its record's later items must not land before it.
+	putOff, soon := map[string]*recantpb.Error{}, s.deps.Clock.Latest().Add(resentWithin)
 	for i, w := range b.writes {
 		if earlier := putOff[w.GetKey()]; earlier != nil {
 			b.refuseIf(i, about("not attempted, as an earlier write to its record failed", earlier))
 		} else if version := newestRead(w); version != 0 {
 			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))
-			if b.refused[i].GetCode() == recantpb.Code_CODE_UNAVAILABLE {
-				putOff[w.Key] = b.refused[i]
+			if refusal := b.refused[i]; refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE || refusal != nil && version < soon {
+				putOff[w.Key] = refusal
 			}
 		}
 	}

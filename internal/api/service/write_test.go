@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/api/service/servicetest"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -98,13 +100,45 @@ func TestBatchLimits(t *testing.T) {
 }
 
 func TestNoItemOvertakesOneOfItsRecordThatWillBeSentAgain(t *testing.T) {
-	b, held := servicetest.New(nil), put("k")
-	held.Reads = []*pb.Ref{{Key: "rate", Version: uint64(servicetest.Doubtful)}}
-	var codes []pb.Code
-	for _, result := range must[*pb.WriteResponse](t)(b.Service.Write(t.Context(), admin(t, b), batchOf(put("k"), held, put("other"), put("k")))).Results {
-		codes = append(codes, result.Error.GetCode())
+	for read, want := range map[hlc.Timestamp][]pb.Code{
+		servicetest.Doubtful:                        {ok, pb.Code_CODE_UNAVAILABLE, ok, pb.Code_CODE_UNAVAILABLE},
+		hlc.Timestamp(present).Add(3 * time.Second): {ok, invalid, ok, invalid},
+		hlc.Timestamp(present).Add(24 * time.Hour):  {ok, invalid, ok, ok},
+	} {
+		b, held := servicetest.New(nil), put("k")
+		held.Reads = []*pb.Ref{{Key: "rate", Version: uint64(read)}}
+		var codes []pb.Code
+		for _, result := range must[*pb.WriteResponse](t)(b.Service.Write(t.Context(), admin(t, b), batchOf(put("k"), held, put("other"), put("k")))).Results {
+			codes = append(codes, result.Error.GetCode())
+		}
+		wantEqual(t, codes, want)
 	}
-	wantEqual(t, codes, []pb.Code{ok, pb.Code_CODE_UNAVAILABLE, ok, pb.Code_CODE_UNAVAILABLE})
+}
+
+func TestTheLargestChangeFitsAStockGRPCClient(t *testing.T) {
+	l := startAlone(t)
+	c, ctx := pb.NewRecantClient(l.dial()), withToken(t.Context(), l.Token)
+	write := func(w *pb.Write) *pb.WriteResult {
+		return must[*pb.WriteResponse](t)(c.Write(ctx, batchOf(w))).Results[0]
+	}
+	w := &pb.Write{Op: pb.Op_OP_PUT, Key: "k", Value: jsonString(pb.MaxValueBytes), Overwrite: true}
+	first := write(w).Version
+	for i := range pb.MaxReads {
+		prefix := fmt.Sprintf("%01020d", i)
+		w.Scans = append(w.Scans, &pb.ScanRange{Prefix: prefix, After: prefix + "a", Through: prefix + "b", AsOf: first})
+	}
+	all := w.Scans
+	w.Scans = all[:508]
+	wantEqual(t, write(w).Error.GetCode(), ok)
+	w.Scans = all
+	refusal := write(w).Error
+	for req, more := (&pb.AuditRequest{Keys: []string{"k"}, Before: true, Fields: true}), true; more; more = req.Cursor != "" {
+		page := must[*pb.AuditResponse](t)(c.Audit(ctx, req))
+		if req.Cursor = page.Cursor; page.SizeVT() > 4<<20 {
+			t.Errorf("a page has %d bytes", page.SizeVT())
+		}
+	}
+	wantEqual(t, refusal.GetCode(), tooLarge)
 }
 
 func TestWhatADelegatesWriteCarries(t *testing.T) {

@@ -30,7 +30,7 @@ func Decode(body []byte, form any, opts ...json.Options) error {
 }
 
 // decodeChoosing is Decode for a request whose filter, in the named field, chooses what is changed.
-// A null there is refused, as it is what a script's unset variable gives.
+// A null is what a script's unset variable gives, so it is refused there, and for the fields that hold a change back.
 func decodeChoosing(body []byte, form any, field string) error {
 	if err := Decode(body, form); err != nil {
 		reflect.ValueOf(form).Elem().SetZero()
@@ -41,8 +41,11 @@ func decodeChoosing(body []byte, form any, field string) error {
 	}
 	dec := jsontext.NewDecoder(bytes.NewBuffer(body))
 	for token, end := dec.ReadToken(); end == nil; token, end = dec.ReadToken() {
-		if token.Kind() == 'n' && jsontext.Pointer("/"+field).Contains(dec.StackPointer()) {
-			return Vague{recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", dec.StackPointer())}
+		if token.Kind() != 'n' {
+			continue
+		}
+		if at := dec.StackPointer(); jsontext.Pointer("/"+field).Contains(at) || at == "/dry_run" || at == "/as_of" {
+			return Vague{recantpb.Invalidf("%.100s: is null; leave the field out if it should not apply", at)}
 		}
 	}
 	return nil

@@ -146,7 +146,7 @@ func setAsideStore(fs vfs.FS, dir string) error {
 	if _, err := fs.Stat(fs.PathJoin(dir, damagedDir)); err == nil {
 		return store.Wipe(fs, fs.PathJoin(dir, storeDir))
 	}
-	if err := fs.Rename(fs.PathJoin(dir, storeDir), fs.PathJoin(dir, damagedDir)); err != nil {
+	if err := moveStoreAside(fs, dir); err != nil {
 		return err
 	}
 	o := Options{FS: fs, Dir: dir}

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -18,11 +21,32 @@ import (
 // A store whose rows are damaged is set aside, as its history may be the last copy. A group's part of it goes once the
 // replacement is whole. If the disk has no room for both, it goes as soon as most of the group's replicas are whole elsewhere.
 
-const clearEvery = 100 * time.Millisecond
+const (
+	clearEvery = 100 * time.Millisecond
+	// damagedWithinDir is damagedDir for a store that is a volume of its own, or a link to one, and so must stay where it is.
+	damagedWithinDir = storeDir + "/damaged"
+)
+
+// moveStoreAside moves the store's folder to damagedDir if it can, and otherwise only its history.
+func moveStoreAside(fs vfs.FS, dir string) error {
+	from := fs.PathJoin(dir, storeDir)
+	if _, notLink := os.Readlink(from); notLink != nil {
+		if err := fs.Rename(from, fs.PathJoin(dir, damagedDir)); !errors.Is(err, syscall.EBUSY) && !errors.Is(err, syscall.EXDEV) {
+			return err
+		}
+	}
+	return store.SetAside(fs, from, fs.PathJoin(dir, damagedWithinDir))
+}
 
 // clearDamagedStore returns once nothing is set aside.
 func (n *node) clearDamagedStore(ctx context.Context) error {
-	dir := n.FS.PathJoin(n.Dir, damagedDir)
+	if err := n.clearDamaged(ctx, n.FS.PathJoin(n.Dir, damagedDir)); err != nil {
+		return err
+	}
+	return n.clearDamaged(ctx, n.FS.PathJoin(n.Dir, damagedWithinDir))
+}
+
+func (n *node) clearDamaged(ctx context.Context, dir string) error {
 	if _, err := n.FS.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -30,7 +54,9 @@ func (n *node) clearDamagedStore(ctx context.Context) error {
 	for _, r := range n.host.Replicas() {
 		kept[r.ID()] = n.bytesIn(store.HistoryDir(n.FS, dir, r.ID()))
 	}
-	lacksHistory := func(r *replica.Replica) bool { return r.Store().Durable().Index == 0 || !r.Store().Whole() }
+	lacksHistory := func(r *replica.Replica) bool {
+		return r.Store().Durable().Index == 0 || !r.Store().Whole() || r.Store().Damaged()
+	}
 	for slices.ContainsFunc(n.host.Replicas(), lacksHistory) {
 		var elsewhere []*recantpb.GroupStatus
 		if n.lacksRoomBeside(kept) {

@@ -36,3 +36,32 @@ func TestEitherFullVolumeRefusesWritesAndServesReads(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreOnItsOwnVolumeIsRebuiltThere(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		const setAside = storeDir + "/damaged/history/0"
+		victim, others := s.roles()
+		victim.disk.SetVolume(storeDir, roomy)
+		s.write(victim, 200)
+		victim.stop()
+		for _, name := range victim.disk.Files(rowsDir) {
+			if strings.Contains(name, "MANIFEST") {
+				victim.disk.Remove(name)
+			}
+		}
+		for _, m := range others {
+			m.kill()
+		}
+		victim.start()
+		if time.Sleep(5 * time.Second); len(victim.disk.Files(setAside)) == 0 {
+			t.Fatal("the old history has not been kept")
+		}
+		for _, m := range others {
+			m.start()
+		}
+		s.awaitHealth()
+		if time.Sleep(5 * time.Second); len(victim.disk.Files(setAside)) > 0 {
+			t.Error("the old history outlasts its replacement's healing")
+		}
+	})
+}

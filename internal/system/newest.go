@@ -92,7 +92,7 @@ func (d *dating) fill(ctx context.Context, r *replica.Replica, creating bool) er
 		return nil
 	}
 	for some := range slices.Chunk(append(rows, d.filledRow()), datedAtOnce) {
-		err := r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+		err := r.Update(ctx, replica.Essential, func(w *store.Writer) error {
 			for _, row := range some {
 				w.SetRow(store.Rollbacks, row, []byte{1})
 			}

@@ -28,3 +28,22 @@ func TestFullDisksListConflictsThatHaveYetToBeTraced(t *testing.T) {
 		s.leaveFree(roomy)
 	})
 }
+
+func TestFullDisksTakeOperatorsOrders(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 3), func(s *scenario) {
+		via := s.machines[0]
+		via.overwrite("job", "policy")
+		s.leaveFree(nearlyFull)
+		mustCall(via, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
+		id := via.startUndo()
+		mustCall(via, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL})
+		s.leaveFree(roomy)
+		w := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: "policy", Value: []byte("2"), Actor: "job", Overwrite: true}
+		if result := mustCall(via, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{w}}).Results[0]; result.GetError().GetCode() != recantpb.Code_CODE_ACTOR_SUSPENDED {
+			t.Errorf("the job's write gave %v", result)
+		}
+		if record, err := get(via, "policy"); err != nil || string(record.Value) != "1" {
+			t.Errorf("the cancelled rollback left %v, %v", record, err)
+		}
+	})
+}

@@ -253,7 +253,8 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 	}
 	if at != t.Checkpoint.Groups[g].End() {
 		return fmt.Errorf("the history of group %d, with the earlier backups, does not lead to the hash chain that the cluster signed; "+
-			"one of them has been altered, so keep both and run recant verify", g)
+			"one of them has been altered, so keep both and run recant verify; "+
+			"if you have since chosen to keep a contradicted history, back up with --full, or to a new place", g)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package term
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -15,19 +16,22 @@ const agenda Roster = "tasks"
 
 // Assign must be called in the transaction that writes a system record.
 func (t *Term) Assign(w *store.Writer, key string) error {
-	if t.runner.taskFor(key) == nil {
+	if t.runner.watchOf(key) < 0 {
 		return nil
 	}
 	return agenda.Add(w, key)
 }
 
+func (s *Runner) watchOf(key string) int {
+	return slices.IndexFunc(s.watches, func(w watch) bool { return strings.HasPrefix(key, w.prefix) })
+}
+
+// taskFor has nothing to do for a key that is not watched. A backup's agenda may name one that only the old cluster watched.
 func (s *Runner) taskFor(key string) Task {
-	for _, w := range s.watches {
-		if strings.HasPrefix(key, w.prefix) {
-			return w.task
-		}
+	if i := s.watchOf(key); i >= 0 {
+		return s.watches[i].task
 	}
-	return nil
+	return func(context.Context, *Term, []byte, hlc.Timestamp) error { return nil }
 }
 
 // unfinished returns the keys that may need a task.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -133,4 +135,33 @@ func TestARollbackWaitsWhileTheClusterIsReadOnlyAndEndsInEitherCluster(t *testin
 			t.Errorf("%d reverts: %v", len(reverts), status)
 		}
 	}
+}
+
+// hasWholeAgenda reports whether some group has pruned its list of tasks, after which a new leader goes by that list alone.
+func (s *site) hasWholeAgenda() (whole bool) {
+	ctx := s.t.Context()
+	for _, cursor := range must(s.Backups().BeginBackup(ctx, &recantpb.BeginBackupRequest{})).RowCursors {
+		page := must(s.Backups().ReadBackupRows(ctx, &recantpb.ReadBackupRowsRequest{Cursor: cursor}))
+		must(0, store.EachRow(page.Data, func(_ store.Table, row store.Row) error {
+			whole = whole || row.Key == term.RosterRows+"tasks" && row.Value[0] == 1
+			return nil
+		}))
+	}
+	return whole
+}
+
+func TestARestoredClusterHasNoTaskForTheOldOnesOrderToBeReadOnly(t *testing.T) {
+	t.Parallel()
+	original, ctx := start(t, 1), t.Context()
+	for _, on := range []bool{true, false} {
+		must(original.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{ReadOnly: on}))
+	}
+	for !original.hasWholeAgenda() { // each look waits for a cut
+		continue
+	}
+	moved := restore(t, must(backup.TakeFinal(ctx, original.Backups(), folderShelf(t.TempDir()), false, &backup.Progress{})), 1)
+	for i := range 20 { // so that every group's leader has gone through its tasks
+		must(moved.Service().SetSuspension(ctx, &recantpb.SetSuspensionRequest{Actor: fmt.Sprint("job-", i), Suspended: true}))
+	}
+	moved.put("staff", 100)
 }

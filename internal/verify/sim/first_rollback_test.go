@@ -15,6 +15,7 @@ func TestACleanStopDoesNotFailTheFirstRollback(t *testing.T) {
 			leader, others := s.roles()
 			for _, m := range s.machines {
 				m.disk.SetSyncTime(100 * time.Millisecond)
+				defer m.disk.SetSyncTime(s.syncTime)
 			}
 			var callers sync.WaitGroup
 			callers.Go(func() { _, _ = s.tryWrite(others[1]) })

@@ -264,6 +264,7 @@ func TestAResolvedRecordStaysUnmarkedThroughAFailover(t *testing.T) {
 			id := via.undoJob()
 			for _, m := range s.machines {
 				m.disk.SetSyncTime(200 * time.Millisecond)
+				defer m.disk.SetSyncTime(s.syncTime)
 			}
 			via.settleByKeeping(id, seen)
 			var asker sync.WaitGroup

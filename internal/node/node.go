@@ -112,6 +112,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 		return err
 	}
 	defer n.backups.Close()
+	defer n.router.Close()
 	return n.run(ctx, ports)
 }
 

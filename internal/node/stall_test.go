@@ -6,27 +6,31 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// gate counts the reads that have come to it.
+type gate struct {
+	sync.RWMutex
+	reads atomic.Int64
+}
+
 // stallingFS holds up every read of the files with a suffix, while its gate is locked.
 type stallingFS struct {
 	vfs.FS
 	suffix string
-	gate   *sync.RWMutex
+	gate   *gate
 }
 
 func (fs stallingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -39,18 +43,19 @@ func (fs stallingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 
 type stallingFile struct {
 	vfs.File
-	gate *sync.RWMutex
+	gate *gate
 }
 
 func (f stallingFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.gate.reads.Add(1)
 	f.gate.RLock()
 	defer f.gate.RUnlock()
 	return f.File.ReadAt(data, offset)
 }
 
 // startStalling returns a cluster with history on its disks, and the gate of n1's files with a suffix.
-func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *sync.RWMutex) {
-	gate := new(sync.RWMutex)
+func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *gate) {
+	gate := new(gate)
 	c := nodetest.StartWith(t, 3, node.Init, func(o *node.Options) {
 		if strings.HasSuffix(o.Dir, "n1") {
 			o.FS = stallingFS{vfs.Default, suffix, gate}
@@ -82,15 +87,13 @@ func TestAnAuditLeavesAReadThatHangs(t *testing.T) {
 	c, gate := startStalling(t, ".seg")
 	gate.Lock()
 	defer gate.Unlock()
-	conn := c.Conn(t, 0)
-	var broken error
+	conn, before := c.Conn(t, 0), gate.reads.Load()
 	eventually(t, "an audit to choose n1's own replicas", func() bool {
-		if _, err := audit(t, c, conn, 2*time.Second); status.Code(err) == codes.DeadlineExceeded {
-			broken = fmt.Errorf("two sound replicas could answer, and the audit gave: %w", err)
+		if page, err := audit(t, c, conn, time.Minute); err != nil || len(page.Changes) != 10 {
+			t.Fatalf("two sound replicas could answer, and the audit gave %v, %v", page, err)
 		}
-		return broken != nil
+		return gate.reads.Load() > before
 	})
-	knownbug.Shows(t, "hedged-audit-waits-for-stalled-disk", broken)
 }
 
 func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {

@@ -2,7 +2,7 @@
 
 - **Found by** a model tester, on release 0.1.0.
 - **Showed as** audits taking up to 18 s, although two sound replicas could answer.
-- **Cause:** a node prefers its own replica, and cannot abandon a read that is under way.
-- **Fix:** while its disk is stalled, it asks the other replicas first, and its own refuse. Only to ask them first was not enough: a hedge came back to it in one run of twenty.
-- **Still open:** an audit that began to read in the second before the stall was noticed waits for the disk. The local attempt shares the caller's goroutine and memory, so it cannot be left behind.
-- **Tests:** `TestANodeWhoseDiskStallsLeavesItsWorkToOthers`, and `TestAnAuditLeavesAReadThatHangs`, which is expected to fail.
+- **Cause:** a node prefers its own replica, and waited for that attempt even once another replica had answered. It shared the caller's goroutine.
+- **Fix:** the local attempt has its own goroutine, and is left behind. If the second replica fails, a third is asked. While its disk is known to be stalled, a node asks the others first, and its own replicas refuse.
+- **Cost:** a goroutine for the local part of an audit, a scan or a read of the past.
+- **Tests:** `TestAnAuditLeavesAReadThatHangs` and `TestANodeWhoseDiskStallsLeavesItsWorkToOthers`, in internal/node.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ func (s *slowNodes) has(id cluster.NodeID) bool {
 }
 
 // attemptHedged is attempt, but asks other replicas too if the node is late, and takes the first
-// whole answer. It waits for the loser to give up, so no handler outlives the call.
+// whole answer. It waits for a loser on another node to give up. One on this node may be waiting for the disk, and is left behind.
 func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -54,7 +55,7 @@ func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*
 			cancel()
 		}
 	})
-	m.attempt(ctx, to, tasks)
+	m.attemptUntilDone(ctx, to, tasks)
 	took := time.Since(began)
 	if !hedge.Stop() {
 		cancel()
@@ -71,19 +72,53 @@ func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*
 	pace.note(took)
 }
 
+// attemptUntilDone is attempt, but returns when ctx ends even if handlers on this node cannot. Those share
+// only their requests with a caller that has gone on, so no caller may change a request once it has been made.
+func (m *Method[Req, Resp]) attemptUntilDone(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	if to.node != m.router.host.Self {
+		m.attempt(ctx, to, tasks)
+		return
+	}
+	copies := make([]*task[Req, Resp], len(tasks))
+	for i, t := range tasks {
+		copies[i] = &task[Req, Resp]{group: t.group, req: t.req}
+	}
+	done := make(chan struct{})
+	if !m.router.apart.Go(func() { defer close(done); m.attempt(ctx, to, copies) }) {
+		failAll(tasks, errStopped)
+		return
+	}
+	select {
+	case <-done:
+		for i, t := range tasks {
+			t.resp, t.err, t.elsewhere = copies[i].resp, copies[i].err, copies[i].elsewhere
+		}
+	case <-ctx.Done():
+		failAll(tasks, ctx.Err())
+	}
+}
+
+var errStopped = errors.New("the node is stopping")
+
+// Close waits for the handlers that calls have left behind. Call it before the store is closed.
+func (rt *Router) Close() { rt.apart.Close() }
+
 // attemptElsewhere runs copies of the tasks on other nodes, and returns them if all succeed.
 func (m *Method[Req, Resp]) attemptElsewhere(ctx context.Context, late hop, tasks []*task[Req, Resp]) []*task[Req, Resp] {
 	spares := make([]*task[Req, Resp], len(tasks))
 	for i, t := range tasks {
 		spares[i] = &task[Req, Resp]{group: t.group, req: t.req, mayRelay: t.mayRelay, refused: append(slices.Clip(t.refused), late.node)}
 	}
-	byHop := m.assign(slices.Clone(spares))
-	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.to == late }) {
-		return nil
-	}
-	inParallel(byHop, func(tasks []*task[Req, Resp]) { m.attempt(ctx, tasks[0].to, tasks) })
-	if slices.ContainsFunc(spares, func(t *task[Req, Resp]) bool { return t.err != nil }) {
-		return nil
+	for left := slices.Clone(spares); len(left) > 0; {
+		byHop := m.assign(left)
+		if slices.ContainsFunc(left, func(t *task[Req, Resp]) bool { return t.to == late || len(t.refused) == 0 }) { // no other is left
+			return nil
+		}
+		inParallel(byHop, func(tasks []*task[Req, Resp]) { m.attemptUntilDone(ctx, tasks[0].to, tasks) })
+		left = slices.DeleteFunc(left, func(t *task[Req, Resp]) bool { return t.err == nil })
+		if ctx.Err() != nil || slices.ContainsFunc(left, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, t.to.node) || t.attempts >= leastAttempts }) {
+			return nil
+		}
 	}
 	return spares
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -27,6 +28,8 @@ type Router struct {
 	hints     []atomic.Uint32
 	hintEpoch atomic.Uint64
 	slow      slowNodes
+	// apart runs the local attempts that their calls may leave behind.
+	apart wait.Group
 	// briefCallers has a *briefCaller for each node that has been sent a brief call.
 	briefCallers sync.Map
 	// late has a *lateCalls for each node that has been called as a leader.

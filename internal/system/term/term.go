@@ -84,10 +84,7 @@ type Term struct {
 	locals []any
 	woken  chan struct{}
 	tasks  map[string]running // by key; only for the goroutine in lead
-
-	mu   sync.Mutex
-	over bool
-	wg   sync.WaitGroup
+	work   wait.Group
 }
 
 type running struct {
@@ -128,28 +125,14 @@ func (s *Runner) lead(ctx context.Context, r *replica.Replica) {
 
 func (t *Term) close() {
 	t.runner.terms.CompareAndDelete(t.Replica.ID(), t)
-	t.mu.Lock()
-	t.over = true
-	t.mu.Unlock()
-	t.wg.Wait()
+	t.work.Close()
 }
 
 // Over reports whether the term has ended.
-func (t *Term) Over() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.over
-}
+func (t *Term) Over() bool { return t.work.Closed() }
 
 // Go starts work that the end of the term waits for, unless the term is over. It reports whether it did.
-func (t *Term) Go(work func()) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.over {
-		t.wg.Go(work)
-	}
-	return !t.over
-}
+func (t *Term) Go(work func()) bool { return t.work.Go(work) }
 
 // Wake tells the term that a system record may have changed.
 func (t *Term) Wake() { wait.Nudge(t.woken) }

@@ -184,9 +184,16 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		return nil, UnreachableError{node.Name}
 	}
 	conn := new(callConn)
+	var failed atomic.Bool
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		if failed.Load() {
+			if err := t.awaitRedial(ctx); err != nil {
+				return nil, err
+			}
+			defer func() { <-t.redialing }()
+		}
 		secure, err := t.dial(ctx, node, callProtocol)
-		if err != nil {
+		if failed.Store(err != nil); err != nil {
 			return nil, err
 		}
 		return countingConn{corked(secure), conn}, nil
@@ -203,6 +210,19 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(4*windowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(vtcodec.Codec{Strict: true}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
 	return conn, err
+}
+
+// awaitRedial takes a turn for a connection whose last dial failed. Those have their own turns, or dead nodes would keep
+// new connections waiting. It waits only while that leaves the dial its time, within gRPC's limit on both together.
+func (t *Transport) awaitRedial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	select {
+	case t.redialing <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // endBackoff is for a node that has just connected. Calls to it would otherwise go on failing until gRPC's next attempt.

@@ -82,8 +82,8 @@ type Transport struct {
 	// draining ends when Drain begins.
 	draining context.Context
 	drain    context.CancelFunc
-	// dialing holds a token for each connection that a call is opening.
-	dialing chan struct{}
+	// dialing holds a token for each connection that a call is opening, and redialing for each that is trying again by itself.
+	dialing, redialing chan struct{}
 	unfit   rate.Sometimes
 
 	// speed has only what this node's hellos say of its round trips and syncs. sharesGroupsWith belongs to greet.
@@ -102,7 +102,7 @@ func New(c Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}, dialing: make(chan struct{}, maxDialing), process: rand.Uint64() | 1}
+	t := &Transport{Config: c, tls: config, conns: map[cluster.NodeID]*callConn{}, dialing: make(chan struct{}, maxDialing), redialing: make(chan struct{}, maxDialing), process: rand.Uint64() | 1}
 	t.draining, t.drain = context.WithCancel(context.Background())
 	t.server = grpc.NewServer(
 		grpc.ForceServerCodecV2(vtcodec.Codec{Strict: true}), grpc.MaxRecvMsgSize(maxMessageBytes), grpc.WaitForHandlers(true),

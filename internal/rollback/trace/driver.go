@@ -39,6 +39,10 @@ type DriverConfig struct {
 	Rows Rows
 	// Adopt is for a real pass whose plan was traced to its end before it was started.
 	Adopt bool
+	// Inherited says that another driver may have had the pass, and so that this one too may not last. It saves
+	// often at first. Wasted is how long those others may have searched for, which counts against another search.
+	Inherited bool
+	Wasted    time.Duration
 	// LeastAllowance is what a search may cost however short the history. Tests set it, to have more searches.
 	LeastAllowance int64
 	// RoundBytes is the most for all the groups' windows together.
@@ -87,6 +91,9 @@ type Driver struct {
 // NewDriver returns a driver that goes on from its checkpoint, if it has one.
 func NewDriver(c DriverConfig) (*Driver, error) {
 	d := &Driver{DriverConfig: c, patience: maxPatience, roundBytes: min(c.RoundBytes, firstRoundBytes)}
+	if d.searchCost = int64(c.Wasted / unitOfCost); c.Inherited {
+		d.patience = 0
+	}
 	var err error
 	d.stored, err = readCheckpoint(c.Rows, settledRow)
 	d.seen, d.saved, d.settled = d.stored, d.stored, d.stored.Through

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -30,9 +31,10 @@ type search struct {
 	room *atomic.Int64
 }
 
-// What a search's work costs, where it costs 1 to take a change through a window: about 0.4 µs. They are
+// What a search's work costs, where it costs 1 to take a change through a window. They are
 // fitted to a profile in journal/search-for-taint.md, and a wrong one costs only time.
 const (
+	unitOfCost = 400 * time.Nanosecond
 	// costOfBlock is for reading change records at random, or as much work in an index.
 	costOfBlock = 10
 	// costOfEvent is for keeping an event, and looking up its key's head.

@@ -80,6 +80,10 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 			return nil, err
 		}
 	}
+	since := s.traces.In(lead).since
+	if c.Inherited = rec.Version <= since; c.Inherited && (rec.State == record.Planning || rec.State == record.Running) {
+		c.Wasted = since.Time().Sub(rec.Version.Time())
+	}
 	t.driver, err = trace.NewDriver(c)
 	t.publish(nil)
 	return t, err

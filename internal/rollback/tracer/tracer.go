@@ -74,6 +74,9 @@ type Tracer struct {
 
 // traces are those that one term has started to drive.
 type traces struct {
+	// since is the last stamp from before the term.
+	since hlc.Timestamp
+
 	mu     sync.Mutex
 	byRows map[string]*Trace // by their rows' prefix
 }
@@ -85,7 +88,9 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	s.roundBytes = int(min(max(bytes/2, leastBytes), mostRoundBytes))
 	s.memory = trace.Memory{Keys: bytes / trace.BytesPerKey, BacklogBytes: bytes, SearchBytes: bytes, WindowBytes: 2 * int64(s.roundBytes)}
 	s.recent.turn = make(chan struct{}, 1)
-	s.traces = term.NewLocal(terms, func(*term.Term) *traces { return &traces{byRows: map[string]*Trace{}} })
+	s.traces = term.NewLocal(terms, func(lead *term.Term) *traces {
+		return &traces{since: lead.Replica.Store().Applied().Stamp, byRows: map[string]*Trace{}}
+	})
 	s.parts = term.NewLocal(terms, func(lead *term.Term) *parts { return &parts{lead: lead, byRows: map[string]*worker{}} })
 	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
 	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep)

@@ -38,7 +38,8 @@ const (
 	classCount
 )
 
-// reserves are the parts of the node's cores that each class keeps under any load. Batches need theirs only under a quota.
+// reserves are the parts of the node's cores that each class keeps under any load. Batches need theirs only under a quota,
+// or when the others' take all the time that people leave.
 var reserves = [classCount]float64{batch: 0.05, Query: 0.2, Rollback: 0.1, Trace: 0.2, Copy: 0.15, Export: 0.045, Upkeep: 0.005}
 
 const (

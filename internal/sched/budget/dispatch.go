@@ -64,7 +64,11 @@ func (b *Budget) anyWaits() bool {
 }
 
 // next returns the class to run now, and whether its reserve pays. With none, it says how long until there may be one.
+//
+// People may leave less time than the reserves come to, and then the first classes would never have had theirs. So of
+// the classes that are owed time, the one whose reserve has gone unused for longest goes first.
 func (b *Budget) next(now time.Time) (first *class, reserved bool, delay time.Duration) {
+	var owed *class
 	delay = time.Hour
 	for i := range b.classes {
 		c := &b.classes[i]
@@ -73,11 +77,17 @@ func (b *Budget) next(now time.Time) (first *class, reserved bool, delay time.Du
 		}
 		debt := c.reserve.debt(now)
 		if debt <= 0 {
-			return c, true, 0
+			if owed == nil || c.reserve.paidTo.Before(owed.reserve.paidTo) {
+				owed = c
+			}
+			continue
 		}
 		if delay = min(delay, debt); first == nil || Class(i) == batch {
 			first = c
 		}
+	}
+	if owed != nil {
+		return owed, true, 0
 	}
 	if ahead := b.quotaWait(first, now); ahead > 0 {
 		return nil, false, min(delay, ahead)

@@ -84,7 +84,7 @@ type Transport struct {
 	drain    context.CancelFunc
 	// dialing holds a token for each connection that a call is opening, and redialing for each that is trying again by itself.
 	dialing, redialing chan struct{}
-	unfit   rate.Sometimes
+	unfit              rate.Sometimes
 
 	// speed has only what this node's hellos say of its round trips and syncs. sharesGroupsWith belongs to greet.
 	speed            atomic.Pointer[wire.Heartbeat]

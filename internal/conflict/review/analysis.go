@@ -24,9 +24,10 @@ type analysis struct {
 	noMerge   string
 	edited    jsondoc.Paths
 	pathBytes int
-	// clash is an overlap that no resolve makes up for. removed says that a target removed a leaf, and omitted that
-	// a later change has left one of those out of its own accord.
-	clash, removed, omitted bool
+	// removed has the leaves that targets removed, and omitted says that a later change has left one of those out of
+	// its own accord. clash is an overlap that no resolve makes up for.
+	removed        jsondoc.Paths
+	omitted, clash bool
 	// held has the values that targets found or left. It is nil unless the line has a resolve.
 	held map[heldValue]bool
 }
@@ -104,11 +105,11 @@ func (a *analysis) compare(l link, before, after []byte) error {
 			a.takeEdited(field, l.resolve)
 		}
 	}
-	if l.target || !a.removed || a.noMerge != "" || a.omitted {
+	if l.target || !a.removed.Touches(nil) || a.noMerge != "" || a.omitted {
 		return nil
 	}
 	whole, err := a.replacesWhole(l, after)
-	a.omitted = whole && a.lacksSpoilt(after)
+	a.omitted = whole && a.lacksRemoved(after)
 	return err
 }
 
@@ -126,10 +127,10 @@ func (a *analysis) replacesWhole(l link, value []byte) (bool, error) {
 	return l.overwrite, nil
 }
 
-// lacksSpoilt reports whether a value lacks a leaf that a merge would put back.
-func (a *analysis) lacksSpoilt(value []byte) bool {
+// lacksRemoved reports whether a value lacks a leaf that a target removed, and that a merge would put back.
+func (a *analysis) lacksRemoved(value []byte) bool {
 	for leaf := range jsondoc.EachLeaf(a.baseValue, value) {
-		if leaf.After == nil && a.spoilt.Touches(leaf.Path) {
+		if leaf.After == nil && a.removed.Touches(leaf.Path) {
 			return true
 		}
 	}
@@ -139,7 +140,10 @@ func (a *analysis) lacksSpoilt(value []byte) bool {
 func (a *analysis) takeSpoilt(field jsondoc.FieldChange) {
 	for leaf := range field.Leaves() {
 		a.targetFields.addField(leaf)
-		a.removed, a.clash = a.removed || leaf.After == nil, a.clash || a.edited.Touches(leaf.Path)
+		a.clash = a.clash || a.edited.Touches(leaf.Path)
+		if leaf.After == nil {
+			a.addPath(&a.removed, leaf.Path)
+		}
 		if at := a.addPath(&a.spoilt, leaf.Path); at != nil && a.held != nil {
 			had := len(a.held)
 			a.held[heldAt(at, leaf.Before)], a.held[heldAt(at, leaf.After)] = true, true

@@ -28,7 +28,12 @@ func (l line) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
 
 func (l line) analyze(t *testing.T, head hlc.Timestamp) *review.Findings {
 	t.Helper()
-	found, err := review.Analyze(l, func(c *change.Change) bool { return c.Version == 2 }, review.Case{
+	return analyze(t, l, head)
+}
+
+func analyze(t *testing.T, h review.History, head hlc.Timestamp) *review.Findings {
+	t.Helper()
+	found, err := review.Analyze(h, func(c *change.Change) bool { return c.Version == 2 }, review.Case{
 		Conflict: &recantpb.Conflict{Kind: recantpb.ConflictKind_CONFLICT_KIND_EDITED, State: recantpb.ConflictState_CONFLICT_STATE_OPEN},
 		Head:     head, Onset: 2, Flagged: []store.Range{{After: 1, UpTo: head}},
 	}, new(review.Buffers))
@@ -50,6 +55,25 @@ func TestAVeryLongLineIsNotTakenForWhole(t *testing.T) {
 	cut := l.analyze(t, review.MaxChanges+2)
 	if cut.Merged() != nil || !strings.Contains(cut.NoMerge, "200,000 or more") || onlyClerk.PassesProfile(&cut.Profile) || !slices.Equal(cut.Fields, []string{review.Unread, "tax"}) {
 		t.Errorf("past the limit: %s, %+v", cut.Merged(), cut.Profile)
+	}
+}
+
+// tangled has an overwrite at 3, and another rollback's resolve at 4.
+type tangled struct{ line }
+
+func (l tangled) Change(version hlc.Timestamp) (*change.Change, error) {
+	c, err := l.line.Change(version)
+	if c.Overwrite = version == 3; version == 4 {
+		c.Op = change.Resolve
+	}
+	return c, err
+}
+
+// The target changes f and removes g. An overwrite has g and lacks f, and a resolve undoes it.
+func TestOnlyAFieldThatATargetRemovedCountsAsLeftOut(t *testing.T) {
+	l := tangled{func(v hlc.Timestamp) string { return []string{`{"f":1,"g":1}`, `{"f":9}`, `{"g":2}`, `{"f":9}`}[v-1] }}
+	if found := analyze(t, l, 4); string(found.Merged()) != `{"f":1,"g":1}` {
+		t.Errorf("got %s, and %q", found.Merged(), found.NoMerge)
 	}
 }
 

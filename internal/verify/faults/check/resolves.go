@@ -147,6 +147,7 @@ func (u *undo) merged(head *entry) map[string]string {
 	}
 	var base map[string]string
 	var baseVersion uint64
+	removed := map[string]bool{}
 	spoilt, edited, held := map[string]bool{}, map[string]bool{}, map[field]bool{}
 	for _, e := range slices.Backward(line) {
 		if e.Version < onset.Version {
@@ -163,6 +164,7 @@ func (u *undo) merged(head *entry) map[string]string {
 			switch back := held[fieldOf(after, name)]; {
 			case u.isTarget[e] && !edited[name]:
 				spoilt[name], held[fieldOf(before, name)], held[fieldOf(after, name)] = true, true, true
+				removed[name] = removed[name] || !fieldOf(after, name).present
 			case u.isTarget[e], back && e.Op != pb.Op_OP_RESOLVE:
 				return nil
 			default:
@@ -170,7 +172,7 @@ func (u *undo) merged(head *entry) map[string]string {
 			}
 		}
 		for name := range base {
-			if _, has := after[name]; spoilt[name] && !has && !u.isTarget[e] && u.replacesWhole(e, baseVersion) {
+			if _, has := after[name]; removed[name] && !has && !u.isTarget[e] && u.replacesWhole(e, baseVersion) {
 				return nil
 			}
 		}

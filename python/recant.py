@@ -341,18 +341,24 @@ class Client:
 
     def put(self, key: str, value: Any, **options: Any) -> str:
         """Create a record or, with if_version or overwrite, replace it. Return its version."""
-        return self._write_one("PUT", key, value=value, **options)
+        return self._write_one("put", key, value=value, **options)
 
     def patch(self, key: str, patch: Any, **options: Any) -> str:
         """Apply an RFC 7396 merge patch, with if_version or unconditional. Return the new version."""
-        return self._write_one("PATCH", key, patch=patch, **options)
+        return self._write_one("patch", key, patch=patch, **options)
 
     def delete(self, key: str, **options: Any) -> str:
         """Delete a record, with if_version or overwrite. Return the deletion's version."""
-        return self._write_one("DELETE", key, **options)
+        return self._write_one("delete", key, **options)
 
-    def _write_one(self, method: str, key: str, idempotency_key: str | None = None, **body: Any) -> str:
-        reply = self.call(method, _record_path(key), body, idempotency_key=idempotency_key)
+    def _write_one(self, op: str, key: str, idempotency_key: str | None = None, **body: Any) -> str:
+        if len(key) > _MOST_PATH_BYTES:
+            raise Error("too_large", f"a key of {len(key)} characters is far too long")
+        # A proxy may send a PUT or a DELETE to another node by itself, and pass on only that one's refusal.
+        item = {**body, "op": op, "key": key}
+        [reply] = self.call("POST", "/v1/write", {"writes": [item]}, idempotency_key=idempotency_key)["results"]
+        if "error" in reply:
+            raise Error._of(reply)
         if reply.get("out_of_turn"):
             self._note_busy(key)
         return reply["version"]
@@ -645,15 +651,15 @@ class Editor:
 
     def put(self, key: str, value: Any) -> str:
         """Replace a record that the edit has read, or create one."""
-        return self._save("PUT", key, value=value)
+        return self._save("put", key, value=value)
 
     def patch(self, key: str, patch: Any) -> str:
         """Apply a merge patch to a record that the edit has read."""
-        return self._save("PATCH", key, patch=patch)
+        return self._save("patch", key, patch=patch)
 
     def delete(self, key: str) -> str:
         """Delete a record that the edit has read."""
-        return self._save("DELETE", key)
+        return self._save("delete", key)
 
     def _needs_turn(self, key: str) -> bool:
         first = self._turn_at is None and not self._applied and key not in self._base
@@ -684,20 +690,20 @@ class Editor:
         return any(scan["as_of"] in self._moments and key.startswith(scan["prefix"]) and key <= (scan["through"] or key)
                    for scan in self._scans)
 
-    def _save(self, method: str, key: str, **content: Any) -> str:
+    def _save(self, op: str, key: str, **content: Any) -> str:
         known, base = key in self._base or self._scanned(key), self._base.get(key)
-        if method != "PUT" and not known:
+        if op != "put" and not known:
             raise Error("invalid", f"the edit must read the present version of {key!r} before it patches or deletes it")
         if base is None and key in self._appeared:  # a creation would go through if it has been deleted again
             self._outrun = key
             raise Error("version_mismatch", f"{key!r} was created after the edit found it absent")
-        if method != "PUT" and base is None:
+        if op != "put" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
         reads = [{"key": k, "version": v} for k, v in self._reads if (k, v) != (key, base)]
         # These are left out when empty, so that an edit without them works while nodes are being upgraded.
         more = {name: items for name, items in (("scans", self._scans), ("read_sets", self._read_sets)) if items}
         try:
-            version = self._client._write_one(method, key, if_version=base, reads=reads, **more, **self._labels, **content)
+            version = self._client._write_one(op, key, if_version=base, reads=reads, **more, **self._labels, **content)
         except Error as error:
             if error.code == "outcome_unknown":
                 self._unknown.append(key)

@@ -138,8 +138,25 @@ func (p *Policy) SetProvider(provider *Provider, caller *Claims) {
 	var origin ProviderOrigin
 	if provider != nil {
 		origin = ProviderOrigin{ID: rand.Text(), SetBy: p.handedOutBy(caller)}
+		if p.ProviderOrigin.ID != "" && provider.keepsOperatorsOf(p.Provider) {
+			origin.ID = p.ProviderOrigin.ID // so whoever keeps these settings keeps what those users have issued
+		}
 	}
 	p.Provider, p.ProviderOrigin = provider, origin
+}
+
+// keepsOperatorsOf reports whether all that made a user an operator in earlier settings is still there.
+func (p *Provider) keepsOperatorsOf(old *Provider) bool {
+	lacks := func(list []string) func(string) bool {
+		return func(item string) bool { return !slices.Contains(list, item) }
+	}
+	dropped := func(rule Rule) bool {
+		return slices.Contains(rule.Roles, Operator) && !slices.ContainsFunc(p.Rules, func(r Rule) bool {
+			return r.Claim == rule.Claim && r.Value == rule.Value && slices.Contains(r.Roles, Operator) && r.covers(rule.Prefixes)
+		})
+	}
+	return p.Issuer == old.Issuer && p.Audience == old.Audience && !slices.ContainsFunc(old.Rules, dropped) &&
+		!slices.ContainsFunc(old.Clients, lacks(p.Clients)) && !slices.ContainsFunc(old.EmailDomains, lacks(p.EmailDomains))
 }
 
 // IssuerOf describes the token with an ID for a recall.

@@ -49,6 +49,10 @@ func (p *Provider) verify(token string, keys *keySet) (*Claims, error) {
 	if verified.IssuedAt.After(keys.now().Add(maxProviderLead)) {
 		return nil, unauthenticatedf("the token was issued in the future; check the identity provider's clock")
 	}
+	// The library allows five minutes.
+	if from, ok := said["nbf"].(float64); ok && from > float64(keys.now().Add(maxProviderLead).Unix()) {
+		return nil, unauthenticatedf("the token is not yet valid")
+	}
 	if err := p.checkClient(said["azp"], verified.Audience); err != nil {
 		return nil, err
 	}

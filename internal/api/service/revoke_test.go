@@ -116,3 +116,19 @@ func TestAProvidersOperatorMayChangeItsRulesButNotLockThemselvesOut(t *testing.T
 		l.wantCode(user, request, "invalid")
 	}
 }
+
+func TestAKeptProviderKeepsWhatItsOperatorsIssuedBeforeAnEdit(t *testing.T) {
+	l, idp := startLive(t), authtest.Start(t)
+	with := func(value, role string) string {
+		return strings.Replace(providerFor(idp, "operator"), `]}]`, fmt.Sprintf(`]},{"claim":"groups","value":%q,"roles":[%q]}]`, value, role), 1)
+	}
+	user := idp.Token(map[string]any{"groups": "staff"})
+	l.wantCode(l.Token, with("friends", "operator"), "")
+	friends := l.operator(idp.Token(map[string]any{"groups": "friends"}), "of-a-friend").Token
+	l.wantCode(user, providerFor(idp, "operator"), "")
+	job := l.operator(user, "job").Token
+	l.wantCode(user, with("audit", "auditor"), "")
+	l.mustHTTP(user, `POST /v1/revocations {"subject":"admin"}`)
+	l.wantAll("", user, job)
+	l.wantAll("unauthenticated", friends)
+}

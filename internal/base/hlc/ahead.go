@@ -16,7 +16,9 @@ const newsPatience = 500 * time.Millisecond
 // monotonic clock behind. The wall clock only decides how to refuse, so a wrong one lets nothing in.
 func (c *Clock) admitAhead(ctx context.Context, t Timestamp) error {
 	text := min(t, Max).Time().Format(time.RFC3339Nano)
-	if t > max(c.Latest(), FromTime(time.Now())).Add(maxLead) {
+	// In much doubt a node goes by its best guess, and a peer's may be as far beyond this one's span.
+	span := c.setting.Load().at(c.monotonic())
+	if t > max(c.Latest(), FromTime(time.Now()), c.physical().Add(4*span.doubt())).Add(maxLead) {
 		return recantpb.Invalidf("%s (%s) is in the future", t, text)
 	}
 	for giveUp := c.monotonic() + newsPatience; t > c.Now(); {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -139,6 +140,14 @@ func TestAnOldDiskDoesNotMakeAMajority(t *testing.T) {
 			t.Errorf("with a reboot %v: %v", reboot, err)
 		}
 	}
+}
+
+func TestAMachineThatWasLeftDoesNotMakeAMajority(t *testing.T) {
+	knownbug.Shows(t, "left-machine-forgets-revocation", forgetRevocation(t, func(m *machine) func() {
+		left := m.move()
+		m.start()
+		return func() { m.goBack(left) }
+	}))
 }
 
 func TestAVouchLetsARebootedKeeperCount(t *testing.T) {

@@ -50,7 +50,11 @@ func amendedOnce(w *store.Writer, l *cluster.Layout, a *wire.Amendment, clock *h
 	if err != nil {
 		return nil, err
 	}
-	if row != nil && hlc.Timestamp(binary.BigEndian.Uint64(row)) >= clock.Horizon() {
+	noted, err := w.RetryHorizon()
+	if err != nil {
+		return nil, err
+	}
+	if row != nil && grantedAt(row) >= max(noted, clock.Horizon()) {
 		first := new(recantpb.Error)
 		if err := strict.Unmarshal(row[8:], first); err != nil || first.Code == 0 {
 			return l, err
@@ -210,12 +214,25 @@ func Progress(layout *cluster.Layout, n cluster.Node, held []cluster.GroupID) *r
 
 // Configure changes the settings that are given, once for each request, and returns them all. marker goes with an archive.
 func (c *Control) Configure(ctx context.Context, request string, req *recantpb.ConfigureRequest, marker string) (*recantpb.Settings, error) {
+	return c.settingsAfter(ctx, request, req, marker, nil)
+}
+
+// RefuseSettings is to Configure what RefuseChange is to ChangeNode.
+func (c *Control) RefuseSettings(ctx context.Context, request string, req *recantpb.ConfigureRequest, why error) (*recantpb.Settings, error) {
+	refusal := records.FinalRefusal(why)
+	if refusal == nil {
+		return nil, why
+	}
+	return c.settingsAfter(ctx, request, req, "", refusal)
+}
+
+func (c *Control) settingsAfter(ctx context.Context, request string, req *recantpb.ConfigureRequest, marker string, refusal *recantpb.Error) (*recantpb.Settings, error) {
 	s := &wire.Settings{
 		ReplaceAfterNs: int64(req.ReplaceAfterS) * int64(time.Second), KeepLocalNs: int64(req.KeepLocalS) * int64(time.Second), Archive: req.Archive, Marker: marker,
 		LeastGroups: req.LeastGroups,
 	}
 	layout, err := c.ask(ctx, &wire.Amendment{
-		Change: &wire.Amendment_Settings{Settings: s}, Request: requestID(request, s.ReplaceAfterNs, s.KeepLocalNs, s.Archive, s.LeastGroups),
+		Change: &wire.Amendment_Settings{Settings: s}, Request: requestID(request, s.ReplaceAfterNs, s.KeepLocalNs, s.Archive, s.LeastGroups), Refusal: refusal,
 	})
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Ide
 	if !c.host.Clock.Known() {
 		return nil, errors.New("this node has not yet learned the time from its peers")
 	}
-	if err := token.check(c.identity, c.host.Clock.Now().Time()); err != nil {
+	if err := token.check(c.identity, c.host.Clock.Agreed()); err != nil {
 		return nil, err
 	}
 	if err := c.CheckJoinToken(ctx, token.id()); err != nil {

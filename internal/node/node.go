@@ -56,8 +56,6 @@ type node struct {
 	records  *records.Records
 	// origin is nil unless a restore has yet to be put on record.
 	origin atomic.Pointer[Origin]
-	// ended is closed when a stop has run out of patience with its callers.
-	ended chan struct{}
 }
 
 // Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
@@ -107,7 +105,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 		return err
 	}
 	defer ports.close()
-	n := &node{Options: o, identity: identity, view: view, ended: make(chan struct{}), wall: &skewedClock{Options: o}}
+	n := &node{Options: o, identity: identity, view: view, wall: &skewedClock{Options: o}}
 	if err := n.assemble(st, background); err != nil {
 		return err
 	}
@@ -146,7 +144,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	wire.RegisterNodesServer(peers.Services(), nodesServer{
 		reporter{host: n.host, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime},
-		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), now: func() time.Time { return n.host.Clock.Now().Time() }},
+		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), clock: clock},
 		func() { n.signIn.Vouch() },
 	})
 	signer, err := evidence.NewSigner(n.identity)
@@ -161,15 +159,20 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.tokens = n.newSigner(clock)
 	n.tokens.KnowsRestore = n.checkOrigin
 	n.signIn = signin.New(n.tokens, n.router, peers, recs, n.policyCopy(), n.metrics, n.Log)
+	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
+	n.host.OnLeadControl(n.control.ExpireRequests)
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
-		Cluster: restoredOverseer{overseer{n.host, n.control}, n}, Membership: membership{n.control, n.Store.Archive}, Ended: n.ended, Registry: n.metrics,
+		Cluster: restoredOverseer{overseer{n.host, n.control}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 	})
+	if err := n.service.LoadDebts(); err != nil {
+		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)
+	}
 	n.control.CheckJoinToken = n.service.CheckJoinToken
 	return nil
 }
@@ -200,6 +203,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.adoptData(inner) })
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
+	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error {
 		select {

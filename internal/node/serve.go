@@ -71,7 +71,6 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 
 	drain, cancel := context.WithTimeout(ctx, drainTime)
 	defer cancel()
-	context.AfterFunc(drain, func() { close(n.ended) })
 	servers.Go(func() { grpcServer.Shutdown(drain) })
 	if httpServer.Shutdown(drain) != nil {
 		err = errors.Join(err, httpServer.Close())

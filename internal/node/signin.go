@@ -20,15 +20,14 @@ import (
 const policyFile = "signin"
 
 type policyCopy struct {
-	fs  vfs.FS
-	dir string
+	folderFile
 	// The mark is a file on markFS, which begins with boot.
 	markFS         vfs.FS
 	markPath, boot string
 }
 
 func (n *node) policyCopy() policyCopy {
-	return policyCopy{n.FS, n.Dir, n.MarkFS, strings.TrimSuffix(n.markPath(), ".mark") + "-signin.mark", n.boot()}
+	return policyCopy{folderFile{n.FS, n.FS.PathJoin(n.Dir, policyFile)}, n.MarkFS, strings.TrimSuffix(n.markPath(), ".mark") + "-signin.mark", n.boot()}
 }
 
 // Mark fails only if it leaves an older mark behind. With none, the node's next start is as after a reboot.
@@ -51,20 +50,15 @@ func (c policyCopy) Marked() (hlc.Timestamp, bool) {
 	return hlc.Timestamp(version), sameBoot && err == nil
 }
 
-func (c policyCopy) Read() ([]byte, error) { return readFile(c.fs, c.fs.PathJoin(c.dir, policyFile)) }
-
-func (c policyCopy) Replace(text []byte) error {
-	return durable.Replace(c.fs, c.fs.PathJoin(c.dir, policyFile), text)
-}
-
 // newSigner returns a signer that goes by the agreed time. Until that is known, the wall clock has to do.
 func (n *node) newSigner(clock *hlc.Clock) *auth.Signer {
 	signer := auth.NewSigner(n.identity.TokenKey, n.identity.Layout.ID, func() time.Time {
 		if !clock.Known() {
 			return slices.MaxFunc([]time.Time{n.wall.now().Round(0), clock.Latest().Time()}, time.Time.Compare)
 		}
-		return clock.Now().Time()
+		return clock.Agreed()
 	})
+	signer.Stamp = func() time.Time { return clock.Now().Time() }
 	signer.KnowsTime = clock.Ready
 	return signer
 }

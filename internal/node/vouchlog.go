@@ -11,17 +11,15 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
-
-// vouchesKeptFor is the longest that a write's idempotency key is kept.
-const vouchesKeptFor = 20 * time.Minute
 
 // vouchLog keeps a vouch that was held up from ending a doubt that the operator never saw. It is a
 // file, as the shards that could remember the request are the ones that are down.
 type vouchLog struct {
-	fs   vfs.FS
-	path string
-	now  func() time.Time
+	fs    vfs.FS
+	path  string
+	clock *hlc.Clock
 
 	mu sync.Mutex
 	// granted is by request. It is nil until the file has been read.
@@ -46,7 +44,7 @@ func (l *vouchLog) once(request uint64, all bool, vouch func() (shards uint32, e
 	if err := l.load(); err != nil {
 		return 0, err
 	}
-	maps.DeleteFunc(l.granted, func(_ uint64, v grantedVouch) bool { return l.now().Sub(v.At) > vouchesKeptFor })
+	maps.DeleteFunc(l.granted, func(_ uint64, v grantedVouch) bool { return v.At.Add(hlc.RetryWindow).Before(l.clock.Horizon().Time()) })
 	if first, found := l.granted[request]; found && all && first.sinceStart {
 		return vouch()
 	} else if found {
@@ -56,7 +54,7 @@ func (l *vouchLog) once(request uint64, all bool, vouch func() (shards uint32, e
 	if err != nil {
 		return shards, err
 	}
-	l.granted[request] = grantedVouch{l.now(), shards, true}
+	l.granted[request] = grantedVouch{l.clock.Now().Time(), shards, true}
 	text, err := json.Marshal(l.granted, json.Deterministic(true))
 	if err == nil {
 		err = durable.Replace(l.fs, l.path, text)

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -136,9 +139,28 @@ func (t *Outcomes) Add(key string, request uint64, o Outcome) error {
 // sweep drops expired shelves once in each period, in case no write looks for an outcome.
 func (s *Records) sweep(g cluster.GroupID, t *Outcomes) error {
 	if now := uint32(shelfAt(t.clock.Latest())); s.sweptPeriod[g].Swap(now) != now {
-		return t.load()
+		return cmp.Or(t.load(), t.noteHorizon())
 	}
 	return nil
+}
+
+// ExpireOutcomes drops expired shelves while r leads, even if nobody writes. After a restart, nothing could tell their age.
+func (s *Records) ExpireOutcomes(ctx context.Context, r *replica.Replica) {
+	for wait.Sleep(ctx, hlc.RetryWindow/2) {
+		row, err := r.Store().Row(store.Retries, shelvesRow)
+		if err == nil && len(row) > shelfBytes && shelf(binary.BigEndian.Uint32(row[1:]))|namesKeys < shelfAt(s.router.Clock().Horizon()) {
+			_ = r.Update(ctx, replica.Foreground, func(w *store.Writer) error { return s.Outcomes(r, w).load() }) // it is tried again
+		}
+	}
+}
+
+// noteHorizon tells later leaders what is old, as they cannot judge that for ten minutes after their start.
+func (t *Outcomes) noteHorizon() error { return t.writer.RaiseRetryHorizon(t.clock.Horizon()) }
+
+// expired reports whether a version is too old to be a repeated write's.
+func (t *Outcomes) expired(version hlc.Timestamp) (bool, error) {
+	noted, err := t.writer.RetryHorizon()
+	return version < max(noted, t.clock.Horizon()), err
 }
 
 // load reads the list of shelves, and drops those that have expired.
@@ -162,6 +184,7 @@ func (t *Outcomes) load() error {
 	listed, oldest := len(shelves), shelfAt(t.clock.Horizon())
 	if t.shelves = slices.DeleteFunc(shelves, func(s shelf) bool { return s|namesKeys < oldest }); row == nil || len(t.shelves) < listed {
 		t.keep(t.shelves)
+		return t.noteHorizon()
 	}
 	return nil
 }

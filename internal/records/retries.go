@@ -195,8 +195,13 @@ func (j *judge) outcomeWithoutRow(write *recantpb.Write, digest change.Digest, h
 		return 0, nil, nil
 	}
 	version, err := j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
-	if err != nil || version == 0 || !recantpb.IsSingleUse(write.IdempotencyKey) && version < j.outcomes.clock.Horizon() {
+	if err != nil || version == 0 {
 		return 0, nil, err
+	}
+	if !recantpb.IsSingleUse(write.IdempotencyKey) {
+		if expired, err := j.outcomes.expired(version); expired || err != nil {
+			return 0, nil, err
+		}
 	}
 	return j.sameWrite(write, digest, version, false)
 }

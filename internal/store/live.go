@@ -26,6 +26,7 @@ package store
 // Invariant: no kit is read until the history is known to be the one that it came from.
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"slices"
@@ -280,6 +281,28 @@ func (b Batch) ColdToWrite() (read func()) {
 // repeatWindow is twice the time for which a repeated write is promised its first result.
 const repeatWindow = 20 * 60 * 1e9
 
+// retryHorizonRow sorts after every row of Retries that is ever dropped.
+const retryHorizonRow = "\xff\xff\xff\xffhorizon"
+
+// RetryHorizon returns a timestamp below which no write is still promised its first result. The difference
+// between two versions cannot tell that, as the time may have jumped.
+func (w *Writer) RetryHorizon() (hlc.Timestamp, error) {
+	row, err := w.Row(Retries, retryHorizonRow)
+	if len(row) < 8 {
+		return 0, err
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(row)), nil
+}
+
+// RaiseRetryHorizon moves that timestamp forward.
+func (w *Writer) RaiseRetryHorizon(to hlc.Timestamp) error {
+	old, err := w.RetryHorizon()
+	if err == nil && to > old {
+		w.SetRow(Retries, retryHorizonRow, binary.BigEndian.AppendUint64(nil, uint64(to)))
+	}
+	return err
+}
+
 // RecentNext is Next for finding a repeated write's first result. It gives zero rather than read
 // history below the floor for a version that is too old to be one.
 func (w *Writer) RecentNext(key string, after hlc.Timestamp) (hlc.Timestamp, error) {
@@ -287,7 +310,12 @@ func (w *Writer) RecentNext(key string, after hlc.Timestamp) (hlc.Timestamp, err
 	if err != nil || at <= after {
 		return next, w.group.notice(err)
 	}
-	if at+repeatWindow < w.next { // its kit would not do, if its change record borrows its reads
+	horizon, err := w.RetryHorizon()
+	if err != nil {
+		return 0, err
+	}
+	old := func(version hlc.Timestamp) bool { return version < horizon && version+repeatWindow < w.next }
+	if old(at) { // its kit would not do, if its change record borrows its reads
 		return 0, nil
 	}
 	l, err := w.reader.revision(at)
@@ -295,7 +323,7 @@ func (w *Writer) RecentNext(key string, after hlc.Timestamp) (hlc.Timestamp, err
 	case err != nil:
 	case l.prev <= after:
 		return at, nil
-	case l.prev+repeatWindow < w.next:
+	case old(l.prev):
 		return 0, nil
 	default:
 		_, next, err = w.reader.seekFrom(at, after)

@@ -412,10 +412,12 @@ func TestAStaleWriteDoesNotSearchOldHistory(t *testing.T) {
 	first, old := must(w.Next("k3", 0))(t), sealedHistory(t, g)
 	check(t, g.RaiseFloor(g.Applied().Stamp, noStep))
 	same(t, "a young first result", must(w.RecentNext("k3", 0))(t), first)
+	w.Begin(hlc.Timestamp(time.Hour))
+	same(t, "one that only a jump of the time makes look old", must(w.RecentNext("k3", 0))(t), first)
 	for _, path := range old {
 		fs.forbidden.Store(path, true)
 	}
-	w.Begin(hlc.Timestamp(time.Hour))
+	check(t, w.RaiseRetryHorizon(hlc.Timestamp(50*time.Minute)))
 	same(t, "an old one", must(w.RecentNext("k3", 0))(t), 0)
 	same(t, "an old head", must(w.RecentNext("k3", must(w.VersionAt("k3", hlc.Max))(t)-1))(t), 0)
 }

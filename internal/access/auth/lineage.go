@@ -67,12 +67,10 @@ func (p *Policy) Recall(from Issuer, keep []string, caller *Claims) {
 	keys := &p.Signing
 	keys.Recalled++
 	r := Recall{Issuer: from, Kept: keep, Number: keys.Recalled, Generation: keys.Generation}
-	id, issuedBy := caller.ID, caller.lineage.IssuedBy
-	if caller.provider != nil {
-		id, issuedBy = p.ProviderOrigin.ID, p.ProviderOrigin.SetBy
-	}
-	if r.ends(id, issuedBy) {
-		r.Kept = append(slices.Clip(keep), id)
+	if caller.provider != nil && p.ProviderOrigin.ID != "" { // whoever set it last, its tokens may go back to an earlier setter
+		r.Kept = append(slices.Clip(keep), p.ProviderOrigin.ID)
+	} else if r.ends(caller.ID, caller.lineage.IssuedBy) {
+		r.Kept = append(slices.Clip(keep), caller.ID)
 	}
 	if r.ends(p.ProviderOrigin.ID, p.ProviderOrigin.SetBy) {
 		p.ProviderOrigin.RevokedWith = from.Subject

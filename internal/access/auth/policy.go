@@ -46,8 +46,16 @@ type Signing struct {
 	// Recalls are in order, and are kept while a key may have signed what they end. Recalled counts all that there have been.
 	Recalls  []Recall `json:"recalls,omitempty"`
 	Recalled uint64   `json:"recalled,omitzero"`
+	// Dropped says when revocations were last dropped, and the latest expiry among all that have been.
+	Dropped Dropped `json:"dropped,omitzero"`
 	// Keepers is here because a restored cluster must start without it.
 	Keepers Keepers `json:"keepers,omitzero"`
+}
+
+// Dropped keeps tokens void if the time goes back.
+type Dropped struct {
+	At     time.Time `json:"at"`
+	Expiry time.Time `json:"expiry"`
 }
 
 // Keepers says which nodes hold the policy while its shard is down. Package signin has the rules.
@@ -73,7 +81,13 @@ func (s *Signer) ParsePolicy(value []byte) (*Policy, error) {
 
 // Encode returns the policy as a value, without the revocations of tokens that have expired by now.
 func (p *Policy) Encode(now time.Time) ([]byte, error) {
-	maps.DeleteFunc(p.RevokedTokens, func(_ string, expires time.Time) bool { return expires.Before(now) })
+	later := func(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare).UTC() }
+	for id, expires := range p.RevokedTokens {
+		if last := p.Signing.Dropped; expires.Before(now) {
+			delete(p.RevokedTokens, id)
+			p.Signing.Dropped = Dropped{At: later(last.At, now), Expiry: later(last.Expiry, expires)}
+		}
+	}
 	value, err := json.Marshal(p, json.Deterministic(true))
 	if len(value) > recantpb.MaxValueBytes {
 		return nil, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,

@@ -31,9 +31,10 @@ type Grant struct {
 	TTL      time.Duration
 	// By is the token that asks for this one. It is nil for a cluster's first, and in signing a token again.
 	By *Claims
-	// ID, Issued and Lineage are for signing a token again. Without them it gets a new ID, and the present.
+	// ID, Issued, Expires and Lineage are for signing a token again. Without them it gets a new ID, and the present.
 	ID      string
 	Issued  time.Time
+	Expires time.Time
 	Lineage Lineage
 }
 
@@ -107,6 +108,8 @@ type Signer struct {
 	KnowsTime func() error
 	// KnowsRestore returns an error until the policy has any RestoredAt that is due. Set it before use.
 	KnowsRestore func() error
+	// Stamp orders tokens and revocations. Unlike the time, it never goes back, so it may be far ahead. Set it before use.
+	Stamp func() time.Time
 
 	// key is generation 0's. It seals cursors even after it is retired.
 	key       ed25519.PrivateKey
@@ -121,7 +124,7 @@ type Signer struct {
 // so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
 	sure := func() error { return nil }
-	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
+	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, Stamp: now, key: key, clusterID: clusterID, now: now, verified: cache{claims: map[string]*Claims{}}}
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
 	return s
@@ -135,7 +138,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 	if g.Subject == "" || len(g.Roles) == 0 || g.TTL <= 0 {
 		return "", nil, recantpb.Invalidf("a token needs a subject, at least one role and a lifetime")
 	}
-	key, now := s.signing.Load(), cmp.Or(g.Issued, s.now())
+	key, now := s.signing.Load(), cmp.Or(g.Issued, s.Stamp())
 	if g.By != nil {
 		// One policy both judges the issuer and dates the lineage, so each recall either refuses this call or applies to
 		// the new token. It is read after the key, so no recall that applies is dropped while that key is good.
@@ -148,7 +151,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 	p := payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, Audience: jwt.ClaimStrings{s.clusterID},
-			ExpiresAt: jwt.NewNumericDate(now.Add(g.TTL).Add(time.Second - 1)),
+			ExpiresAt: jwt.NewNumericDate(cmp.Or(g.Expires, cmp.Or(g.Issued, s.now()).Add(g.TTL).Add(time.Second-1))),
 		},
 		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation, Lineage: g.Lineage,
 	}
@@ -208,10 +211,23 @@ func (s *Signer) Check(claims *Claims) error {
 		if err := p.Refuses(claims); err != nil {
 			return err
 		}
+		if claims.ID != "" {
+			if err := s.CheckRemembered(claims.issued, claims.Expires); err != nil {
+				return err
+			}
+		}
 		claims.acceptedAt.Store(uint64(p.version) + 1)
 	}
 	if claims.provider != nil && !claims.providerKeys.has(claims.providerKey) {
 		return unauthenticatedf("the identity provider has withdrawn the key that signed the token")
+	}
+	return nil
+}
+
+// CheckRemembered refuses a token whose revocation may have been dropped, while the time was wrongly past its expiry.
+func (s *Signer) CheckRemembered(issued, expires time.Time) error {
+	if last := s.policy.Load().Signing.Dropped; !issued.After(last.At) && !expires.After(last.Expiry) {
+		return unauthenticatedf("the token expired while the cluster's clocks were ahead")
 	}
 	return nil
 }

@@ -49,13 +49,13 @@ func recorded[Resp any](ctx context.Context, s *Service, c Caller, w *recantpb.W
 	unrecorded := s.recordWithin(ctx, c, w, recordBeforeFor)
 	if unrecorded != nil && !isTransient(unrecorded) {
 		return nil, unrecorded
+	} else if unrecorded != nil {
+		s.owe(c, w)
 	}
 	resp, err := act()
 	if err != nil || unrecorded == nil {
 		return resp, err
 	}
-	ctx, cancel := s.outlastCaller(ctx)
-	defer cancel()
 	if err := s.recordWithin(ctx, c, w, recordAfterFor); err != nil {
 		return nil, errUnrecorded(what, err)
 	}
@@ -63,20 +63,7 @@ func recorded[Resp any](ctx context.Context, s *Service, c Caller, w *recantpb.W
 }
 
 func errUnrecorded(what string, cause error) error {
-	return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "%s took effect, but is not yet in history; send it again to record it (%v)", what, cause)
-}
-
-// outlastCaller returns a context that ends only with the node, as an operator's hanging up must not keep an act out of history.
-func (s *Service) outlastCaller(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		select {
-		case <-s.deps.Ended:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return ctx, cancel
+	return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "%s took effect, but is not yet in history; this node records it once it can, and it is safe to send again (%v)", what, cause)
 }
 
 func (s *Service) checkNode(name string) error {
@@ -93,6 +80,7 @@ func (s *Service) recordWithin(ctx context.Context, c Caller, w *recantpb.Write,
 	for {
 		err := s.record(ctx, c, w)
 		if !isTransient(err) {
+			s.settle(w)
 			return err
 		}
 		if !wait.Sleep(ctx, recordRetryGap) {

@@ -45,7 +45,7 @@ func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
 			return about("the join token's record", err)
 		}
 	}
-	return s.deps.Signer.CheckJoinToken(id, *record.MadeWith)
+	return cmp.Or(s.deps.Signer.CheckJoinToken(id, *record.MadeWith), s.deps.Signer.CheckRemembered(hlc.Timestamp(stored.Version).Time(), record.Expires))
 }
 
 // writerOf asks history, as a record names its actor but not the delegate whose token wrote it.

@@ -23,6 +23,7 @@ type Membership interface {
 	ChangeNode(ctx context.Context, request, name string, action recantpb.NodeAction) (*recantpb.NodeProgress, error)
 	RefuseChange(ctx context.Context, request, name string, action recantpb.NodeAction, why error) (*recantpb.NodeProgress, error)
 	Configure(ctx context.Context, request string, req *recantpb.ConfigureRequest, marker string) (*recantpb.Settings, error)
+	RefuseSettings(ctx context.Context, request string, req *recantpb.ConfigureRequest, why error) (*recantpb.Settings, error)
 	// MarkArchive checks that this node can use a location, and returns the marker that it has left there.
 	MarkArchive(ctx context.Context, location string) (string, error)
 	Finalize(ctx context.Context, format cluster.Format, layoutVersion uint64) error
@@ -106,7 +107,9 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 		var marker string
 		if req.Archive != "" && req.Archive != cluster.ArchiveOff {
 			var err error
-			if marker, err = s.deps.Membership.MarkArchive(ctx, req.Archive); err != nil {
+			if marker, err = s.deps.Membership.MarkArchive(ctx, req.Archive); err != nil && c.IdempotencyKey != "" {
+				return s.deps.Membership.RefuseSettings(ctx, c.request(), req, err)
+			} else if err != nil {
 				return nil, err
 			}
 		}

@@ -132,3 +132,13 @@ func TestAKeptProviderKeepsWhatItsOperatorsIssuedBeforeAnEdit(t *testing.T) {
 	l.wantAll("", user, job)
 	l.wantAll("unauthenticated", friends)
 }
+
+func TestTheProviderOfWhoeverAsksIsKeptThoughAnotherSetItLast(t *testing.T) {
+	l, idp := startLive(t), authtest.Start(t)
+	user := idp.Token(map[string]any{"groups": "staff"})
+	l.wantCode(l.operator(l.Token, "olga").Token, providerFor(idp, "operator"), "")
+	job := l.operator(user, "job").Token
+	l.wantCode(l.Token, providerFor(idp, "operator"), "")
+	l.mustHTTP(user, `POST /v1/revocations {"subject":"olga"}`)
+	l.wantAll("", user, job)
+}

@@ -34,8 +34,8 @@ type Deps struct {
 	Evidence   Evidence
 	Backups    Backups
 	SignIn     SignIn
-	// Ended is closed when the node waits for no more requests. It may be nil.
-	Ended <-chan struct{}
+	// Owed keeps the records of operations that could not be recorded first. It may be nil.
+	Owed File
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
 }
@@ -67,6 +67,7 @@ type Service struct {
 	deps    Deps
 	metrics *metrics
 	shares  admit.Shares
+	owed    owed
 }
 
 // New returns the service over d.

@@ -22,7 +22,7 @@ const (
 // RotateKeys begins a generation of signing keys.
 func (s *Service) RotateKeys(ctx context.Context, c Caller, req *recantpb.RotateKeysRequest) (*recantpb.SignInChange, error) {
 	return s.changePolicy(ctx, c, "rotate_keys", req.Reason, nil, func(p *auth.Policy) error {
-		p.Rotate(s.deps.Signer.Now())
+		p.Rotate(s.deps.Signer.Stamp())
 		return nil
 	})
 }

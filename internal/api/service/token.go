@@ -68,7 +68,7 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 
 // issueAgain signs the token that an earlier attempt recorded. Whatever voids that one voids this.
 func (s *Service) issueAgain(grant auth.Grant, first *tokenRecord) (string, *auth.Claims, error) {
-	grant.By, grant.Issued, grant.Lineage = nil, first.Issued, first.Lineage
+	grant.By, grant.Issued, grant.Expires, grant.Lineage = nil, first.Issued, first.Expires, first.Lineage
 	token, claims, err := s.deps.Signer.Issue(grant)
 	if err == nil && (claims.Generation() != first.Generation || s.deps.Signer.Check(claims) != nil) {
 		err = recantpb.Invalidf("this idempotency key issued the token %s, which has since expired, been revoked or had its signing key rotated; use a new key", grant.ID)

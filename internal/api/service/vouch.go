@@ -21,8 +21,6 @@ const (
 	// meanwhile, as a replica that leaves doubt may find, 2 s later, that no disk holds its floor.
 	watchOneFor, watchAllFor = time.Second, 5 * time.Second
 	watchEvery               = 100 * time.Millisecond
-	// recordLaterFor is how long a vouch's record waits for its shard, if that needs other vouches.
-	recordLaterFor = 24 * time.Hour
 )
 
 // Vouch lets the doubtful replicas of a node, or of every waiting node, stop waiting for members that do not answer.
@@ -31,7 +29,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		if err := cmp.Or(c.checkUnlimited("vouching for a node"), checkReason(req.Reason)); err != nil {
 			return nil, err
 		}
-		v := &vouching{service: s, caller: c, req: req, resp: &recantpb.VouchResponse{}, unrecorded: map[string]bool{}}
+		v := &vouching{service: s, caller: c, req: req, resp: &recantpb.VouchResponse{}, unrecorded: map[string]*recantpb.Write{}}
 		if err := v.run(ctx); err != nil {
 			return nil, err
 		}
@@ -47,8 +45,8 @@ type vouching struct {
 	resp    *recantpb.VouchResponse
 
 	mu sync.Mutex
-	// unrecorded has the nodes whose vouches are not yet in history.
-	unrecorded map[string]bool
+	// unrecorded has the records of the vouches that are not yet in history, by node.
+	unrecorded map[string]*recantpb.Write
 }
 
 func (v *vouching) run(ctx context.Context) error {
@@ -57,7 +55,7 @@ func (v *vouching) run(ctx context.Context) error {
 		return err
 	}
 	for _, node := range nodes {
-		v.unrecorded[node] = true
+		v.expect(node)
 	}
 	if err := v.record(ctx, recordBeforeFor); err != nil && !isTransient(err) {
 		return err
@@ -70,16 +68,10 @@ func (v *vouching) run(ctx context.Context) error {
 		v.watch(ctx)
 	}
 
-	maps.DeleteFunc(v.unrecorded, func(node string, _ bool) bool { return !slices.Contains(v.resp.Nodes, node) })
-	ctx, cancel := v.service.outlastCaller(ctx)
 	if len(v.resp.StillWaiting) > 0 {
-		go func() {
-			defer cancel()
-			_ = v.record(ctx, recordLaterFor) // the reply has said that it may have to wait
-		}()
-		return nil
+		return nil // the records are owed until their shard is back
 	}
-	defer cancel()
+	maps.DeleteFunc(v.unrecorded, func(node string, _ *recantpb.Write) bool { return !slices.Contains(v.resp.Nodes, node) })
 	if err := v.record(ctx, recordAfterFor); err != nil {
 		return errUnrecorded("the vouch for "+strings.Join(v.resp.Nodes, ", "), err)
 	}
@@ -133,6 +125,9 @@ func (v *vouching) noteAtOthers(ctx context.Context, status *recantpb.StatusResp
 
 // vouchFor asks the nodes at once, and returns an error if any failed.
 func (v *vouching) vouchFor(ctx context.Context, nodes []string) error {
+	for _, w := range v.unrecorded {
+		v.service.owe(v.caller, w)
+	}
 	return v.each(nodes, func(node string) error {
 		reply, err := v.service.deps.Cluster.Vouch(ctx, v.order(node))
 		if err != nil {
@@ -167,7 +162,7 @@ func (v *vouching) watch(ctx context.Context) {
 		if v.req.All {
 			for _, node := range waiting {
 				if !slices.Contains(v.resp.Nodes, node) {
-					v.unrecorded[node] = true
+					v.expect(node)
 				}
 			}
 			_ = v.vouchFor(ctx, waiting) // a node that fails is still waiting next time
@@ -182,14 +177,18 @@ func (v *vouching) awaitsLeader(g *recantpb.GroupStatus) bool {
 	return g.GetLeader() == "" && slices.ContainsFunc(g.GetReplicas(), func(r *recantpb.ReplicaStatus) bool { return slices.Contains(v.resp.Nodes, r.Node) })
 }
 
+// expect makes the record of a node's vouch, once.
+func (v *vouching) expect(node string) {
+	if v.unrecorded[node] == nil {
+		v.unrecorded[node], _ = v.caller.systemWrite(vouchKeyPrefix+node, map[string]string{"node": node}, v.req.Reason) // a node's name is valid text
+	}
+}
+
 // record writes the records that are missing.
 func (v *vouching) record(ctx context.Context, limit time.Duration) error {
-	return v.each(slices.Sorted(maps.Keys(v.unrecorded)), func(node string) error {
-		w, err := v.caller.systemWrite(vouchKeyPrefix+node, map[string]string{"node": node}, v.req.Reason)
-		if err != nil {
-			return err
-		}
-		if err := v.service.recordWithin(ctx, v.caller, w, limit); err != nil {
+	writes := maps.Clone(v.unrecorded)
+	return v.each(slices.Sorted(maps.Keys(writes)), func(node string) error {
+		if err := v.service.recordWithin(ctx, v.caller, writes[node], limit); err != nil {
 			return err
 		}
 		v.mu.Lock()

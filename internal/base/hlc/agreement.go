@@ -62,8 +62,6 @@ type Reading struct {
 	Hops uint32
 	// Agreed is the agreed time, if News.Known.
 	Agreed Span
-	// Jumped says that the sender knows of a recent jump of that time.
-	Jumped bool
 	// Votes go only to a peer that is nearer to the keeper.
 	Votes []Vote
 }
@@ -150,7 +148,7 @@ func (a *Agreement) ReadingFor(peer NodeID) Reading {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.clock.monotonic()
-	r := Reading{Start: a.start, Sent: now, News: a.news, Age: now - a.newsAt, Hops: a.hops, Jumped: a.clock.jumpedLately()}
+	r := Reading{Start: a.start, Sent: now, News: a.news, Age: now - a.newsAt, Hops: a.hops}
 	if s := a.clock.setting.Load(); s != nil {
 		r.Agreed = s.at(now)
 	}
@@ -275,9 +273,6 @@ func (a *Agreement) narrow(now time.Duration, peers []*peerClock, sameTime bool)
 	old := a.clock.setting.Load()
 	if old == nil {
 		a.clock.set(&setting{span, now, span.guess(a.ownWall(), min(peers[0].last.Agreed.doubt(), MaxDoubt))})
-		if slices.ContainsFunc(peers, func(p *peerClock) bool { return p.last.Jumped }) {
-			a.clock.hearOfJump()
-		}
 		return
 	}
 	if sameTime {

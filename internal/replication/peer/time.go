@@ -53,7 +53,7 @@ func encodeReading(r hlc.Reading) *wire.ClockReading {
 	m := &wire.ClockReading{
 		Start: r.Start, SentNs: int64(r.Sent), EchoStart: r.EchoStart, EchoSentNs: int64(r.EchoSent), HeldNs: int64(r.Held),
 		Keeper: r.News.Keeper, Term: r.News.Term, Known: r.News.Known, Followed: r.News.Followed, Heard: r.News.Heard, ApartNs: int64(r.News.Apart),
-		AgeNs: int64(r.Age), Hops: r.Hops, EarliestNs: int64(r.Agreed.Earliest), LatestNs: int64(r.Agreed.Latest), Jumped: r.Jumped,
+		AgeNs: int64(r.Age), Hops: r.Hops, EarliestNs: int64(r.Agreed.Earliest), LatestNs: int64(r.Agreed.Latest),
 	}
 	for _, v := range r.Votes {
 		m.Votes = append(m.Votes, &wire.ClockVote{Node: uint32(v.Node), EarliestNs: int64(v.Wall.Earliest), LatestNs: int64(v.Wall.Latest)})
@@ -68,7 +68,7 @@ func decodeReading(m *wire.ClockReading) hlc.Reading {
 	r := hlc.Reading{
 		Start: m.Start, Sent: time.Duration(m.SentNs), EchoStart: m.EchoStart, EchoSent: time.Duration(m.EchoSentNs), Held: time.Duration(m.HeldNs),
 		News: hlc.News{Keeper: m.Keeper, Term: m.Term, Known: m.Known, Followed: m.Followed, Heard: m.Heard, Apart: time.Duration(m.ApartNs)},
-		Age:  time.Duration(m.AgeNs), Hops: m.Hops, Agreed: spanOf(m.EarliestNs, m.LatestNs), Jumped: m.Jumped,
+		Age:  time.Duration(m.AgeNs), Hops: m.Hops, Agreed: spanOf(m.EarliestNs, m.LatestNs),
 	}
 	for _, v := range m.Votes {
 		r.Votes = append(r.Votes, hlc.Vote{Node: hlc.NodeID(v.Node), Wall: spanOf(v.EarliestNs, v.LatestNs)})

@@ -224,7 +224,6 @@ type ClockReading struct {
 	EarliestNs    int64                  `protobuf:"fixed64,14,opt,name=earliest_ns,json=earliestNs,proto3" json:"earliest_ns,omitempty"`
 	LatestNs      int64                  `protobuf:"fixed64,15,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`
 	Votes         []*ClockVote           `protobuf:"bytes,16,rep,name=votes,proto3" json:"votes,omitempty"`
-	Jumped        bool                   `protobuf:"varint,17,opt,name=jumped,proto3" json:"jumped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,13 +370,6 @@ func (x *ClockReading) GetVotes() []*ClockVote {
 	return nil
 }
 
-func (x *ClockReading) GetJumped() bool {
-	if x != nil {
-		return x.Jumped
-	}
-	return false
-}
-
 // ClockVote is an hlc.Vote.
 type ClockVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +448,7 @@ const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\x04took\x18\x02 \x01(\v2\x16.recant.wire.QuartilesR\x04took\"A\n" +
 	"\tQuartiles\x12\x19\n" +
 	"\blower_ns\x18\x01 \x01(\x03R\alowerNs\x12\x19\n" +
-	"\bupper_ns\x18\x02 \x01(\x03R\aupperNs\"\xd5\x03\n" +
+	"\bupper_ns\x18\x02 \x01(\x03R\aupperNs\"\xbd\x03\n" +
 	"\fClockReading\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x17\n" +
 	"\asent_ns\x18\x02 \x01(\x03R\x06sentNs\x12\x1d\n" +
@@ -477,8 +469,7 @@ const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\vearliest_ns\x18\x0e \x01(\x10R\n" +
 	"earliestNs\x12\x1b\n" +
 	"\tlatest_ns\x18\x0f \x01(\x10R\blatestNs\x12,\n" +
-	"\x05votes\x18\x10 \x03(\v2\x16.recant.wire.ClockVoteR\x05votes\x12\x16\n" +
-	"\x06jumped\x18\x11 \x01(\bR\x06jumped\"]\n" +
+	"\x05votes\x18\x10 \x03(\v2\x16.recant.wire.ClockVoteR\x05votes\"]\n" +
 	"\tClockVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vearliest_ns\x18\x02 \x01(\x10R\n" +

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -46,7 +48,7 @@ func TestNoJumpOfTheTimeShortensTheLifeOfAKey(t *testing.T) {
 		},
 		"while all are stopped": func(s *scenario) {
 			s.stopAll()
-			skewAll(s, 3*time.Hour)
+			skewAll(s, 72*time.Hour)
 			for _, m := range s.machines {
 				m.start()
 			}
@@ -89,6 +91,12 @@ func TestTheKeyOfACreationExpires(t *testing.T) {
 			s.stopAll()
 			time.Sleep(72 * time.Hour)
 			s.machines[0].start()
+			time.Sleep(hlc.RetryWindow + time.Minute) // until then, the stop could have been a jump of the clocks
+		},
+		"in a quiet cluster that then restarts": func(s *scenario) {
+			time.Sleep(26 * time.Minute)
+			s.stopAll()
+			s.machines[0].start()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -97,9 +105,17 @@ func TestTheKeyOfACreationExpires(t *testing.T) {
 				create := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: "hold", Value: []byte("1"), IdempotencyKey: []byte("hold")}
 				s.mustAnswer(via, create)
 				deleted := s.mustAnswer(via, &recantpb.Write{Op: recantpb.Op_OP_DELETE, Key: "hold", Overwrite: true, IdempotencyKey: []byte("lift")})
+				configure := func(key string, seconds uint64) {
+					answer(s, keyed(key, recantpb.RecantClient.Configure), &recantpb.ConfigureRequest{ReplaceAfterS: seconds})
+				}
+				configure("first", 100)
+				configure("second", 200)
 				wait(s)
 				if again := s.mustAnswer(via, create); again.Version <= deleted.Version {
 					t.Errorf("the record was deleted at %x, and creating it much later gave %v", deleted.Version, again)
+				}
+				if configure("first", 100); s.awaitRest().Settings.ReplaceAfterS != 100 {
+					t.Error("a request with a key from long ago changed nothing")
 				}
 			})
 		})
@@ -152,5 +168,30 @@ func TestARollbackThatHasSuspendedAnActorIsNotCalledUnapplied(t *testing.T) {
 				t.Fatalf("some actors are suspended, and the call gave %v", err)
 			}
 		}
+	})
+}
+
+func TestAnArchiveLocationHasOneOutcomeForItsKey(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		vault := new(archivetest.Memory)
+		for _, m := range s.machines {
+			m.vault.Store(vault)
+		}
+		s.awaitRest()
+		for _, step := range []struct {
+			key   string
+			fault archivetest.Fault
+			want  recantpb.Code
+		}{
+			{"refused", archivetest.Full, recantpb.Code_CODE_INVALID}, {"refused", archivetest.Sound, recantpb.Code_CODE_INVALID},
+			{"granted", archivetest.Sound, recantpb.Code_CODE_UNSPECIFIED}, {"granted", archivetest.Full, recantpb.Code_CODE_UNSPECIFIED},
+		} {
+			vault.Set(step.fault)
+			_, err := call(s.machines[0], keyed(step.key, recantpb.RecantClient.Configure), &recantpb.ConfigureRequest{Archive: archiveDir})
+			if recantpb.CodeOf(err) != step.want {
+				t.Errorf("%+v gave %v", step, err)
+			}
+		}
+		vault.Set(archivetest.Sound)
 	})
 }

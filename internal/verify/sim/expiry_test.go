@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestTokensExpireByTheAgreedTimeOnceTheClocksAreMended(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		via := s.machines[0]
+		want := func(what, token string, code recantpb.Code) {
+			t.Helper()
+			if _, err := get(via.bearer(token), "k"); recantpb.CodeOf(err) != code {
+				t.Errorf("%s gives %v", what, err)
+			}
+		}
+		good := s.issue("good", time.Hour)
+		revoked := answer(s, recantpb.RecantClient.IssueToken, &recantpb.IssueTokenRequest{Subject: "bad", Roles: []string{"reader"}, TtlS: 1800})
+		answer(s, recantpb.RecantClient.Revoke, &recantpb.RevokeRequest{Id: revoked.Id})
+		for _, skew := range []time.Duration{2 * time.Hour, 0} {
+			for _, m := range s.machines {
+				m.skew.Store(int64(skew))
+			}
+			time.Sleep(10 * time.Second)
+			s.mustRevoke(via, "another") // which drops the revocations of tokens that seem to have expired
+		}
+		want("a token with time left", good, recantpb.Code_CODE_UNSPECIFIED)
+		want("a revoked token", revoked.Token, recantpb.Code_CODE_UNAUTHENTICATED)
+		brief, leaked := s.issue("brief", 10*time.Second), s.issue("leaked", time.Hour)
+		s.mustRevoke(via, "leaked")
+		want("a new token", brief, recantpb.Code_CODE_UNSPECIFIED)
+		want("a token whose subject was revoked", leaked, recantpb.Code_CODE_UNAUTHENTICATED)
+		want("its successor", s.issue("leaked", time.Hour), recantpb.Code_CODE_UNSPECIFIED)
+		time.Sleep(12 * time.Second)
+		want("a new token past its lifetime", brief, recantpb.Code_CODE_UNAUTHENTICATED)
+	})
+}

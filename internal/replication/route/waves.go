@@ -63,7 +63,7 @@ func inWaves[Req Message, Resp any](tasks []*task[Req, Resp]) (waves [][]*task[R
 	return append(waves, tasks[first:]), largestBytes
 }
 
-// attemptInWaves attempts tasks that share a hop, and returns how long it waited for room. It keeps that room from the
+// attemptInWaves attempts tasks that share a hop, and returns how long the last wave waited for its turn. It keeps its room from the
 // first wave to the last. If a crowd of calls queued for each wave, none would end before they all did.
 func (m *Method[Req, Resp]) attemptInWaves(ctx context.Context, to hop, tasks []*task[Req, Resp]) time.Duration {
 	if m.room == nil {
@@ -80,6 +80,7 @@ func (m *Method[Req, Resp]) attemptInWaves(ctx context.Context, to hop, tasks []
 	}
 	defer held.Release()
 	for _, wave := range waves {
+		waited = time.Since(began)
 		m.attemptAsModeSays(ctx, to, wave)
 	}
 	return waited

@@ -35,9 +35,12 @@ _CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspend
 _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
+# How long after its deadline a retry may still go.
+_MOST_LATENESS_S = 60
 _CONNECT_TIMEOUT_S = 2
 # A node refuses a larger request without reading it, and the broken connection would leave the outcome in doubt.
-_MOST_PATH_BYTES, _MOST_BODY_BYTES, _MOST_BATCH_BYTES = 32 << 10, 16 << 20, 64 << 20
+_MOST_PATH_BYTES, _MOST_BODY_BYTES = 32 << 10, 16 << 20
+_LARGER_BODY_BYTES = {"/v1/write": 64 << 20, "/v1/checkpoints": 56 << 20, "/v1/verify": 56 << 20}
 _PAGE_ROWS = 1000
 _FEED_WAIT_MS = 2000
 _NAMED_SAVES = 10
@@ -230,6 +233,7 @@ class _Retry:
 
     def __init__(self, seconds: float):
         self._deadline, self._pause = time.monotonic() + seconds, 0.005
+        self._wall_deadline = time.time() + seconds  # that clock goes on while the machine is suspended
 
     def wait(self, at_least: float = 0) -> bool:
         pause = max(at_least, self._pause * random.uniform(0.5, 1.5))
@@ -237,7 +241,7 @@ class _Retry:
         if time.monotonic() + pause > self._deadline:
             return False
         time.sleep(pause)
-        return True
+        return max(time.monotonic() - self._deadline, time.time() - self._wall_deadline) < _MOST_LATENESS_S
 
 
 def _from_node(response: http.client.HTTPResponse, reply: Any) -> bool:
@@ -464,7 +468,7 @@ class Client:
         if parameters := {name: value for name, value in (query or {}).items() if value is not None}:
             path += "?" + urllib.parse.urlencode(parameters, doseq=True)
         data = None if body is None else _encode(body).encode()
-        most = _MOST_BATCH_BYTES if path == "/v1/write" else _MOST_BODY_BYTES
+        most = _LARGER_BODY_BYTES.get(path, _MOST_BODY_BYTES)
         if len(path) > _MOST_PATH_BYTES or len(data or b"") > most:
             raise Error("too_large", f"this call's path is limited to {_MOST_PATH_BYTES} bytes, and its body to {most}")
         retry, doubted = _Retry(self._retry_for), False

@@ -164,6 +164,23 @@ class Calm(WithClient):
                 self.client.edit(change)
                 self.assertEqual(len(runs), 2)
 
+    def test_a_checkpoint_may_be_larger_than_other_bodies(self):
+        with proxy(lambda _: (200, {"Recant-After": "0000000000000001"}, b"{}")) as url, recant.Client(url, "t", retry_for=0) as client:
+            for path in "/v1/verify", "/v1/checkpoints":
+                self.assertEqual(client.call("POST", path, {"checkpoint": "x" * (17 << 20)}), {})
+
+    def test_no_retry_follows_a_long_suspension(self):
+        attempts, wall = [], time.time
+
+        def lose(_):
+            attempts.append(1)
+            return 504, {}, b""
+
+        with proxy(lose) as url, recant.Client(url, "t", retry_for=1) as client:
+            with unittest.mock.patch("time.time", lambda: wall() + 600 * len(attempts)):
+                self.assert_fails("outcome_unknown", client.put, "k", 1)
+        self.assertEqual(len(attempts), 1)
+
     def test_a_request_past_a_limit_is_refused_and_not_left_in_doubt(self):
         with connect(retry_for=0) as client:
             self.assert_fails("too_large", client.put, "huge", "x" * (17 << 20))

@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -131,6 +133,20 @@ func TestALoneNodeFromFormat1RefusesDataThatNamesAnotherCluster(t *testing.T) {
 	if err := startAndStop(own); err == nil || !strings.Contains(err.Error(), "holds the data of cluster "+foreign.Layout.ID) {
 		t.Errorf("the start gave %v", err)
 	}
+}
+
+// The node holds its shards' only replicas, and neither cluster's layout has ever changed.
+func TestALoneNodeFromFormat1RefusesAnotherClustersWholeData(t *testing.T) {
+	own, _ := usedFolders(t)
+	foreign, _ := usedFolders(t)
+	asFromFormat1(t, own)
+	asFromFormat1(t, foreign)
+	swap(t, filepath.Join(own, "data"), filepath.Join(foreign, "data"))
+	var broken error
+	if startAndStop(own) == nil {
+		broken = errors.New("the node opened it")
+	}
+	knownbug.Shows(t, "release-data-believed-once", broken)
 }
 
 // damageIdentity edits a node.json that has no checksum.

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -49,6 +51,33 @@ func TestANodeWhoseDiskHangsIsReplaced(t *testing.T) {
 		hung.disk.SetSyncTime(s.syncTime)
 		hung.start()
 		s.awaitRest()
+	})
+}
+
+// The log's volume stays sound.
+func TestANodeWhoseStoreCannotWriteIsReplaced(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
+		s.replaceAfter(5)
+		first, hung := s.machines[0], s.machines[s.layout.Wanted(0)[2]-1]
+		begun := hung.disk.HangWrites(path.Dir(historyDir))
+		s.write(first, 3)
+		select {
+		case <-begun:
+		case <-time.After(5 * time.Minute):
+			s.t.Fatal("the store wrote nothing")
+		}
+		time.Sleep(time.Minute)
+		progress, err := call(first, recantpb.RecantClient.GetNode, &recantpb.GetNodeRequest{Node: hung.name})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		var broken error
+		if !progress.Dead {
+			broken = fmt.Errorf("a write has hung for a minute, and %s is not dead: %v", hung, progress)
+		}
+		knownbug.Shows(t, "hung-store-writes-go-unnoticed", broken)
+		hung.kill()
+		hung.start()
 	})
 }
 

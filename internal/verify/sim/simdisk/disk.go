@@ -33,6 +33,8 @@ type Disk struct {
 	trap     func(Op) error
 	// reads, unless it is nil, holds up the reads of history until it is closed.
 	reads chan struct{}
+	// hang, unless it is nil, holds up the changes under one folder.
+	hang *hang
 	// killed is closed when the present process ends.
 	killed chan struct{}
 	// dropped has, by file, the last write before a sync that failed. As on Linux, it can still be read, and
@@ -41,6 +43,11 @@ type Disk struct {
 }
 
 type span struct{ at, size int64 }
+
+type hang struct {
+	dir   string
+	begin func()
+}
 
 // New returns a disk that holds a durable copy of dir.
 func New(seed uint64, from vfs.FS, dir string) *Disk {
@@ -81,7 +88,7 @@ func (d *Disk) kill() {
 	if d.killed != nil {
 		close(d.killed)
 	}
-	d.killed, d.trap = nil, nil
+	d.killed, d.trap, d.hang = nil, nil, nil
 }
 
 // KillAtOnce ends the process between two operations. All that it wrote reaches the disk.
@@ -247,4 +254,13 @@ func (d *Disk) HangReads() (release func()) {
 	released := make(chan struct{})
 	d.reads = released
 	return func() { close(released) }
+}
+
+// HangWrites has every change under dir wait until the process ends. The channel is closed once one waits.
+func (d *Disk) HangWrites(dir string) <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	begun := make(chan struct{})
+	d.hang = &hang{dir, sync.OnceFunc(func() { close(begun) })}
+	return begun
 }

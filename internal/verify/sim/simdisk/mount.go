@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -44,15 +45,20 @@ type mount struct {
 func (m *mount) do(op Op, run func() error) error {
 	d := m.disk
 	d.mu.Lock()
-	trap, pause := d.trap, time.Duration(0)
+	trap, hang, pause := d.trap, d.hang, time.Duration(0)
 	if m.volatile || m.killed != d.killed {
-		trap = nil
+		trap, hang = nil, nil
 	}
 	if op.Kind == Sync && op.OnLog() {
 		pause = d.syncTime/2 + time.Duration(d.rng.Int64N(int64(d.syncTime/2)+1))
 	}
 	d.mu.Unlock()
 
+	if hang != nil && strings.HasPrefix(op.Path, hang.dir+"/") {
+		hang.begin()
+		<-m.killed
+		return errKilled
+	}
 	if pause > 0 {
 		select {
 		case <-time.After(pause):

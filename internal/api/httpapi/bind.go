@@ -84,8 +84,9 @@ func bind[Req, Resp any](
 			h.fail(w, err)
 			return
 		}
-		// The reply stays in memory for as long as the client leaves it unread.
-		conn.Owe(sizeOf(resp))
+		if r.Method != http.MethodHead { // the reply stays in memory for as long as the client leaves it unread
+			conn.Owe(sizeOf(resp))
+		}
 		h.respond(sending{w, &in.body.ticket}, resp)
 	}}
 }

@@ -361,3 +361,19 @@ func TestBatchesOfAnySizesAreReadWhole(t *testing.T) {
 	}
 	reads.Wait()
 }
+
+func TestRepliesToHEADDoNotCountAsUnread(t *testing.T) {
+	l := startAlone(t)
+	l.putAll("big/", 1, document(880_000, "x"), "")
+	for i := range 400 { // more than a caller's share, on one connection
+		req := must[*http.Request](t)(http.NewRequestWithContext(t.Context(), http.MethodHead, l.Layout.Nodes[0].URL()+"/v1/records?prefix=big/", nil))
+		req.Header.Set("Authorization", "Bearer "+l.Token)
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = resp.Body.Close(); resp.StatusCode != http.StatusOK {
+			t.Fatalf("request %d: %s", i, resp.Status)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (n *node) voidProviderTokens(ctx context.Context, recs *records.Records, re
 			return nil, err
 		}
 		p.RestoredAt = restored
-		value, err = p.Encode(n.tokens.Now())
+		value, err = p.Encode(n.tokens)
 		return value, err
 	})
 	if err != nil {

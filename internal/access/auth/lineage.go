@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"math"
 	"slices"
@@ -148,13 +149,30 @@ func (p *Provider) keepsOperatorsOf(old *Provider) bool {
 	lacks := func(list []string) func(string) bool {
 		return func(item string) bool { return !slices.Contains(list, item) }
 	}
-	dropped := func(rule Rule) bool {
-		return slices.Contains(rule.Roles, Operator) && !slices.ContainsFunc(p.Rules, func(r Rule) bool {
-			return r.Claim == rule.Claim && r.Value == rule.Value && slices.Contains(r.Roles, Operator) && r.covers(rule.Prefixes)
-		})
+	for i, rule := range old.Rules {
+		if slices.Contains(rule.Roles, Operator) && !p.keepsRule(rule, old.Rules[:i]) {
+			return false
+		}
 	}
-	return p.Issuer == old.Issuer && p.Audience == old.Audience && !slices.ContainsFunc(old.Rules, dropped) &&
+	return p.Issuer == old.Issuer && p.Audience == old.Audience && cmp.Or(p.SubjectClaim, "sub") == cmp.Or(old.SubjectClaim, "sub") &&
+		(len(old.Clients) == 0) == (len(p.Clients) == 0) && // with none, any client is accepted
 		!slices.ContainsFunc(old.Clients, lacks(p.Clients)) && !slices.ContainsFunc(old.EmailDomains, lacks(p.EmailDomains))
+}
+
+// keepsRule reports whether an operators' rule, which came after others, gives as much as it did. A user's first match sets their prefixes.
+func (p *Provider) keepsRule(rule Rule, after []Rule) bool {
+	for _, r := range p.Rules {
+		if r.Claim == rule.Claim && r.Value == rule.Value && slices.Contains(r.Roles, Operator) && r.covers(rule.Prefixes) {
+			return true
+		}
+		known := func(earlier Rule) bool {
+			return r.Claim == earlier.Claim && r.Value == earlier.Value && r.covers(earlier.Prefixes)
+		}
+		if !r.covers(rule.Prefixes) && !slices.ContainsFunc(after, known) {
+			return false
+		}
+	}
+	return false
 }
 
 // IssuerOf describes the token with an ID for a recall.

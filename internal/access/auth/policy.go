@@ -29,6 +29,9 @@ type Policy struct {
 	RevokedTokens map[string]time.Time `json:"revoked_tokens,omitempty"`
 	// RevokedSubjects has, for a subject, the moment up to which its tokens are void.
 	RevokedSubjects map[string]time.Time `json:"revoked_subjects,omitempty"`
+	// Forgotten is the latest such moment that has been dropped as too old. That may have been by a wrong time,
+	// so no provider's token from up to then is accepted.
+	Forgotten time.Time `json:"forgotten,omitzero"`
 }
 
 // Signing lists the keys that may sign the cluster's own tokens. Generation 0 is the key in every
@@ -54,6 +57,7 @@ type Signing struct {
 
 // Dropped keeps tokens void if the time goes back.
 type Dropped struct {
+	// At is a Signer's Stamp, as tokens are dated by that.
 	At     time.Time `json:"at"`
 	Expiry time.Time `json:"expiry"`
 }
@@ -80,12 +84,12 @@ func (s *Signer) ParsePolicy(value []byte) (*Policy, error) {
 }
 
 // Encode returns the policy as a value, without the revocations of tokens that have expired by now.
-func (p *Policy) Encode(now time.Time) ([]byte, error) {
-	later := func(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare).UTC() }
+func (p *Policy) Encode(s *Signer) ([]byte, error) {
+	now := s.Now()
 	for id, expires := range p.RevokedTokens {
 		if last := p.Signing.Dropped; expires.Before(now) {
 			delete(p.RevokedTokens, id)
-			p.Signing.Dropped = Dropped{At: later(last.At, now), Expiry: later(last.Expiry, expires)}
+			p.Signing.Dropped = Dropped{At: later(last.At, s.Stamp()), Expiry: later(last.Expiry, expires)}
 		}
 	}
 	value, err := json.Marshal(p, json.Deterministic(true))
@@ -94,6 +98,10 @@ func (p *Policy) Encode(now time.Time) ([]byte, error) {
 			"the sign-in record would pass %d bytes; rotate the signing keys and retire the old ones, which drops old revocations", recantpb.MaxValueBytes)
 	}
 	return value, err
+}
+
+func later(a, b time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare).UTC()
 }
 
 // Rotate begins a generation of signing keys. Tokens of earlier ones stay good.
@@ -112,9 +120,12 @@ func (p *Policy) Retire(now time.Time) error {
 	maps.DeleteFunc(keys.Keys, func(_ string, generation uint32) bool { return generation < keys.Oldest })
 	keys.Recalls = slices.DeleteFunc(keys.Recalls, func(r Recall) bool { return r.Generation < keys.Oldest })
 	// Whatever these covered has now lost its key, or is too old a token of the provider's.
-	maps.DeleteFunc(p.RevokedSubjects, func(_ string, upTo time.Time) bool {
-		return upTo.Before(keys.Began) && now.Sub(upTo) > maxProviderTokenAge+maxProviderLead
-	})
+	for subject, upTo := range p.RevokedSubjects {
+		if upTo.Before(keys.Began) && now.Sub(upTo) > maxProviderTokenAge+maxProviderLead {
+			delete(p.RevokedSubjects, subject)
+			p.Forgotten = later(p.Forgotten, upTo)
+		}
+	}
 	return nil
 }
 
@@ -137,6 +148,8 @@ func (p *Policy) Refuses(c *Claims) error {
 		return unauthenticatedf("the identity provider's settings go back to a token of %q that has been revoked; an operator must set them again", p.ProviderOrigin.RevokedWith)
 	case c.provider != nil && c.issued.Before(p.RestoredAt.Truncate(time.Second)): // providers count in seconds
 		return unauthenticatedf("the token is from before the cluster was restored, at %s; sign in again", p.RestoredAt.Format(time.RFC3339))
+	case c.provider != nil && !p.Forgotten.IsZero() && !c.issued.After(p.Forgotten.Add(maxProviderLead)):
+		return unauthenticatedf("the token is from before a revocation that has been dropped; sign in again")
 	case c.provider == nil && c.generation < p.Signing.Oldest:
 		return unauthenticatedf("the key that signed the token has been retired")
 	case c.key != "" && !listed:

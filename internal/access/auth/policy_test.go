@@ -23,7 +23,7 @@ func edit(t testing.TB, s *Signer, change func(*Policy)) {
 		t.Fatal(err)
 	}
 	change(p)
-	if value, err = p.Encode(s.now()); err != nil {
+	if value, err = p.Encode(s); err != nil {
 		t.Fatal(err)
 	}
 	if err := s.Adopt(version+1, value); err != nil {

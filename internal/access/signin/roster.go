@@ -108,7 +108,7 @@ func (f *Follower) replaceRoster(ctx context.Context, old, next auth.Keepers) er
 	if len(value) > 0 {
 		w.IfVersion = uint64(version)
 	}
-	if w.Value, err = p.Encode(f.signer.Now()); err != nil {
+	if w.Value, err = p.Encode(f.signer); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)

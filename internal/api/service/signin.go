@@ -154,7 +154,7 @@ func (s *Service) edited(c Caller, p *auth.Policy, edit func(*auth.Policy) error
 	if !p.KeepsOperator(c.token, c.claims) {
 		return nil, recantpb.Invalidf("this would void the token that asks for it; issue a new operator's token, and use that")
 	}
-	return p.Encode(s.deps.Signer.Now())
+	return p.Encode(s.deps.Signer)
 }
 
 // adoptPolicy goes by a change, and returns once enough nodes have it that none can go on without it.

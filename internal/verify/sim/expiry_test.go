@@ -37,3 +37,28 @@ func TestTokensExpireByTheAgreedTimeOnceTheClocksAreMended(t *testing.T) {
 		want("a new token past its lifetime", brief, recantpb.Code_CODE_UNAUTHENTICATED)
 	})
 }
+
+func TestARevokedTokenStaysVoidThroughASecondSmallerJump(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		via := s.machines[0]
+		jump := func(by time.Duration) {
+			for _, skew := range []time.Duration{by, 0} {
+				for _, m := range s.machines {
+					m.skew.Store(int64(skew))
+				}
+				time.Sleep(10 * time.Second)
+				s.mustRevoke(via, "another")
+			}
+		}
+		jump(5 * time.Hour)
+		revoked := answer(s, recantpb.RecantClient.IssueToken, &recantpb.IssueTokenRequest{Subject: "bad", Roles: []string{"reader"}, TtlS: 3600})
+		answer(s, recantpb.RecantClient.Revoke, &recantpb.RevokeRequest{Id: revoked.Id})
+		jump(2 * time.Hour)
+		if _, err := get(via.bearer(revoked.Token), "k"); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+			t.Errorf("the revoked token gives %v", err)
+		}
+		if _, err := get(via.bearer(s.issue("new", time.Minute)), "k"); err != nil {
+			t.Errorf("a new token gives %v", err)
+		}
+	})
+}

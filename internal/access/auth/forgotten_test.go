@@ -1,0 +1,39 @@
+package auth
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAProvidersRevokedTokenStaysVoidIfKeysAreRetiredWhileTheClocksAreAhead(t *testing.T) {
+	now := time.Now()
+	p := &Policy{Provider: &Provider{SubjectPrefix: DefaultSubjectPrefix}, RevokedSubjects: map[string]time.Time{"oidc:ann": now}}
+	p.Rotate(now.Add(time.Second))
+	if err := p.Retire(now.Add(48 * time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	for age, void := range map[time.Duration]bool{time.Minute: true, -2 * maxProviderLead: false} {
+		if err := p.Refuses(&Claims{Subject: "oidc:ann", name: "ann", provider: p.Provider, issued: now.Add(-age)}); (err != nil) != void {
+			t.Errorf("a token from %v before the revocation: %v", age, err)
+		}
+	}
+}
+
+func TestAnEditThatMayShutAnOperatorOutKeepsNoneOfTheirTokens(t *testing.T) {
+	operators := Rule{Claim: "groups", Value: "ops", Roles: []Role{Operator}}
+	brokers := Rule{Claim: "groups", Value: "brokers", Roles: []Role{Reader}, Prefixes: []string{"broker/"}}
+	for name, c := range map[string]struct {
+		edited Provider
+		keeps  bool
+	}{
+		"a later rule":          {Provider{Rules: []Rule{operators, brokers}}, true},
+		"the default, spelled":  {Provider{SubjectClaim: "sub", Rules: []Rule{operators}}, true},
+		"a first client":        {Provider{Clients: []string{"console"}, Rules: []Rule{operators}}, false},
+		"another subject claim": {Provider{SubjectClaim: "email", Rules: []Rule{operators}}, false},
+		"an earlier limit":      {Provider{Rules: []Rule{brokers, operators}}, false},
+	} {
+		if !c.edited.keepsOperatorsOf(&c.edited) || c.edited.keepsOperatorsOf(&Provider{Rules: []Rule{operators}}) != c.keeps {
+			t.Errorf("%s: want %v", name, c.keeps)
+		}
+	}
+}

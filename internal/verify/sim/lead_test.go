@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// leaveVersionsAhead puts all clocks ahead for one write, and mends them.
+func (s *scenario) leaveVersionsAhead(lead time.Duration) {
+	for _, skew := range []time.Duration{lead, 0} {
+		for _, m := range s.machines {
+			m.skew.Store(int64(skew))
+		}
+		time.Sleep(10 * time.Second)
+		s.write(s.machines[0], 1)
+	}
+}
+
+func TestAFeedFromNowInAnOutageAfterTheClocksWereAhead(t *testing.T) {
+	replay := func(lead time.Duration) (broken error) {
+		runScenario(t, oneGroup(3), func(s *scenario) {
+			s.leaveVersionsAhead(lead)
+			time.Sleep(10 * time.Second)
+			heal := s.isolate(s.machines[0])
+			start := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true})
+			heal()
+			s.awaitHealth()
+			page := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Cursor: start.Cursor}})
+			if len(page.Changes) > 0 {
+				broken = fmt.Errorf("the feed gives %d changes from at least 10 s before its first call", len(page.Changes))
+			}
+		})
+		return broken
+	}
+	if err := replay(0); err != nil {
+		t.Fatalf("with no jump of the clocks: %v", err)
+	}
+	knownbug.Shows(t, "feed-from-now-replays-history-when-ahead", replay(time.Hour))
+}
+
+// inMemory answers HTTP requests with no socket, which would stop the simulated time.
+type inMemory struct{ http.Handler }
+
+func (h inMemory) RoundTrip(req *http.Request) (*http.Response, error) {
+	reply := httptest.NewRecorder()
+	h.ServeHTTP(reply, req)
+	return reply.Result(), nil
+}
+
+func TestARevokedUserSignsInAgainAfterTheClocksWereAhead(t *testing.T) {
+	const issuer = "https://provider.test"
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	idp := &oidctest.Server{Algorithms: []string{oidc.EdDSA}, PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.EdDSA}}}
+	idp.SetIssuer(issuer)
+	usual := http.DefaultTransport
+	http.DefaultTransport = inMemory{idp}
+	t.Cleanup(func() { http.DefaultTransport = usual })
+
+	lockout := func(lead time.Duration) (broken error) {
+		runScenario(t, oneGroup(3), func(s *scenario) {
+			signIn := func() error {
+				now := time.Now().Unix()
+				claims := fmt.Sprintf(`{"iss":%q,"aud":"recant","sub":"ann","groups":"staff","iat":%d,"exp":%d}`, issuer, now, now+3600)
+				_, err := get(s.machines[0].bearer(oidctest.SignIDToken(key, "k", oidc.EdDSA, claims)), "k")
+				return err
+			}
+			answer(s, recantpb.RecantClient.SetProvider, &recantpb.SetProviderRequest{Provider: &recantpb.Provider{
+				Issuer: issuer, Audience: "recant", Rules: []*recantpb.RoleRule{{Claim: "groups", Value: "staff", Roles: []string{"reader"}}},
+			}})
+			s.leaveVersionsAhead(lead)
+			s.must(signIn())
+			s.mustRevoke(s.machines[0], "oidc:ann")
+			time.Sleep(70 * time.Second)
+			if broken = signIn(); recantpb.CodeOf(broken) != recantpb.Code_CODE_UNAUTHENTICATED {
+				s.must(broken)
+			}
+		})
+		return broken
+	}
+	if err := lockout(0); err != nil {
+		t.Fatalf("with no jump of the clocks: %v", err)
+	}
+	knownbug.Shows(t, "revoked-user-locked-out-for-clock-lead", lockout(5*time.Hour))
+}

@@ -55,7 +55,9 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	}
 	check(os.RemoveAll(must(s.Node("n1")).Data))
 	check(os.Remove(filepath.Join(s.Dir, "n1", "layout")))
-	check(s.restart("n1", this))
+	if err := s.restart("n1", this); err != nil && !strings.Contains(err.Error(), "the cluster is in format 3") { // it may hear so at once, and exit
+		t.Fatal(err)
+	}
 	s.eventually("n1 says why it is alone", func() bool {
 		return strings.Contains(string(must(os.ReadFile(s.LogPath("n1")))), "shares no format")
 	})

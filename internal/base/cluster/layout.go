@@ -96,6 +96,9 @@ type Layout struct {
 	Placed map[GroupID]uint64 `json:"placed,omitempty"`
 	// Moves has the groups whose members are not yet known to be the wanted ones.
 	Moves map[GroupID]Move `json:"moves,omitempty"`
+	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.
+	Recoveries []Recovery `json:"recoveries,omitempty"`
+	Gaps       []Gap      `json:"gaps,omitempty"`
 	// Branches has those that lead to this version. It is empty until the control group is vouched for.
 	Branches Branches `json:"branches,omitempty"`
 	// BranchTerm is the control group's highest term in which one of those began.

@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+// Recovery is what every node knows of one, from its layout.
+type Recovery struct {
+	// Epoch is the number of the one that it began.
+	Epoch uint64 `json:"epoch"`
+	// At is above every stamp on the disks that went on, and below every later one.
+	At hlc.Timestamp `json:"at"`
+	// Actor ordered it, through Via if that is a delegate.
+	Actor  string `json:"actor"`
+	Via    string `json:"via,omitempty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// Gap is a span of some shards' history from which a recovery may have lost changes.
+type Gap struct {
+	// Epoch is that recovery's.
+	Epoch      uint64 `json:"epoch"`
+	FirstShard uint32 `json:"first_shard"`
+	LastShard  uint32 `json:"last_shard"`
+	// After is the last stamp that the surviving log was known to have committed, and UpTo the recovery's At.
+	After hlc.Timestamp `json:"after"`
+	UpTo  hlc.Timestamp `json:"up_to"`
+}
+
+// HasShard reports whether the gap is in a shard.
+func (g Gap) HasShard(shard uint32) bool { return g.FirstShard <= shard && shard <= g.LastShard }
+
+// Spans reports whether a version lies in the gap's span.
+func (g Gap) Spans(version hlc.Timestamp) bool { return g.After < version && version <= g.UpTo }
+
+// LastRecovery returns the zero Recovery if there has been none.
+func (l *Layout) LastRecovery() Recovery {
+	if len(l.Recoveries) == 0 {
+		return Recovery{}
+	}
+	return l.Recoveries[len(l.Recoveries)-1]
+}

@@ -70,6 +70,8 @@ type Layout struct {
 	ID      string `json:"id"`
 	Version uint64 `json:"version"`
 	Shards  uint32 `json:"shards"`
+	// Epoch is the recovery.Epoch to which the layout belongs. Versions of different epochs are never compared.
+	Epoch string `json:"epoch,omitempty"`
 	// Format is zero in a cluster that began in format 1, until its first finalize. See ActiveFormat.
 	Format Format `json:"format,omitempty"`
 	// ReplaceAfter is how long a node may be silent before its replicas are rebuilt elsewhere.

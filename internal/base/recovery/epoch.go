@@ -1,0 +1,43 @@
+// Package recovery decides how a cluster goes on when Raft alone cannot, because some group has lost its majority or
+// cannot show that it has one. It reads no clock, disk or network.
+//
+// Each node that can be reached gives a Report. Make turns the reports into one Plan, which names the disks that go
+// on, the log that each group goes on from, and a Verdict on what may have been lost. A plan begins a new Epoch. Every
+// disk that it does not list is fenced, so nothing else in the program ever meets two histories.
+package recovery
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Epoch is the digests of the plans that have led to it, oldest first, each followed by a dot. A cluster that has never
+// been recovered is in the zero epoch. Nodes in different epochs exchange no log, layout or policy.
+type Epoch string
+
+// Number counts the recoveries that have led to the epoch. Two epochs that have parted may have the same number.
+func (e Epoch) Number() uint64 { return uint64(strings.Count(string(e), ".")) }
+
+// Descends reports whether one or more recoveries lead from an ancestor to e.
+func (e Epoch) Descends(ancestor Epoch) bool {
+	return e != ancestor && strings.HasPrefix(string(e), string(ancestor))
+}
+
+// PartedFrom reports whether two epochs differ, and neither descends from the other. Separate recoveries made them.
+func (e Epoch) PartedFrom(other Epoch) bool {
+	return e != other && !e.Descends(other) && !other.Descends(e)
+}
+
+// Ancestor returns the epoch with a given number on the way to e, or e if the number is not below its own.
+func (e Epoch) Ancestor(number uint64) Epoch {
+	digests := strings.SplitAfter(string(e), ".")
+	return Epoch(strings.Join(digests[:min(number, e.Number())], ""))
+}
+
+// Describe names the epoch for people, as "2 (9f86d081884c7d65)".
+func (e Epoch) Describe() string {
+	if e.Number() == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d (%s)", e.Number(), strings.Split(string(e), ".")[e.Number()-1])
+}

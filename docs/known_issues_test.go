@@ -29,15 +29,14 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n#")
-	collect(listed, regexp.MustCompile(`\(journal/bugs/([\w-]+)\.md\)`), section)
+	section, _, _ := strings.Cut(string(page), "\n#")
+	collect(listed, regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`), section)
 	if !maps.Equal(shown, listed) {
-		t.Errorf("tests show %q,\nand the README lists %q", slices.Sorted(maps.Keys(shown)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests show %q,\nand the page lists %q", slices.Sorted(maps.Keys(shown)), slices.Sorted(maps.Keys(listed)))
 	}
 	for name := range listed {
 		if _, err := fs.Stat(project, "journal/bugs/"+name+".md"); err != nil {

@@ -234,7 +234,7 @@ func TestScrubStopsAtStepsError(t *testing.T) {
 func TestUnknownFormatVersionsAreRefused(t *testing.T) {
 	disk := newDisk(t)
 	g, _ := newDice(12).lead(t, disk, 5)
-	future := []byte{formatVersion + 1, 0, 0}
+	future := []byte{byte(cluster.Supported.Newest) + 1, 0, 0}
 	var stream bytes.Buffer
 	check(t, (&chunkWriter{w: &stream}).write(future))
 	errs := []error{g.Apply(6, 1, future), g.Export(io.Discard, future), g.Import(&stream, 0)}

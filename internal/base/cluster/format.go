@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"runtime/debug"
-	"strconv"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -19,6 +18,9 @@ type Format uint8
 // FirstRolling is the first format that was chosen in this way. Builds read what format 1 stored, but
 // neither write nor speak it.
 const FirstRolling Format = 2
+
+// Format3 has all that nodes store and send which release 0.2.0 does not know.
+const Format3 Format = 3
 
 // Formats is a range of formats, both ends included.
 type Formats struct {
@@ -36,17 +38,8 @@ func (r Formats) String() string {
 	return fmt.Sprintf("formats %d to %d", r.Oldest, r.Newest)
 }
 
-// newestFormat is text so that a test can link a made-up next release, with -X.
-var newestFormat = "2"
-
 // Supported are the formats in which this build can take part.
-var Supported = func() Formats {
-	newest, err := strconv.ParseUint(newestFormat, 10, 8)
-	if err != nil {
-		panic(err)
-	}
-	return Formats{Oldest: FirstRolling, Newest: Format(newest)}
-}()
+var Supported = Formats{Oldest: FirstRolling, Newest: Format3}
 
 // Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
 func Release() string {

@@ -100,9 +100,10 @@ func (s *site) awaitWhole() {
 }
 
 func (s *site) whole() bool {
-	for _, g := range must(s.Service().Status(s.t.Context(), &pb.StatusRequest{})).Groups {
+	status := must(s.Service().Status(s.t.Context(), &pb.StatusRequest{}))
+	for _, g := range status.Groups {
 		if g.Leader == "" || slices.ContainsFunc(g.Replicas, func(r *pb.ReplicaStatus) bool {
-			return r.Format != uint32(cluster.Supported.Newest) || r.State != "leader" && r.State != "follower"
+			return r.Format != status.Format || r.State != "leader" && r.State != "follower"
 		}) {
 			return false
 		}

@@ -25,17 +25,18 @@ import (
 const (
 	root         = "../../../.."
 	firstRelease = "2c32cb6"
+	lastRelease  = "8c464cd"
 )
 
 // build is the path of a program.
 type build string
 
-func compile(t *testing.T, source string, flags ...string) build {
+func compile(t *testing.T, source string) build {
 	if testing.Short() {
 		t.Skip("it builds whole programs")
 	}
 	program := filepath.Join(t.TempDir(), "recant")
-	cmd := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", program}, flags, []string{"./cmd/recant"})...)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/recant")
 	cmd.Dir = source
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -43,10 +44,10 @@ func compile(t *testing.T, source string, flags ...string) build {
 	return build(program)
 }
 
-func compileFirstRelease(t *testing.T) build {
-	archive, err := exec.Command("git", "-C", root, "archive", "--format=zip", firstRelease).Output()
+func compileRelease(t *testing.T, commit string) build {
+	archive, err := exec.Command("git", "-C", root, "archive", "--format=zip", commit).Output()
 	if err != nil {
-		t.Skipf("it needs a git clone that has %s: %v", firstRelease, err)
+		t.Skipf("it needs a git clone that has %s: %v", commit, err)
 	}
 	source := t.TempDir()
 	check(os.CopyFS(source, must(zip.NewReader(bytes.NewReader(archive), int64(len(archive))))))

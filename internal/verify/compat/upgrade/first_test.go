@@ -51,7 +51,7 @@ func (s site) awaitReadiness(name, text string) {
 }
 
 func TestFromTheFirstRelease(t *testing.T) {
-	this, first := compile(t, root), compileFirstRelease(t)
+	this, first := compile(t, root), compileRelease(t, firstRelease)
 	t.Run("one node alone harms nothing", func(t *testing.T) { oneNodeAlone(up(t, first), first, this) })
 	t.Run("all nodes", func(t *testing.T) {
 		for attempt := 1; !allNodes(up(t, first), first, this) && !t.Failed(); attempt++ {

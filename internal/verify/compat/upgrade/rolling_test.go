@@ -12,9 +12,9 @@ import (
 )
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
-	this := compile(t, root)
-	next := compile(t, root, "-ldflags=-X github.com/harbor-mutual/recant/internal/base/cluster.newestFormat=3")
-	s := up(t, this)
+	last := compileRelease(t, lastRelease)
+	next := compile(t, root)
+	s := up(t, last)
 	c := s.dial(s.Token)
 	stop := countUp(t, c)
 	roll := func(b build, names ...string) {
@@ -31,7 +31,7 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	// Mixed builds undo together.
 	good := must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte("100")}))
 	must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte("1000"), IfVersion: good, Run: "bad"}))
-	s.run(this, "rollback", "start", "--run", "bad")
+	s.run(last, "rollback", "start", "--run", "bad")
 	if value := must(c.Get(t.Context(), "policy/1")).Value; string(value) != "100" {
 		t.Errorf("the policy is %s after the rollback", value)
 	}
@@ -39,7 +39,7 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	if status := s.run(next, "cluster", "status"); !strings.Contains(status, "recant cluster finalize") {
 		t.Errorf("the status does not say to finalize:\n%s", status)
 	}
-	roll(this, "n3", "n2", "n1")
+	roll(last, "n3", "n2", "n1")
 	roll(next, "n1", "n2", "n3")
 
 	check(s.Stop(t.Context(), "n2"))
@@ -51,15 +51,15 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	s.awaitWhole(c, 3)
 
 	// Now the earlier build is refused: by its own folder and, if that has forgotten, by the others.
-	if err := s.restart("n1", this); err == nil || !strings.Contains(err.Error(), "the cluster is in format 3") {
+	if err := s.restart("n1", last); err == nil || !strings.Contains(err.Error(), "the cluster is in format 3") {
 		t.Errorf("the earlier build started on a finalized folder: %v", err)
 	}
 	check(os.RemoveAll(must(s.Node("n1")).Data))
 	check(os.Remove(filepath.Join(s.Dir, "n1", "layout")))
-	s.wantRefusedByPeers("n1", this)
+	s.wantRefusedByPeers("n1", last)
 	check(os.Remove(s.LogPath("n1"))) // or the first refusal would pass for this one
 	const refusal = "the cluster is in format 3"
-	if err := s.restart("n1", this); err != nil && !strings.Contains(err.Error(), refusal) { // it may hear so at once
+	if err := s.restart("n1", last); err != nil && !strings.Contains(err.Error(), refusal) { // it may hear so at once
 		t.Fatal(err)
 	}
 	s.eventually("n1 is told of the format, and exits", func() bool { return s.hasLogged("n1", refusal) && !must(s.Running("n1")) })

@@ -7,7 +7,8 @@ import (
 )
 
 // FeedPage returns the changes after q's cursor, in history's order, and always the cursor to go on
-// from. Following the cursors gives each matching change exactly once.
+// from. Following the cursors gives each matching change exactly once, but what is left of a
+// gap that the feed had passed comes again, after the page that first names the gap or in it.
 func (c *Client) FeedPage(ctx context.Context, q *recantpb.FeedRequest) (*recantpb.AuditResponse, error) {
 	return c.service.Feed(ctx, q)
 }

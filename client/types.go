@@ -60,6 +60,8 @@ type Record struct {
 	// OpenConflicts names the rollbacks in which the key has an open conflict, so that its value may
 	// be built on a bad one. Only Get and GetMany fill it in, and it can lag by some seconds.
 	OpenConflicts []string
+	// Gaps are those in which the moment lies, so that the record may then have been newer. Only GetAsOf fills it in.
+	Gaps []*Gap
 }
 
 // Ref names the record's version, for declaring it as read.

@@ -101,6 +101,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 			written.Results = attempts.final(req.(*recantpb.WriteRequest).GetWrites(), unsure)
 			return nil
 		case e == nil:
+			noteGaps(ctx, reply)
 			return nil
 		case !mutating[method]:
 			return readError(ctx, e)

@@ -261,8 +261,10 @@ type Verification struct {
 	Changes         uint64 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`
 	ReplicasChecked uint32 `protobuf:"varint,4,opt,name=replicas_checked,json=replicasChecked,proto3" json:"replicas_checked,omitempty"`
 	// Earliest first.
-	Alterations   []*Alteration       `protobuf:"bytes,5,rep,name=alterations,proto3" json:"alterations,omitempty"`
-	Unchecked     []*UncheckedReplica `protobuf:"bytes,6,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Alterations []*Alteration       `protobuf:"bytes,5,rep,name=alterations,proto3" json:"alterations,omitempty"`
+	Unchecked   []*UncheckedReplica `protobuf:"bytes,6,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Those that begin before the cut. They may account for alterations.
+	Gaps          []*Gap `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Verification) GetAlterations() []*Alteration {
 func (x *Verification) GetUnchecked() []*UncheckedReplica {
 	if x != nil {
 		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Verification) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -670,8 +679,10 @@ type ExportPage struct {
 	// The next rows, in the format asked for. The export is these bytes of all pages, joined.
 	Lines []byte `protobuf:"bytes,1,opt,name=lines,proto3" json:"lines,omitempty"`
 	// A page has either a cursor or the manifest.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Manifest      []byte `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Cursor   string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Manifest []byte `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// As in an audit. The manifest has them too.
+	Gaps          []*Gap `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,11 +738,18 @@ func (x *ExportPage) GetManifest() []byte {
 	return nil
 }
 
+func (x *ExportPage) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_recantpb_evidence_proto protoreflect.FileDescriptor
 
 const file_recantpb_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x17recantpb/evidence.proto\x12\trecant.v1\"\x16\n" +
+	"\x17recantpb/evidence.proto\x12\trecant.v1\x1a\x12recantpb/gap.proto\"\x16\n" +
 	"\x14GetSigningKeyRequest\"8\n" +
 	"\n" +
 	"SigningKey\x12\x18\n" +
@@ -745,14 +763,15 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xf1\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x95\x02\n" +
 	"\fVerification\x12\x16\n" +
 	"\x06intact\x18\x01 \x01(\bR\x06intact\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12)\n" +
 	"\x10replicas_checked\x18\x04 \x01(\rR\x0freplicasChecked\x127\n" +
 	"\valterations\x18\x05 \x03(\v2\x15.recant.v1.AlterationR\valterations\x129\n" +
-	"\tunchecked\x18\x06 \x03(\v2\x1b.recant.v1.UncheckedReplicaR\tunchecked\"\xda\x01\n" +
+	"\tunchecked\x18\x06 \x03(\v2\x1b.recant.v1.UncheckedReplicaR\tunchecked\x12\"\n" +
+	"\x04gaps\x18( \x03(\v2\x0e.recant.v1.GapR\x04gaps\"\xda\x01\n" +
 	"\n" +
 	"Alteration\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -784,12 +803,13 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x06format\x18\v \x01(\tR\x06format\x12\x16\n" +
 	"\x06before\x18\f \x01(\bR\x06before\x12\x16\n" +
 	"\x06fields\x18\r \x01(\bR\x06fields\x12\x12\n" +
-	"\x04zone\x18\x0e \x01(\tR\x04zone\"V\n" +
+	"\x04zone\x18\x0e \x01(\tR\x04zone\"z\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\fR\bmanifest2\xa0\x02\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12\"\n" +
+	"\x04gaps\x18( \x03(\v2\x0e.recant.v1.GapR\x04gaps2\xa0\x02\n" +
 	"\bEvidence\x12G\n" +
 	"\rGetSigningKey\x12\x1f.recant.v1.GetSigningKeyRequest\x1a\x15.recant.v1.SigningKey\x12S\n" +
 	"\x10CreateCheckpoint\x12\".recant.v1.CreateCheckpointRequest\x1a\x1b.recant.v1.SignedCheckpoint\x12;\n" +
@@ -820,23 +840,26 @@ var file_recantpb_evidence_proto_goTypes = []any{
 	(*UncheckedReplica)(nil),        // 7: recant.v1.UncheckedReplica
 	(*ExportRequest)(nil),           // 8: recant.v1.ExportRequest
 	(*ExportPage)(nil),              // 9: recant.v1.ExportPage
+	(*Gap)(nil),                     // 10: recant.v1.Gap
 }
 var file_recantpb_evidence_proto_depIdxs = []int32{
-	6, // 0: recant.v1.Verification.alterations:type_name -> recant.v1.Alteration
-	7, // 1: recant.v1.Verification.unchecked:type_name -> recant.v1.UncheckedReplica
-	0, // 2: recant.v1.Evidence.GetSigningKey:input_type -> recant.v1.GetSigningKeyRequest
-	2, // 3: recant.v1.Evidence.CreateCheckpoint:input_type -> recant.v1.CreateCheckpointRequest
-	4, // 4: recant.v1.Evidence.Verify:input_type -> recant.v1.VerifyRequest
-	8, // 5: recant.v1.Evidence.Export:input_type -> recant.v1.ExportRequest
-	1, // 6: recant.v1.Evidence.GetSigningKey:output_type -> recant.v1.SigningKey
-	3, // 7: recant.v1.Evidence.CreateCheckpoint:output_type -> recant.v1.SignedCheckpoint
-	5, // 8: recant.v1.Evidence.Verify:output_type -> recant.v1.Verification
-	9, // 9: recant.v1.Evidence.Export:output_type -> recant.v1.ExportPage
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6,  // 0: recant.v1.Verification.alterations:type_name -> recant.v1.Alteration
+	7,  // 1: recant.v1.Verification.unchecked:type_name -> recant.v1.UncheckedReplica
+	10, // 2: recant.v1.Verification.gaps:type_name -> recant.v1.Gap
+	10, // 3: recant.v1.ExportPage.gaps:type_name -> recant.v1.Gap
+	0,  // 4: recant.v1.Evidence.GetSigningKey:input_type -> recant.v1.GetSigningKeyRequest
+	2,  // 5: recant.v1.Evidence.CreateCheckpoint:input_type -> recant.v1.CreateCheckpointRequest
+	4,  // 6: recant.v1.Evidence.Verify:input_type -> recant.v1.VerifyRequest
+	8,  // 7: recant.v1.Evidence.Export:input_type -> recant.v1.ExportRequest
+	1,  // 8: recant.v1.Evidence.GetSigningKey:output_type -> recant.v1.SigningKey
+	3,  // 9: recant.v1.Evidence.CreateCheckpoint:output_type -> recant.v1.SignedCheckpoint
+	5,  // 10: recant.v1.Evidence.Verify:output_type -> recant.v1.Verification
+	9,  // 11: recant.v1.Evidence.Export:output_type -> recant.v1.ExportPage
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_evidence_proto_init() }
@@ -844,6 +867,7 @@ func file_recantpb_evidence_proto_init() {
 	if File_recantpb_evidence_proto != nil {
 		return
 	}
+	file_recantpb_gap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -123,7 +123,7 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 	if err != nil {
 		return nil, err
 	}
-	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes}
+	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes, Gaps: q.gapsUpTo(position.AsOf)}
 	if !more {
 		return resp, nil
 	}

@@ -86,7 +86,9 @@ func (a *Audits) summarize(ctx context.Context, by records.Author, req *recantpb
 	if err := counting.Wait(); err != nil {
 		return nil, err
 	}
-	return total.summary(position.AsOf, int(req.Audit.Limit), recantpb.MaxPageBytes/len(wanted)), nil
+	summary := total.summary(position.AsOf, int(req.Audit.Limit), recantpb.MaxPageBytes/len(wanted))
+	summary.Gaps = q.gapsUpTo(position.AsOf)
+	return summary, nil
 }
 
 func wantedDimensions(names []string) ([]string, error) {

@@ -33,6 +33,8 @@ type Checkpoint struct {
 	// Ranges has each group's shards. It is left out if they are those of a new cluster.
 	Ranges cluster.Ranges `json:"ranges,omitzero"`
 	Backup *Backup        `json:"backup,omitzero"`
+	// Gaps are all that the cluster knew of.
+	Gaps []Gap `json:"gaps,omitempty"`
 }
 
 // GroupRanges returns the range of each of Groups.
@@ -170,7 +172,7 @@ func (n *Notary) chainsToExtend(ctx context.Context, layout *cluster.Layout, che
 	}
 	chains := map[cluster.GroupID]Chain{}
 	for i, r := range layout.Ranges {
-		chains[r.Group] = previous.Groups[ancestors[i]]
+		chains[r.Group] = previous.beforeNewGaps(previous.Groups[ancestors[i]], r, layout.Gaps)
 	}
 	return chains, nil
 }
@@ -200,7 +202,7 @@ func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Ti
 
 func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, backup *Backup, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
 	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Ranges)), Backup: backup}
-	if !layout.Ranges.Even() {
+	if c.Gaps = signedGaps(cluster.GapProtos(layout.Gaps)); !layout.Ranges.Even() {
 		c.Ranges = layout.Ranges
 	}
 	work, ctx := errgroup.WithContext(ctx)

@@ -34,6 +34,8 @@ type Manifest struct {
 	// CellsCut counts the cells that were too long for a spreadsheet. Each says so at its end.
 	CellsCut uint64 `json:"cells_cut,omitzero"`
 	SHA256   Hash   `json:"sha256"`
+	// Gaps are those that the query overlaps, where changes may be missing.
+	Gaps []Gap `json:"gaps,omitempty"`
 }
 
 // progress is an export's cursor. It carries the digest so far under the cluster's signature, so any
@@ -82,13 +84,13 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	if err != nil {
 		return nil, err
 	}
-	page := &recantpb.ExportPage{Lines: lines}
+	page := &recantpb.ExportPage{Lines: lines, Gaps: rows.Gaps}
 	_, _ = digest.Write(page.Lines) // a hash never fails
 	p.Audit, p.Rows = rows.Cursor, p.Rows+uint64(len(rows.Changes))
 	if p.Audit == "" {
 		page.Manifest, err = p.signer.sign(manifestKind, Manifest{
 			Cluster: n.signer.cluster, Query: query, Cut: Stamp(rows.AsOf), Time: hlc.Timestamp(rows.AsOf).Time(),
-			By: subject, Prefixes: prefixes, Form: form.Form, Rows: p.Rows, CellsCut: p.CellsCut, SHA256: Hash(digest.Sum(nil)),
+			By: subject, Prefixes: prefixes, Form: form.Form, Rows: p.Rows, CellsCut: p.CellsCut, SHA256: Hash(digest.Sum(nil)), Gaps: signedGaps(rows.Gaps),
 		})
 		return page, err
 	}

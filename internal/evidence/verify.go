@@ -129,7 +129,7 @@ func pickReplicas(layout *cluster.Layout, groups []cluster.GroupID, covered map[
 }
 
 func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check, rows *rowCheck) *recantpb.Verification {
-	v := &recantpb.Verification{Cut: uint64(checkpoint.Cut)}
+	v := &recantpb.Verification{Cut: uint64(checkpoint.Cut), Gaps: layout.GapsBetween(0, hlc.Timestamp(checkpoint.Cut), nil)}
 	checked := map[replicaID]bool{}
 	unchecked := func(r replicaID, err error) {
 		v.Unchecked = append(v.Unchecked, &recantpb.UncheckedReplica{

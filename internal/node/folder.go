@@ -54,6 +54,8 @@ type InitOptions struct {
 	Cut time.Time
 	// Origin is what a restored cluster is to put on record.
 	Origin *Origin
+	// Gaps are those of a restored history.
+	Gaps []cluster.Gap
 }
 
 // InitFunc is Init, or something that stands in for it, as a restore does.
@@ -68,7 +70,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
 	}
-	if o.Ranges != nil {
+	if layout.Gaps = o.Gaps; o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}
 	identities, err := cluster.NewIdentities(layout)

@@ -160,7 +160,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	wire.RegisterNodesServer(peers.Services(), nodesServer{
 		reporter{host: n.host, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime},
 		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), clock: clock},
-		func() { n.signIn.Vouch() },
+		func() {},
 	})
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {
@@ -178,9 +178,10 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	n.host.OnLeadControl(n.control.ExpireRequests)
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
+	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
-		Signer: n.tokens, SignIn: n.signIn,
+		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: restoredOverseer{overseer{n.host, n.control}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,

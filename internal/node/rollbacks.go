@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/repair"
 	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
@@ -29,6 +30,7 @@ type rollbackCalls struct {
 	*list.Lists
 	*resolve.Resolver
 	*suspension.Suspensions
+	repairs *repair.Repairs
 }
 
 // newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
@@ -55,5 +57,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
 		Decider: decider, Trace: traces, Index: indexes, Lists: lists,
 	})
-	return rollbackCalls{requests, lists, resolver, suspensions}
+	repairs := repair.New(rt, host, sys, terms)
+	repairs.Steps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
+	return rollbackCalls{requests, lists, resolver, suspensions, repairs}
 }

@@ -129,7 +129,7 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 	full := false
 	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); ok = p.rows.Next() {
 		name := p.rows.Key[len(tablePrefix):]
-		if !Table(name[0]).restorable() || p.rows.Key == Suspensions.rowKey(readOnlyRow) {
+		if !Table(name[0]).restorable() || p.rows.Key == Suspensions.rowKey(readOnlyRow) || p.rows.Key == Suspensions.rowKey(repairedRow) {
 			continue
 		}
 		if full {

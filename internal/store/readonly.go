@@ -14,13 +14,15 @@ const (
 	readOnlyRow = ""
 	// ReadOnlyPrefix begins the keys of the records that order that row.
 	ReadOnlyPrefix = recantpb.SystemPrefix + "readonly/"
+	// RecoveryPrefix begins those of recoveries.
+	RecoveryPrefix = recantpb.SystemPrefix + "recovery/"
 )
 
-// IsAboutNodes reports whether a change is to a record of nodes, settings or vouches, or is the cluster's own change
-// of the nodes that keep the sign-in policy. No restore goes by those.
+// IsAboutNodes reports whether a change is to a record of nodes, settings or recoveries, or is the cluster's own upkeep of a
+// system record. No restore goes by those.
 func IsAboutNodes(key, actor, via string) bool {
 	return strings.HasPrefix(key, recantpb.SystemPrefix+"cluster/") || strings.HasPrefix(key, recantpb.SystemPrefix+"vouch/") ||
-		key == recantpb.SystemPrefix+"signin" && actor == cluster.Actor && via == ""
+		strings.HasPrefix(key, RecoveryPrefix) || recantpb.IsSystemKey(key) && actor == cluster.Actor && via == ""
 }
 
 // errReadOnly is no outcome of a write: the same attempt may succeed later, or in the restored cluster.

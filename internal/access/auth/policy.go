@@ -28,7 +28,7 @@ type Policy struct {
 	ReplacedUntraced bool `json:"replaced_untraced,omitzero"`
 	// FormerNamings are those of earlier settings but for the present one's, the latest last.
 	FormerNamings []Naming `json:"former_namings,omitempty"`
-	// RestoredAt is when the cluster was last restored from a backup that may lack revocations. A provider's older tokens are void.
+	// RestoredAt is when the cluster was last restored or recovered from data that may lack revocations. A provider's older tokens are void.
 	RestoredAt time.Time `json:"restored_at,omitzero"`
 	// RevokedTokens has, by ID, when each revoked token expires anyway.
 	RevokedTokens map[string]time.Time `json:"revoked_tokens,omitempty"`
@@ -56,6 +56,8 @@ type Signing struct {
 	Recalled uint64   `json:"recalled,omitzero"`
 	// Dropped says when revocations were last dropped, and the latest expiry among all that have been.
 	Dropped Dropped `json:"dropped,omitzero"`
+	// Recoverer is set from a recovery that voids every token until the keys are next retired.
+	Recoverer *Recoverer `json:"recoverer,omitzero"`
 	// Keepers is here because a restored cluster must start without it.
 	Keepers Keepers `json:"keepers,omitzero"`
 }
@@ -121,7 +123,7 @@ func (p *Policy) Retire(now time.Time) error {
 	if keys.Generation == 0 {
 		return recantpb.Invalidf("there are no earlier signing keys to retire; rotate them first")
 	}
-	keys.Oldest = keys.Generation
+	keys.Oldest, keys.Recoverer = keys.Generation, nil
 	maps.DeleteFunc(keys.Keys, func(_ string, generation uint32) bool { return generation < keys.Oldest })
 	keys.Recalls = slices.DeleteFunc(keys.Recalls, func(r Recall) bool { return r.Generation < keys.Oldest })
 	// Whatever these covered has now lost its key, or is too old a token of the provider's.
@@ -132,15 +134,6 @@ func (p *Policy) Retire(now time.Time) error {
 		}
 	}
 	return nil
-}
-
-// AddRevocations revokes the tokens and subjects that the policy of another history lists. What those handed out is
-// not covered, as each history numbers its own recalls.
-func (p *Policy) AddRevocations(other *Policy) {
-	maps.Copy(p.RevokedTokens, other.RevokedTokens)
-	for subject, upTo := range other.RevokedSubjects {
-		p.RevokedSubjects[subject] = later(p.RevokedSubjects[subject], upTo)
-	}
 }
 
 // revokedUpTo returns the latest revocation of a token's subject, under any of its names. No earlier date can be
@@ -168,7 +161,7 @@ func (p *Policy) Refuses(c *Claims) error {
 	case c.provider != nil && p.ProviderOrigin.RevokedWith != "":
 		return unauthenticatedf("the identity provider's settings go back to a token of %q that has been revoked; an operator must set them again", p.ProviderOrigin.RevokedWith)
 	case c.provider != nil && c.issued.Before(p.RestoredAt.Truncate(time.Second)): // providers count in seconds
-		return unauthenticatedf("the token is from before the cluster was restored, at %s; sign in again", p.RestoredAt.Format(time.RFC3339))
+		return unauthenticatedf("the token is from before the cluster was restored or recovered, at %s; sign in again", p.RestoredAt.Format(time.RFC3339))
 	case c.provider != nil && !p.Forgotten.IsZero() && !c.issued.After(p.Forgotten.Add(maxProviderLead)):
 		return unauthenticatedf("the token is from before a revocation that has been dropped; sign in again")
 	case c.provider == nil && c.generation < p.Signing.Oldest:

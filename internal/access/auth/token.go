@@ -138,16 +138,6 @@ func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *
 	return s
 }
 
-// Under returns a signer that judges tokens by p, and is good for nothing else. It gives unsure for one that a later policy might accept.
-func (s *Signer) Under(p *Policy, unsure error) *Signer {
-	judge := &Signer{
-		Refresh: func() error { return unsure }, KnowsTime: s.KnowsTime, KnowsRestore: s.KnowsRestore, Stamp: s.Stamp,
-		key: s.key, clusterID: s.clusterID, now: s.now, verified: s.verified, // which has the rescue token
-	}
-	judge.policy.Store(s.successor(s.policy.Load(), p, 0, nil))
-	return judge
-}
-
 // Now returns the time by which tokens are judged.
 func (s *Signer) Now() time.Time { return s.now() }
 

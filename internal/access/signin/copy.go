@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,6 +78,8 @@ type savedCopy struct {
 	current atomic.Pointer[incarnations]
 	saved   atomic.Pointer[saving]
 	dirty   chan struct{}
+	// writing is held from reading the policy until the file has it.
+	writing sync.Mutex
 }
 
 type saving struct {
@@ -174,7 +177,20 @@ func (c *savedCopy) run(ctx context.Context) {
 	}
 }
 
+// restart saves a recovery's policy even if the copy is not whole, as no later start may go by an older one.
+func (c *savedCopy) restart(version hlc.Timestamp, value []byte) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if err := c.adopt(version, value); err != nil || version <= unchecked {
+		return err
+	}
+	version, value = c.signer.Adopted()
+	return c.file.Replace(encode(c.clusterID, version, value))
+}
+
 func (c *savedCopy) save() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	whole, current, last := c.whole.Load(), c.current.Load(), c.saved.Load()
 	version, value := c.signer.Adopted()
 	written := last.onDisk && last.version == version

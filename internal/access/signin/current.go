@@ -37,7 +37,7 @@ func (f *Follower) stayCurrent(ctx context.Context) {
 	}
 }
 
-// awaitCurrent returns once the groups or an operator say that the node is current, or ctx ends.
+// awaitCurrent returns once the groups say that the node is current, or ctx ends.
 func (f *Follower) awaitCurrent(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -69,8 +69,6 @@ func (f *Follower) awaitCurrent(ctx context.Context) {
 				f.copy.noteMarkHolds()
 				return
 			}
-		case <-f.vouched:
-			return
 		case <-ctx.Done():
 			return
 		}

@@ -10,7 +10,7 @@
 //   - A keeper that was sure answers, and says how long ago that was.
 //
 // Each answer counts from when it was asked for, so a pause or a slow link cannot make old news look new.
-// astray.go deals with a copy that is later than the record, and apart.go with a node whose history is contradicted.
+// recovered.go says with which policy a recovery goes on.
 package signin
 
 import (
@@ -65,19 +65,9 @@ type Follower struct {
 	// confirmed takes the version that the asker has, and replies with the record, key included, only if that is at another.
 	confirmed *route.Method[*wire.Stamp, *recantpb.Record]
 	// seats asks a group which incarnations it knows.
-	seats *route.Method[*wire.Standing, *wire.Standing]
-	// versionAt asks which version the record had at a time.
-	versionAt *route.Method[*wire.Stamp, *wire.Stamp]
-	// vouched is signalled by an operator's vouch.
-	vouched chan struct{}
+	seats   *route.Method[*wire.Standing, *wire.Standing]
 	hurry   chan struct{}
 	started time.Time
-	// astray is the version that the leader's last answer was older than, or zero.
-	astray atomic.Uint64
-	// shared is a version of this node's replica that the leader has said it has too.
-	shared atomic.Uint64
-	// judge is the last that was made while the node was apart.
-	judge atomic.Pointer[ownJudge]
 
 	// state is read without the lock, and replaced under it.
 	state atomic.Pointer[state]
@@ -115,12 +105,11 @@ func (s *state) age(now time.Time) time.Duration {
 func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorder, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
 	f := &Follower{
 		signer: signer, router: rt, host: host, records: recs, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
-		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{}, vouched: make(chan struct{}, 1),
+		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{},
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})
 	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, readPolicy)
 	f.seats = route.Register(rt, "signin.Seats", route.Leader, readSeats)
-	f.versionAt = route.Register(rt, "signin.VersionAt", route.Leader, readVersionAt)
 	wire.RegisterSignInServer(host.Peers.Services(), keeper{follower: f})
 	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, patient) }
 	metrics.MustRegister(prometheus.NewGaugeFunc(
@@ -131,15 +120,11 @@ func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorde
 
 // Confirm returns nil once the signer's policy is new enough to judge a request that arrived at the given time.
 func (f *Follower) Confirm(ctx context.Context, arrived time.Time) error {
-	err := f.await(ctx, arrived, trustFor, patient)
-	if r, _ := f.unshared(); r != nil {
-		return errApart
-	}
-	return err
+	return f.await(ctx, arrived, trustFor, patient)
 }
 
 // TryConfirm is Confirm for the calls that must work on a node that is cut off. Once that is plain, it
-// returns nil at once, and the node's Judge has to do. It fails if the copy was lost to damage.
+// returns nil at once, and the node's copy has to do. It fails if the copy was lost to damage.
 func (f *Follower) TryConfirm(ctx context.Context, arrived time.Time) error {
 	err := f.await(ctx, arrived, trustFor, func(_, now *state) bool {
 		return now.inVain >= longPatience || now.inVain >= shortPatience && !now.sureAt.IsZero()
@@ -148,14 +133,6 @@ func (f *Follower) TryConfirm(ctx context.Context, arrived time.Time) error {
 		return nil
 	}
 	return err
-}
-
-// Vouch takes an operator's word that this node's disk has not gone back.
-func (f *Follower) Vouch() {
-	if f.copy.intact {
-		f.copy.noteWhole()
-	}
-	wait.Nudge(f.vouched)
 }
 
 func patient(first, now *state) bool {
@@ -201,7 +178,7 @@ func (f *Follower) change(edit func(*state)) {
 // noteSure says that the signer has every change that was acknowledged before a moment.
 func (f *Follower) noteSure(at time.Time) {
 	// Older news may lack what was revoked just before the start, or what this node saved in its last run.
-	if !at.After(f.started) || f.isAstray() {
+	if !at.After(f.started) {
 		return
 	}
 	f.copy.dropUnchecked()
@@ -276,7 +253,7 @@ func (f *Follower) begin(ctx context.Context, tasks *sync.WaitGroup, to cluster.
 
 func (f *Follower) askLeader(ctx context.Context) error {
 	began := time.Now()
-	known, value := f.signer.Adopted()
+	known, _ := f.signer.Adopted()
 	// Unlike Call, this goes through a relay in a large cluster.
 	group := f.router.Layout().GroupOf(auth.PolicyKey)
 	answers, err := f.confirmed.CallAll(ctx, map[cluster.GroupID]*wire.Stamp{group: {At: uint64(known)}})
@@ -284,17 +261,9 @@ func (f *Follower) askLeader(ctx context.Context) error {
 		return err
 	}
 	stored := answers[group]
-	// The versions that stand for a file of format 1 were never the record's.
-	if stored.Key != "" && hlc.Timestamp(stored.Version) < known && known > unchecked+1 {
-		err = f.overtake(ctx, stored, known, value)
-	} else {
-		f.astray.Store(0)
-		err = f.copy.adopt(hlc.Timestamp(stored.Version), stored.Value)
-	}
-	if err != nil {
+	if err := f.copy.adopt(hlc.Timestamp(stored.Version), stored.Value); err != nil {
 		return err
 	}
-	f.askIfShared(ctx, group)
 	f.noteSure(began)
 	return nil
 }

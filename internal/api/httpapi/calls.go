@@ -84,9 +84,9 @@ func (h *handler) getOne(ctx context.Context, c service.Caller, req *recantpb.Ge
 	case record.Error != nil:
 		return nil, record.Error
 	case len(record.Value) == 0:
-		return apijson.NotFound(record), nil
+		return apijson.NotFound(record, resp.Gaps...), nil
 	default:
-		return &apijson.Found{Record: record}, nil
+		return &apijson.Found{Record: record, Gaps: resp.Gaps}, nil
 	}
 }
 

@@ -60,7 +60,7 @@ const maxWholeBytes = 64 << 10
 var texts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (h *handler) reply(w http.ResponseWriter, status int, body any) {
-	if found, ok := body.(*apijson.Found); ok {
+	if found, ok := body.(*apijson.Found); ok && len(found.Gaps) == 0 {
 		h.replyFound(w, found)
 		return
 	}

@@ -23,6 +23,8 @@ const (
 type Caller struct {
 	token  string
 	claims *auth.Claims
+	// void is why the token is good for nothing but finishing the recovery that it applied, or nil.
+	void error
 	// actor is whom a delegate acts for, or "".
 	actor string
 
@@ -48,14 +50,16 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 	if err != nil {
 		return Caller{}, err
 	}
-	claims, err := s.deps.SignIn.Judge().Verify(token)
-	if err != nil {
-		return Caller{}, err
+	claims, void := s.deps.Signer.Verify(token)
+	if void != nil {
+		if claims = s.deps.Signer.Recoverer(token); claims == nil {
+			return Caller{}, void
+		}
 	}
 	actor, errActor := atMostOne(header, HeaderActor)
 	after, errAfter := atMostOne(header, HeaderAfter)
 	key, errKey := atMostOne(header, HeaderIdempotencyKey)
-	c := Caller{token: token, claims: claims, actor: actor, IdempotencyKey: key}
+	c := Caller{token: token, claims: claims, void: void, actor: actor, IdempotencyKey: key}
 	if err := cmp.Or(errActor, errAfter, errKey, c.checkActingFor(actor), checkIdempotencyKey(len(key))); err != nil {
 		return Caller{}, err
 	}
@@ -78,8 +82,8 @@ func (s *Service) Ticket(c Caller, conn *admit.Conn) admit.Ticket {
 // Renew returns the caller of a stream with the roles that its token has now, since a provider's
 // rules may change. If the token is no longer good, each call says so.
 func (s *Service) Renew(c Caller) Caller {
-	if judge := s.deps.SignIn.Judge(); judge.Stale(c.claims) {
-		if claims, err := judge.Verify(c.token); err == nil && (c.actor == "" || claims.Has(auth.Delegate)) {
+	if s.deps.Signer.Stale(c.claims) {
+		if claims, err := s.deps.Signer.Verify(c.token); err == nil && (c.actor == "" || claims.Has(auth.Delegate)) {
 			c.claims = claims
 		}
 	}

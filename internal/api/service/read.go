@@ -98,6 +98,9 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 		if req.Grouping == recantpb.Grouping_GROUPING_PART && req.AsOf == 0 {
 			resp.Receipt = s.receipt()
 		}
+		if req.Receipt == "" {
+			resp.Gaps = s.gapsAt(req.AsOf, req.Keys)
+		}
 		if req.WithReadSet {
 			resp.ReadSet = readset.OfRecords(resp.Records)
 		}
@@ -153,10 +156,13 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 			return nil, err
 		}
 		resp, err := s.deps.Records.Read(admit.WithTicket(ctx, c.Ticket), c.After, req)
-		if err == nil && req.WithReadSet {
+		if err != nil {
+			return nil, err
+		}
+		if resp.Gaps = s.gapsAt(req.AsOf, req.Keys); req.WithReadSet {
 			resp.ReadSet = readset.OfRecords(resp.Records)
 		}
-		return resp, err
+		return resp, nil
 	})
 }
 
@@ -172,8 +178,17 @@ func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest)
 			return nil, err
 		}
 		s.seal(&resp.Cursor)
+		resp.Gaps = s.gapsAt(resp.AsOf, nil)
 		return resp, nil
 	})
+}
+
+// gapsAt returns the gaps in which a past moment of some keys lies.
+func (s *Service) gapsAt(asOf uint64, keys []string) []*recantpb.Gap {
+	if asOf == 0 {
+		return nil
+	}
+	return s.deps.Router.Layout().GapsBetween(hlc.Timestamp(asOf), hlc.Timestamp(asOf), keys)
 }
 
 // Audit returns a page of history.

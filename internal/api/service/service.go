@@ -34,6 +34,7 @@ type Deps struct {
 	Evidence   Evidence
 	Backups    Backups
 	SignIn     SignIn
+	Repairs    Repairs
 	// Owed keeps the records of operations that could not be recorded first. It may be nil.
 	Owed File
 	// Registry takes the request metrics. If it is nil, they are not exported.
@@ -52,7 +53,7 @@ type Clock interface {
 type SignIn interface {
 	Confirm(ctx context.Context, arrived time.Time) error
 	TryConfirm(ctx context.Context, arrived time.Time) error
-	Judge() *auth.Signer
+	Replace(ctx context.Context, token string) (string, error)
 	Spread(ctx context.Context) error
 }
 
@@ -116,6 +117,8 @@ type rule struct {
 	// cutOff says which callers may make the call on a node that cannot confirm the policy, and so
 	// has to go by its own copy. If it is nil, none may.
 	cutOff func(*auth.Claims) bool
+	// recovers lets in the token that a recovery has made void as it applied it.
+	recovers bool
 }
 
 func anyone(*auth.Claims) bool { return true }
@@ -175,17 +178,18 @@ func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time
 // checkToken judges the caller's token again, by a policy that is known to be new. It was verified by
 // whichever the node had, and a stream's when that opened, which may be long ago.
 func (s *Service) checkToken(ctx context.Context, c Caller, r rule, arrived time.Time) (err error) {
-	judge := s.deps.Signer
+	if c.void != nil && !r.recovers {
+		return c.void
+	}
 	if r.cutOff != nil && r.cutOff(c.claims) {
 		err = s.deps.SignIn.TryConfirm(ctx, arrived)
-		judge = s.deps.SignIn.Judge()
 	} else {
 		err = s.deps.SignIn.Confirm(ctx, arrived)
 	}
 	if err != nil {
 		return err
 	}
-	if err = judge.Check(c.claims); err != nil && s.Renew(c).claims != c.claims {
+	if err = s.deps.Signer.Check(c.claims); err != nil && s.Renew(c).claims != c.claims {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the identity provider's settings have just changed; send the request again")
 	}
 	return err

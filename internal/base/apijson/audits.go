@@ -85,5 +85,6 @@ func summaryForm(s *recantpb.Summary) any {
 		AsOf  version              `json:"as_of"`
 		Total uint64               `json:"total"`
 		By    map[string]breakdown `json:"by"`
-	}{version(s.AsOf), s.Total, by}
+		Gaps  []*recantpb.Gap      `json:"gaps,omitempty"`
+	}{version(s.AsOf), s.Total, by, s.Gaps}
 }

@@ -60,10 +60,11 @@ func checkpointForm(c *recantpb.SignedCheckpoint) jsontext.Value { return c.Docu
 
 func exportPageForm(p *recantpb.ExportPage) any {
 	return struct {
-		Lines    string         `json:"lines"`
-		Cursor   string         `json:"cursor,omitzero"`
-		Manifest jsontext.Value `json:"manifest,omitzero"`
-	}{string(p.Lines), p.Cursor, document(p.Manifest)}
+		Lines    string          `json:"lines"`
+		Cursor   string          `json:"cursor,omitzero"`
+		Manifest jsontext.Value  `json:"manifest,omitzero"`
+		Gaps     []*recantpb.Gap `json:"gaps,omitempty"`
+	}{string(p.Lines), p.Cursor, document(p.Manifest), p.Gaps}
 }
 
 // EncodeExportPage is Encode for a page of an export. The encoder would hold all its lines twice more, as
@@ -71,7 +72,7 @@ func exportPageForm(p *recantpb.ExportPage) any {
 func EncodeExportPage(w io.Writer, page *recantpb.ExportPage) error {
 	const opening, pieceBytes = `{"lines":"`, 32 << 10
 	var frame bytes.Buffer
-	err := Encode(&frame, &recantpb.ExportPage{Cursor: page.Cursor, Manifest: page.Manifest})
+	err := Encode(&frame, &recantpb.ExportPage{Cursor: page.Cursor, Manifest: page.Manifest, Gaps: page.Gaps})
 	if err == nil {
 		_, err = w.Write(frame.Next(len(opening)))
 	}
@@ -93,14 +94,15 @@ func EncodeExportPage(w io.Writer, page *recantpb.ExportPage) error {
 
 func verificationForm(v *recantpb.Verification) any {
 	return struct {
-		Intact          bool    `json:"intact"`
-		Cut             version `json:"cut"`
-		Time            instant `json:"time"`
-		Changes         uint64  `json:"changes_checked"`
-		ReplicasChecked uint32  `json:"replicas_checked"`
-		Alterations     []any   `json:"alterations"`
-		Unchecked       []any   `json:"unchecked"`
-	}{v.Intact, version(v.Cut), instant(v.Cut), v.Changes, v.ReplicasChecked, mapped(v.Alterations, alterationForm), mapped(v.Unchecked, uncheckedForm)}
+		Intact          bool            `json:"intact"`
+		Cut             version         `json:"cut"`
+		Time            instant         `json:"time"`
+		Changes         uint64          `json:"changes_checked"`
+		ReplicasChecked uint32          `json:"replicas_checked"`
+		Alterations     []any           `json:"alterations"`
+		Unchecked       []any           `json:"unchecked"`
+		Gaps            []*recantpb.Gap `json:"gaps,omitempty"`
+	}{v.Intact, version(v.Cut), instant(v.Cut), v.Changes, v.ReplicasChecked, mapped(v.Alterations, alterationForm), mapped(v.Unchecked, uncheckedForm), v.Gaps}
 }
 
 func alterationForm(a *recantpb.Alteration) any {

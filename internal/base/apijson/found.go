@@ -12,7 +12,7 @@ import (
 // FoundTail ends a Found.
 const FoundTail = "}\n"
 
-// AppendHead appends all that comes before the value.
+// AppendHead appends all that comes before the value. The Found must have no gaps.
 func (f Found) AppendHead(text []byte) []byte {
 	quote := func(name, value string) {
 		text, _ = jsontext.AppendQuote(append(text, name...), value) // it replaces bad UTF-8, as Encode does

@@ -11,22 +11,26 @@ import (
 type Failure struct {
 	Error *recantpb.Error `json:"error"`
 	// Version is that of the deletion, when a record is not found because it was deleted.
-	Version       version  `json:"version,omitzero"`
-	OpenConflicts []string `json:"open_conflicts,omitempty"`
-	ReadSet       string   `json:"read_set,omitzero"`
+	Version       version         `json:"version,omitzero"`
+	OpenConflicts []string        `json:"open_conflicts,omitempty"`
+	ReadSet       string          `json:"read_set,omitzero"`
+	Gaps          []*recantpb.Gap `json:"gaps,omitempty"`
 }
 
 // NotFound returns the reply to a read of one record that has no value.
-func NotFound(r *recantpb.Record) Failure {
+func NotFound(r *recantpb.Record, gaps ...*recantpb.Gap) Failure {
 	state := "does not exist"
 	if r.Version != 0 {
 		state = "was deleted"
 	}
-	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version), r.OpenConflicts, readSetOf(r)}
+	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version), r.OpenConflicts, readSetOf(r), gaps}
 }
 
 // Found is the reply to a read of one record that has a value. It is encoded as a pointer.
-type Found struct{ *recantpb.Record }
+type Found struct {
+	*recantpb.Record
+	Gaps []*recantpb.Gap
+}
 
 func readSetOf(r *recantpb.Record) string { return readset.OfRecords([]*recantpb.Record{r}) }
 
@@ -91,10 +95,13 @@ func recordForm(r *recantpb.Record) record {
 	return record{r.Key, version(r.Version), instant(r.Version), r.Actor, "", document(r.Value), r.Error, r.OpenConflicts}
 }
 
-func foundForm(f *Found) record {
+func foundForm(f *Found) any {
 	form := recordForm(f.Record)
 	form.ReadSet = readSetOf(f.Record)
-	return form
+	return struct {
+		Record record          `json:",embed"`
+		Gaps   []*recantpb.Gap `json:"gaps,omitempty"`
+	}{form, f.Gaps}
 }
 
 func changeForm(c *recantpb.Change) any {
@@ -129,18 +136,19 @@ type recordPage struct {
 	Records []*recantpb.Record `json:"records"`
 	Cursor  string             `json:"cursor,omitzero"`
 	ReadSet string             `json:"read_set,omitzero"`
+	Gaps    []*recantpb.Gap    `json:"gaps,omitempty"`
 }
 
 func getForm(r *recantpb.GetResponse) recordPage {
-	return recordPage{Records: r.Records, ReadSet: r.ReadSet}
+	return recordPage{Records: r.Records, ReadSet: r.ReadSet, Gaps: r.Gaps}
 }
 
 func readForm(r *recantpb.ReadResponse) recordPage {
-	return recordPage{AsOf: version(r.AsOf), Records: r.Records, ReadSet: r.ReadSet}
+	return recordPage{AsOf: version(r.AsOf), Records: r.Records, ReadSet: r.ReadSet, Gaps: r.Gaps}
 }
 
 func scanForm(r *recantpb.ScanResponse) recordPage {
-	return recordPage{version(r.AsOf), r.Records, r.Cursor, r.ReadSet}
+	return recordPage{version(r.AsOf), r.Records, r.Cursor, r.ReadSet, r.Gaps}
 }
 
 func auditForm(r *recantpb.AuditResponse) any {
@@ -148,5 +156,6 @@ func auditForm(r *recantpb.AuditResponse) any {
 		AsOf    version            `json:"as_of,omitzero"`
 		Changes []*recantpb.Change `json:"changes"`
 		Cursor  string             `json:"cursor,omitzero"`
-	}{version(r.AsOf), r.Changes, r.Cursor}
+		Gaps    []*recantpb.Gap    `json:"gaps,omitempty"`
+	}{version(r.AsOf), r.Changes, r.Cursor, r.Gaps}
 }

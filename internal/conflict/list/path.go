@@ -45,7 +45,7 @@ func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.Get
 			return nil, err
 		}
 		step := resp.GetStep()
-		if len(path.Steps) == int(fanout.PageRows(req.GetLimit())) || !recantpb.Fits(len(path.Steps), bytes, step.SizeVT()) {
+		if full := len(path.Steps) == int(fanout.PageRows(req.GetLimit())) || !recantpb.Fits(len(path.Steps), bytes, step.SizeVT()); full && !step.GetLost() {
 			l.At.Version = hlc.Timestamp(step.GetVersion())
 			path.Cursor = l.CursorAt(step.GetKey())
 			break
@@ -71,14 +71,38 @@ func (s *Lists) stepBack(ctx context.Context, l *Position, causes []*recantpb.Re
 			return resp, err
 		}
 	}
-	if causes, err = s.trace.ScannedCause(ctx, l.Pass, scans, caller); err != nil {
+	scanned, err := s.trace.ScannedCause(ctx, l.Pass, scans, caller)
+	if err != nil {
 		return nil, err
 	}
-	if len(causes) == 0 { // the trace has passed this change, so no retry brings its cause back
-		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
-			"the path breaks off at a tainted change that read nothing tainted, as after a vouch that gave up writes; the conflict can still be resolved")
+	if len(scanned) == 0 {
+		return s.lostStep(ctx, l, causes, scans, caller)
 	}
-	return s.stepBack(ctx, l, causes, nil, caller)
+	return s.stepBack(ctx, l, scanned, nil, caller)
+}
+
+// lostStep ends a path at the first of some versions, or else of some scans, that a gap has lost.
+func (s *Lists) lostStep(ctx context.Context, l *Position, causes []*recantpb.Ref, scans []*recantpb.ScanRange, caller string) (*pb.RetraceResponse, error) {
+	inGap := func(version uint64, keys ...string) bool {
+		return len(s.rt.Layout().GapsBetween(hlc.Timestamp(version), hlc.Timestamp(version), keys)) > 0
+	}
+	for _, cause := range causes {
+		if !inGap(cause.Version, cause.Key) {
+			continue
+		}
+		kept, err := s.retrace.CallFor(ctx, cause.Key, &pb.RetraceRequest{Targets: l.Record.Targets(), Ref: cause, TaintedSince: cause.Version, Caller: caller})
+		if err != nil || kept.GetStep() == nil {
+			return &pb.RetraceResponse{Step: &recantpb.PathStep{Key: cause.Key, Version: cause.Version, Lost: true}}, err
+		}
+	}
+	for _, scan := range scans {
+		if inGap(scan.AsOf) {
+			return &pb.RetraceResponse{Step: &recantpb.PathStep{Key: scan.Prefix, Version: scan.AsOf, Lost: true}}, nil
+		}
+	}
+	// The trace has passed this change, so no retry brings its cause back.
+	return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
+		"the path breaks off at a tainted change that read nothing tainted, as after a vouch for old disks; the conflict can still be resolved")
 }
 
 // draws reports whether a change is a resolve that read older versions of its key.

@@ -30,6 +30,7 @@ type Lookup struct {
 	firstTarget *route.Method[*pb.Targets, *pb.Stamp]
 	nextChange  *route.Method[*pb.Stamp, *pb.Stamp]
 	missing     *route.Method[*pb.Refs, *pb.Refs]
+	between     *route.Method[*pb.Range, *pb.Refs]
 	current     *route.Method[*recantpb.Ref, *pb.Stamp]
 }
 
@@ -39,6 +40,7 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
 	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
 	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
+	s.between = route.Register(rt, "rollback.between", route.AnyReplica, s.handleBetween)
 	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent)
 	return s
 }

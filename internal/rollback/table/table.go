@@ -107,6 +107,11 @@ func SetMessage(sw *store.Writer, row string, m interface{ MarshalVT() ([]byte, 
 	return err
 }
 
+// VersionValue returns a row's value for ReadVersion.
+func VersionValue(version hlc.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(version))
+}
+
 // ReadVersion returns zero if there is no such row.
 func ReadVersion(rows Reader, row string) (hlc.Timestamp, error) {
 	value, err := rows.Row(store.Rollbacks, row)
@@ -153,7 +158,7 @@ func PassFence(w *store.Writer, id string, order hlc.Timestamp) error {
 
 func noteOrder(w *store.Writer, row string, order hlc.Timestamp) {
 	w.Raise(order)
-	w.SetRow(store.Rollbacks, row, binary.BigEndian.AppendUint64(nil, uint64(order)))
+	w.SetRow(store.Rollbacks, row, VersionValue(order))
 }
 
 // Space is the rows under one prefix, as a trace.Rows.

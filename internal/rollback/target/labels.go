@@ -43,7 +43,7 @@ func (l *Labels) MayConcern(id string, sel *recantpb.Selector, after hlc.Timesta
 	switch {
 	case l.rollbacks.admits(id):
 		return true
-	case len(sel.GetChanges()) > 0, sel.GetTo() != 0 && hlc.Timestamp(sel.GetTo()) <= after:
+	case len(sel.GetChanges())+len(sel.GetGaps()) > 0, sel.GetTo() != 0 && hlc.Timestamp(sel.GetTo()) <= after:
 		return false
 	}
 	return l.rollbacks.admits(sel.GetRollback()) && l.runs.admits(sel.GetRun()) && l.vias.admits(sel.GetVia()) &&

@@ -74,14 +74,30 @@ type event struct {
 	withdraws bool
 }
 
-// events are some of one group's, by number. Number zero stands for none. Only scans have pointers.
+// events are some of one group's, by number. Number zero stands for none. Only scans and lost reads have pointers.
 type events struct {
 	list     []event
 	text     []byte
 	scanners []scanner
 	// scanBytes is what the scans count for.
 	scanBytes int
+	// bereft has, for each event with a lost read, that read.
+	bereft map[uint32]cause
 }
+
+// noteLostRead does nothing for a read with no version.
+func (x *events) noteLostRead(number uint32, read change.Ref) {
+	if read.Version == 0 || !x.list[number].kind.reads() {
+		return
+	}
+	if x.bereft == nil {
+		x.bereft = map[uint32]cause{}
+	}
+	x.bereft[number] = cause{lostPlace, []byte(read.Key), read.Version}
+}
+
+// lostPlace comes before the place of any other read.
+const lostPlace = -1
 
 // scanner is an event that declared scans.
 type scanner struct {

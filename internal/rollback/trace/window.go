@@ -125,7 +125,7 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 			return err
 		}
 		if !recantpb.IsSystemKey(c.Key) {
-			w.add(source.KindOf(c), c)
+			w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c))
 		}
 		if w.Bytes() >= maxBytes || w.readBytes >= maxReadBytes {
 			w.UpTo = c.Version
@@ -135,8 +135,8 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 	return nil
 }
 
-func (w *Window) add(kind Kind, c *change.Change) {
-	number := w.place(c.Version)
+func (w *Window) add(kind Kind, c *change.Change) (number uint32) {
+	number = w.place(c.Version)
 	if e := w.fill(number, kind, c); kind.inherits() && e.follows > w.After {
 		if from := w.find(e.follows); from != 0 {
 			w.link(number, from)
@@ -148,6 +148,7 @@ func (w *Window) add(kind Kind, c *change.Change) {
 			w.readBytes += len(r.Key) + 10
 		}
 	}
+	return number
 }
 
 // find returns the number of the change with a version, or zero.

@@ -306,6 +306,8 @@ func (g *group) changes(r store.Range, wanted func(*entry) bool) iter.Seq2[*chan
 
 func (g *group) KindOf(*change.Change) Kind { return g.last.kind }
 
+func (*group) LostRead(*change.Change) change.Ref { return change.Ref{} }
+
 func (g *group) Skim(r store.Range) iter.Seq2[*change.Change, error] {
 	return g.changes(r, func(*entry) bool { return true })
 }

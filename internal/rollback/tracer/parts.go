@@ -177,8 +177,10 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 		Confirm: func(ctx context.Context) error {
-			_, err := r.Confirm(ctx)
-			return err
+			if _, err := r.Confirm(ctx); err != nil {
+				return err
+			}
+			return source.learnLosses(ctx, s.lookup)
 		},
 		Shared: func(ctx context.Context, id uint64) (*trace.Window, error) { return all.shared.seenBy(ctx, id, source) },
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -27,9 +28,10 @@ type sharedWindows struct {
 }
 
 type sharedWindow struct {
-	id     uint64
-	window *trace.Window
-	labels *target.Labels
+	id              uint64
+	window          *trace.Window
+	labels          *target.Labels
+	mayHaveLostRead bool
 	// ready says that the window has been delivered to, and no longer changes. delivering is held until then.
 	delivering sync.Mutex
 	ready      bool
@@ -84,7 +86,7 @@ func (s *sharedWindows) seenBy(ctx context.Context, id uint64, source *source) (
 	switch {
 	case !ready:
 		return nil, trace.ErrLost
-	case w.labels.MayConcern(source.pass.GetId(), source.targets.GetSelect(), w.window.After):
+	case w.labels.MayConcern(source.pass.GetId(), source.targets.GetSelect(), w.window.After), w.mayHaveLostRead && source.losses != nil:
 		return w.window.Reread(ctx, source, source.job)
 	}
 	return w.window, nil
@@ -102,10 +104,10 @@ func (s *Tracer) handleShare(ctx context.Context, r *replica.Replica, req *pb.St
 		if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetUpTo())); err != nil {
 			return nil, err
 		}
-		w, source := all.shared.newWindow(), &source{Group: r.Store(), labels: &target.Labels{}}
+		w, source := all.shared.newWindow(), &source{Group: r.Store(), labels: &target.Labels{}, losses: lookup.PossibleLosses(s.rt.Layout())}
 		resp, err := w.Read(ctx, source, job, req)
 		if err == nil {
-			all.shared.add(&sharedWindow{id: req.GetStep(), window: w, labels: source.labels})
+			all.shared.add(&sharedWindow{id: req.GetStep(), window: w, labels: source.labels, mayHaveLostRead: source.mayHaveLostRead})
 		}
 		return resp, err
 	}

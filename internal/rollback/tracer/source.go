@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -23,6 +24,9 @@ type source struct {
 	holds   func(key string) bool
 	// labels is only for no pass, and takes the names of each change that is read.
 	labels *target.Labels
+	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
+	losses          *lookup.Losses
+	mayHaveLostRead bool
 }
 
 func (s *source) KindOf(c *change.Change) trace.Kind {
@@ -55,6 +59,9 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 }
 
 func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.Change, error] {
+	if s.losses != nil { // no index has the readers of a range of versions
+		return s.Skim(r)
+	}
 	return s.targets.Set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
 }
 

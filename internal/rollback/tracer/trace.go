@@ -74,7 +74,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
 		LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
-	if !p.GetDry() && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
+	if !p.GetDry() && rec.State != record.Complete && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})
 		if c.Adopt = !old; err != nil {
 			return nil, err

@@ -22,6 +22,11 @@ func (t *Term) Assign(w *store.Writer, key string) error {
 	return agenda.Add(w, key)
 }
 
+// AssignAll has the next term give a task to every watched record.
+func AssignAll(w *store.Writer) {
+	w.SetRow(store.Rollbacks, RosterRows+string(agenda), encodeRoster(nil, false))
+}
+
 func (s *Runner) watchOf(key string) int {
 	return slices.IndexFunc(s.watches, func(w watch) bool { return strings.HasPrefix(key, w.prefix) })
 }

@@ -45,7 +45,7 @@ type taker struct {
 }
 
 // Take adds a backup to a shelf. It reads only the history that is newer than the shelf's last backup,
-// and writes only the pieces that the shelf lacks. With full, it trusts nothing that is there.
+// and writes only the pieces that the shelf lacks. With full, or if a gap is newer than that backup, it trusts nothing that is there.
 func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
 	t := &taker{Backup: &Backup{Format: formatVersion, shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
 	found, err := survey(ctx, s, full)
@@ -61,6 +61,9 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 		cursors, err := t.begin(ctx, found)
 		if err != nil {
 			return nil, err
+		}
+		if found.base != nil && !slices.Equal(found.base.Checkpoint.Gaps, t.Checkpoint.Gaps) {
+			return Take(ctx, cluster, s, true, progress)
 		}
 		// A full backup that ends after this cut adds one with a later cut. One that has ended before it must be built on.
 		if labels, err := readLabels(ctx, s); err != nil {
@@ -254,7 +257,7 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 	if at != t.Checkpoint.Groups[g].End() {
 		return fmt.Errorf("the history of group %d, with the earlier backups, does not lead to the hash chain that the cluster signed; "+
 			"one of them has been altered, so keep both and run recant verify; "+
-			"if you have since chosen to keep a contradicted history, back up with --full, or to a new place", g)
+			"if old disks have since been vouched for, back up with --full, or to a new place", g)
 	}
 	return nil
 }

@@ -35,13 +35,13 @@ func (a *app) getCommand() *cobra.Command {
 			return err
 		}
 		if err != nil {
-			failure := apijson.NotFound(record)
+			failure := apijson.NotFound(record, r.Gaps...)
 			if err := a.result(failure, func() { a.noteConflicts(record) }); err != nil {
 				return err
 			}
 			return failure.Error
 		}
-		return a.result(&apijson.Found{Record: record}, func() {
+		return a.result(&apijson.Found{Record: record, Gaps: r.Gaps}, func() {
 			a.printRaw(r.Value, "\n")
 			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(record.Version))
 			a.noteConflicts(record)

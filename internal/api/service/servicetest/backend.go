@@ -61,7 +61,7 @@ func New(answer Answer) *Backend {
 	})
 	p := parts{b}
 	b.Service = service.New(service.Deps{
-		Signer: b.Signer, SignIn: p, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Registry: b.Registry,
+		Signer: b.Signer, SignIn: p, Repairs: p, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Registry: b.Registry,
 	})
 	return b
 }
@@ -102,10 +102,11 @@ func call[Resp proto.Message](ctx context.Context, p parts, by records.Author, r
 	return plain, err
 }
 
-func (parts) Confirm(context.Context, time.Time) error    { return nil }
-func (parts) TryConfirm(context.Context, time.Time) error { return nil }
-func (p parts) Judge() *auth.Signer                       { return p.Signer }
-func (parts) Spread(context.Context) error                { return nil }
+func (parts) Confirm(context.Context, time.Time) error        { return nil }
+func (parts) TryConfirm(context.Context, time.Time) error     { return nil }
+func (parts) Replace(context.Context, string) (string, error) { return "", nil }
+func (parts) AwaitRepair(context.Context) error               { return nil }
+func (parts) Spread(context.Context) error                    { return nil }
 
 // Doubtful is a version that the backend cannot place, as if it might be behind.
 const Doubtful = Present + 12345

@@ -1,0 +1,69 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"time"
+)
+
+const (
+	// recovererLasts is how long the token that applied a recovery can finish it, once the recovery has made it void.
+	recovererLasts = time.Hour
+	// leastSuccessorTTL gives an operator the time to issue everybody's tokens again.
+	leastSuccessorTTL = 24 * time.Hour
+	// successorSubject stands in for a provider's user, whose name none of the cluster's own tokens may have.
+	successorSubject = "admin"
+)
+
+// Recoverer is the token that applied a recovery which made all tokens void.
+type Recoverer struct {
+	// Digest is its SHA-256.
+	Digest  string    `json:"digest"`
+	Subject string    `json:"subject"`
+	Roles   []Role    `json:"roles"`
+	Expires time.Time `json:"expires"`
+	At      time.Time `json:"at"`
+}
+
+func digestOf(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}
+
+// VoidAll has p refuse every token so far, as any of them may have been revoked. It notes the one that asks for that.
+func (s *Signer) VoidAll(p *Policy, token string) (err error) {
+	by, now := s.Recoverer(token), s.now().UTC()
+	if by == nil {
+		if by, err = s.Verify(token); err != nil {
+			return err
+		}
+	}
+	p.Rotate(s.Stamp())
+	err = p.Retire(now)
+	p.RestoredAt, p.Signing.Recoverer = later(p.RestoredAt, now), &Recoverer{digestOf(token), by.Subject, by.Roles, by.Expires.UTC(), now}
+	return err
+}
+
+// Recoverer returns the claims with which a void token may still finish its recovery, or nil if it may not.
+func (s *Signer) Recoverer(token string) *Claims {
+	r := s.policy.Load().Signing.Recoverer
+	if r == nil || r.Digest != digestOf(token) {
+		return nil
+	}
+	claims := &Claims{Subject: r.Subject, Roles: r.Roles, Expires: r.At.Add(recovererLasts), issued: r.At, generation: math.MaxUint32}
+	if s.Check(claims) != nil {
+		return nil
+	}
+	return claims
+}
+
+// Successor returns the grant of the token that takes the place of the policy's Recoverer, which must not be nil.
+func (p *Policy) Successor(now time.Time) Grant {
+	r := p.Signing.Recoverer
+	g := Grant{Subject: r.Subject, Roles: r.Roles, TTL: max(r.Expires.Sub(now), leastSuccessorTTL)}
+	if p.Provider.Owns(g.Subject) {
+		g.Subject = successorSubject
+	}
+	return g
+}

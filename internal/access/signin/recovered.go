@@ -1,0 +1,132 @@
+package signin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/system/repair"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A recovery's plan has the policy with which its epoch starts: the newest copy on any listed disk. Each node goes by that
+// before it serves. If the record is older, the repair writes it again before anybody may change it.
+
+// sharedCopy is a policy as a report or a plan has it.
+type sharedCopy struct {
+	Version hlc.Timestamp `json:"version"`
+	Value   []byte        `json:"value,omitempty"`
+	// Whole says that the node has forgotten no version that it ever saved.
+	Whole bool `json:"whole,omitempty"`
+}
+
+// Copy returns this node's policy, for its report. The clock is then past its version.
+func (f *Follower) Copy() json.RawMessage {
+	c := sharedCopy{Whole: f.copy.whole.Load()}
+	c.Version, c.Value = f.signer.Adopted()
+	// The replica may have applied a version that no poll has fetched, or the file may be lost.
+	if r := f.host.Replica(f.router.Layout().GroupOf(auth.PolicyKey)); r != nil {
+		if stored, err := r.Store().Record(auth.PolicyKey, hlc.Max); err == nil && stored.Version > c.Version {
+			c.Version, c.Value = stored.Version, stored.Value
+		}
+	}
+	f.host.Clock.Observe(c.Version)
+	text, _ := json.Marshal(c) // it has nothing that cannot be encoded
+	return text
+}
+
+// Recovered returns the policy with which a plan's layout starts, given the listed nodes' copies. If a revocation may be in
+// none of them, that voids every token, and notes the one that applies the plan.
+func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.NodeID]json.RawMessage, token string) (start json.RawMessage, voids bool, err error) {
+	var newest sharedCopy
+	var whole []cluster.NodeID
+	for id, text := range copies {
+		var c sharedCopy
+		if err := json.Unmarshal(text, &c); err != nil {
+			return nil, false, err
+		}
+		if c.Version > newest.Version {
+			newest = c
+		}
+		if c.Whole {
+			whole = append(whole, id)
+		}
+	}
+	p, err := signer.ParsePolicy(newest.Value)
+	if err != nil {
+		return nil, false, err
+	}
+	if voids = mayLackChange(p, layout, whole); voids {
+		if err := signer.VoidAll(p, token); err != nil {
+			return nil, false, err
+		}
+		newest.Version = layout.LastRecovery().At
+		if newest.Value, err = p.Encode(signer); err != nil {
+			return nil, false, err
+		}
+	}
+	start, err = json.Marshal(sharedCopy{Version: newest.Version, Value: newest.Value})
+	return start, voids, err
+}
+
+// mayLackChange is false if the record's shard has lost nothing, or if most of the keepers have forgotten nothing.
+func mayLackChange(p *auth.Policy, layout *cluster.Layout, whole []cluster.NodeID) bool {
+	sets, shard := setsOf(p.Signing.Keepers, layout), recantpb.ShardOf(auth.PolicyKey, layout.Shards)
+	keepers := sets[len(sets)-1]
+	return 2*len(cluster.Without(keepers, whole...)) >= len(keepers) &&
+		slices.ContainsFunc(layout.GapsOf(layout.LastRecovery()), func(g cluster.Gap) bool { return g.HasShard(shard) })
+}
+
+// Restart has the node go by a plan's policy, unless it has a later one. That is on its disk when it returns.
+func (f *Follower) Restart(start json.RawMessage) error {
+	var c sharedCopy
+	if err := json.Unmarshal(start, &c); err != nil {
+		return err
+	}
+	return f.copy.restart(c.Version, c.Value)
+}
+
+// Repair is the repair.Step that writes the node's policy over the record, if that is older.
+func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
+	var stored hlc.Timestamp
+	err := shards.Records(ctx, auth.PolicyKey, func(page []*recantpb.Record) error {
+		stored = hlc.Timestamp(page[0].Version)
+		return nil
+	})
+	if version, value := f.signer.Adopted(); err == nil && version > max(stored, unchecked+1) {
+		_, err = shards.Put(ctx, auth.PolicyKey, stored, json.RawMessage(value), "a recovery goes on from the newest copy")
+	}
+	return err
+}
+
+// Replace returns a new token for the one that applied a recovery and was made void by it, and otherwise "".
+// Like a cluster's first it is not on record, so that a read-only cluster can issue it.
+func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
+	for {
+		if err := f.await(ctx, time.Now(), 0, patient); err != nil {
+			return "", err
+		}
+		version, value := f.signer.Adopted()
+		p, err := f.signer.ParsePolicy(value)
+		if err != nil || p.Signing.Recoverer == nil || f.signer.Recoverer(token) == nil {
+			return "", err
+		}
+		key, err := p.NewKey()
+		if err == nil {
+			err = f.rewrite(ctx, p, uint64(version), "a recovery has voided every token, and its operator gets a new one")
+		}
+		if recantpb.CodeOf(err) == recantpb.Code_CODE_VERSION_MISMATCH {
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		f.signer.SignWith(key)
+		successor, _, err := f.signer.Issue(p.Successor(f.signer.Now()))
+		return successor, errors.Join(err, f.Spread(ctx))
+	}
+}

@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Proto returns the gap as replies have it.
+func (g Gap) Proto() *recantpb.Gap {
+	return &recantpb.Gap{Epoch: g.Epoch, FirstShard: g.FirstShard, LastShard: g.LastShard, After: uint64(g.After), UpTo: uint64(g.UpTo)}
+}
+
+// GapOf is the inverse of Gap.Proto.
+func GapOf(g *recantpb.Gap) Gap {
+	return Gap{Epoch: g.Epoch, FirstShard: g.FirstShard, LastShard: g.LastShard, After: hlc.Timestamp(g.After), UpTo: hlc.Timestamp(g.UpTo)}
+}
+
+// GapProtos returns the Proto of each.
+func GapProtos(gaps []Gap) (protos []*recantpb.Gap) {
+	for _, g := range gaps {
+		protos = append(protos, g.Proto())
+	}
+	return protos
+}
+
+// Meets reports whether the gap is in any of the shards from first to last.
+func (g Gap) Meets(first, last uint32) bool { return g.FirstShard <= last && first <= g.LastShard }
+
+// GapsOf returns a recovery's gaps. They are told by its stamp, as a restored cluster also has those of another's epochs.
+func (l *Layout) GapsOf(r Recovery) []Gap {
+	return slices.DeleteFunc(slices.Clone(l.Gaps), func(g Gap) bool { return g.UpTo != r.At })
+}
+
+// GroupsIn returns the groups that have a gap's shards now.
+func (l *Layout) GroupsIn(g Gap) (groups []GroupID) {
+	for _, r := range l.Ranges {
+		if g.Meets(r.First, r.Last) {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
+}
+
+// GapsBetween returns the gaps that have a version from first to last, of one of some keys or, given none, of any.
+func (l *Layout) GapsBetween(first, last hlc.Timestamp, keys []string) (gaps []*recantpb.Gap) {
+	for _, g := range l.Gaps {
+		if max(first, g.After+1) <= min(last, g.UpTo) && l.HasKeysIn(g, keys) {
+			gaps = append(gaps, g.Proto())
+		}
+	}
+	return gaps
+}
+
+// HasKeysIn reports whether a gap's shards have one of some keys. No keys stand for all.
+func (l *Layout) HasKeysIn(g Gap, keys []string) bool {
+	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return g.HasShard(recantpb.ShardOf(key, l.Shards)) })
+}

@@ -1,0 +1,146 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/rollback/trace"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/repair"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// idPrefix begins every rollback's ID.
+const idPrefix = "rb-"
+
+// Repair is the repair.Step after which no rollback's record claims more or less than the groups have done.
+func Repair(ctx context.Context, shards *repair.Shards) error {
+	known := map[string]bool{}
+	err := shards.Records(ctx, record.Prefix, func(page []*recantpb.Record) (err error) {
+		recs := make([]*record.Record, len(page))
+		for i, stored := range page {
+			if recs[i], err = record.Of(stored.Key, stored); err != nil {
+				return err
+			}
+			known[recs[i].ID] = true
+		}
+		return repairRecords(ctx, shards, recs)
+	})
+	if err != nil {
+		return err
+	}
+	ids, err := shards.Folders(ctx, store.Rollbacks, idPrefix)
+	for _, id := range ids {
+		if err == nil && !known[id] {
+			err = replaceLost(ctx, shards, id)
+		}
+	}
+	return err
+}
+
+func passesOf(id string) []*pb.Pass { return []*pb.Pass{{Id: id}, {Id: id, Dry: true}} }
+
+func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Record) error {
+	var names []string
+	unsettled := trace.Unsettled()
+	for _, rec := range recs {
+		names = append(names, table.FenceRow(rec.ID))
+		for _, p := range passesOf(rec.ID) {
+			names = append(names, table.TallyRow(p), table.TraceRows(p)+unsettled.Key)
+		}
+	}
+	groups, err := shards.Named(ctx, store.Rollbacks, names)
+	if err != nil {
+		return err
+	}
+	var edits repair.Edits
+	for _, rec := range recs {
+		if err := repairRecord(ctx, shards, *rec, groups); err != nil {
+			return err
+		}
+		// A group that has gone back would take the driver's word that it has saved all its spans.
+		for _, p := range passesOf(rec.ID) {
+			if driver, row := shards.Layout.GroupOf(rec.Key()), table.TraceRows(p)+unsettled.Key; groups[driver][row] != nil {
+				edits.Add(driver, store.Rollbacks, row, unsettled.Value)
+			}
+		}
+	}
+	return shards.Set(ctx, edits)
+}
+
+func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record, groups map[cluster.GroupID]repair.Rows) error {
+	found := remains{orderMayBeLost: shards.HasGap(shards.Layout.GroupOf(rec.Key()))}
+	for _, g := range target.SetOf(rec.Targets()).Groups(shards.Layout) {
+		if err := found.add(&rec, groups[g], shards.HasGap(g)); err != nil {
+			return err
+		}
+	}
+	state := found.stateAfter(rec.State)
+	if state == rec.State && !found.overtaken {
+		return nil
+	}
+	if state != rec.State {
+		rec.Totals = record.Totals{}
+	}
+	_, err := shards.Put(ctx, rec.Key(), rec.Version, rec.In(state).Document, "a recovery may have lost some of its work or its orders")
+	return err
+}
+
+// remains is what a recovery has left of a rollback in the groups.
+type remains struct {
+	// unfinished says that some group has yet to finish the record's pass, and unfinishedInGap that one with a gap has.
+	unfinished, unfinishedInGap bool
+	// started says that some group has begun the real pass.
+	started bool
+	// overtaken says that some group has obeyed a later version of the record. orderMayBeLost says that there may have been one.
+	overtaken, orderMayBeLost bool
+}
+
+func (r *remains) add(rec *record.Record, rows table.Reader, hasGap bool) error {
+	tally, errTally := table.ReadTally(rows, rec.Pass())
+	reverts, errReverts := table.ReadTally(rows, &pb.Pass{Id: rec.ID})
+	fence, errFence := table.ReadVersion(rows, table.FenceRow(rec.ID))
+	r.unfinished, r.unfinishedInGap = r.unfinished || !tally.GetDone(), r.unfinishedInGap || hasGap && !tally.GetDone()
+	r.started, r.overtaken = r.started || reverts.GetCursor() != 0, r.overtaken || fence > rec.Version
+	return cmp.Or(errTally, errReverts, errFence)
+}
+
+// stateAfter returns the state that is true of a rollback whose record has another. Nothing is reverted again until an operator says so.
+func (r remains) stateAfter(recorded recantpb.RollbackState) recantpb.RollbackState {
+	switch {
+	case recorded == record.Complete && r.unfinished,
+		recorded == record.Running && (r.unfinishedInGap || r.overtaken || r.unfinished && r.orderMayBeLost),
+		(recorded == record.Planning || recorded == record.Planned) && r.started:
+		return record.Paused
+	case recorded == record.Planned && r.unfinished:
+		return record.Planning
+	}
+	return recorded
+}
+
+// replaceLost gives a record to a rollback that has only rows left, so that its reverts can still be counted and undone.
+// With no selector it has no conflicts, so reads are no longer marked with them.
+func replaceLost(ctx context.Context, shards *repair.Shards, id string) error {
+	var edits repair.Edits
+	for _, g := range shards.Layout.AllGroups() {
+		edits.Add(g, store.Rollbacks, table.IndexList+id, table.VersionValue(0))
+	}
+	if err := shards.Set(ctx, edits); err != nil {
+		return err
+	}
+	recovery := shards.Layout.LastRecovery()
+	rec := record.Record{Cut: recovery.At, Document: record.Document{ID: id, Select: []byte("{}"), Abandoned: true,
+		Reason: fmt.Sprintf("recovery %d lost the record of this rollback, with its selector and its conflicts; start it again to finish it", recovery.Epoch)}}
+	if _, err := shards.Put(ctx, rec.Key(), 0, rec.In(record.Cancelled).Document, rec.Reason); !errors.Is(err, system.ErrRaced) {
+		return err
+	}
+	return nil // it has one, which cannot be read
+}

@@ -1,0 +1,157 @@
+// Package repair makes the groups agree again after a recovery, before any of them serves, and puts the recovery on record.
+//
+// A system record and the rows that follow it lie in different groups, and a recovery may have set any of those back.
+// So every group's leader refuses its callers until one of them, that of the key Prefix, has run each feature's Step
+// over all the groups and has opened them. Steps can be repeated, so the next leader begins again.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/term"
+)
+
+// Prefix, and then the epoch that it began, is the key of a recovery's record.
+const Prefix = store.RecoveryPrefix
+
+const awaitPause = 20 * time.Millisecond
+
+// Step makes one feature's records and rows agree.
+type Step func(ctx context.Context, shards *Shards) error
+
+// Repairs is one node's part in them.
+type Repairs struct {
+	calls *calls
+	view  *cluster.View
+	terms *term.Runner
+	// Steps run while no group serves. Set them before the host runs.
+	Steps []Step
+	// OnGaps is given all the gaps once the groups serve, and again when one is added. Set it before the host runs.
+	OnGaps func(ctx context.Context, gaps []cluster.Gap) error
+}
+
+// New registers the node's handlers.
+func New(rt *route.Router, host *replica.Host, sys *system.Records, terms *term.Runner) *Repairs {
+	s := &Repairs{calls: newCalls(rt, sys), view: host.View, terms: terms}
+	host.OnLead(s.lead)
+	return s
+}
+
+func (s *Repairs) lead(ctx context.Context, r *replica.Replica) {
+	for done := 0; ; {
+		layout, newer := s.view.Watch()
+		if due, since := len(layout.Recoveries)+len(layout.Gaps), time.Now(); due != done && layout.GroupOf(Prefix) == r.ID() {
+			s.terms.Persist(ctx, "repairing after a recovery", func() error { return s.repair(ctx, since) })
+			s.terms.Persist(ctx, "recording a recovery", func() error { return s.record(ctx, layout) })
+			done = due
+		}
+		select {
+		case <-newer:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// repair runs the steps, unless some group is open, which shows that they are done. It then opens all the groups.
+func (s *Repairs) repair(ctx context.Context, since time.Time) error {
+	shards := &Shards{s.calls, s.view.Layout(), since}
+	at, shut := uint64(shards.Layout.LastRecovery().At), 0
+	states, err := s.calls.open.CallEvery(ctx, &rollbackpb.Stamp{})
+	for _, repaired := range states {
+		if repaired.Stamp < at {
+			shut++
+		}
+	}
+	if err != nil || shut == 0 {
+		return err
+	}
+	if shut == len(states) {
+		for _, step := range s.Steps {
+			if err := step(ctx, shards); err != nil {
+				return err
+			}
+		}
+	}
+	_, err = s.calls.open.CallEvery(ctx, &rollbackpb.Stamp{Stamp: at})
+	return err
+}
+
+// document is a recovery as it is stored and audited.
+type document struct {
+	Epoch    uint64           `json:"epoch"`
+	At       string           `json:"at"`
+	Operator string           `json:"operator"`
+	Reason   string           `json:"reason,omitzero"`
+	Gaps     []jsontext.Value `json:"gaps"`
+}
+
+func keyOf(r cluster.Recovery) string { return fmt.Sprint(Prefix, r.Epoch) }
+
+// record needs no note of what is owed: the layout has every recovery for good, and each new leader looks.
+func (s *Repairs) record(ctx context.Context, layout *cluster.Layout) error {
+	if err := s.OnGaps(ctx, layout.Gaps); err != nil {
+		return err
+	}
+	for _, r := range layout.Recoveries {
+		version, whole, err := s.recorded(ctx, layout, r)
+		if err != nil {
+			return err
+		} else if whole {
+			continue
+		}
+		doc := document{Epoch: r.Epoch, At: r.At.String(), Operator: r.Actor, Reason: r.Reason}
+		for _, gap := range layout.GapsOf(r) {
+			text, err := apijson.Marshal(gap.Proto())
+			if err != nil {
+				return err
+			}
+			doc.Gaps = append(doc.Gaps, text)
+		}
+		if _, err := s.calls.system.Write(ctx, keyOf(r), version, doc, &rollbackpb.Author{Actor: r.Actor, Via: r.Via}, r.Reason); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recorded returns the version of a recovery's record, and whether that has all that a layout knows. A restored cluster may
+// have the record of another's recovery under the same key.
+func (s *Repairs) recorded(ctx context.Context, layout *cluster.Layout, r cluster.Recovery) (version hlc.Timestamp, whole bool, err error) {
+	stored, err := s.calls.system.Read(ctx, keyOf(r), 0)
+	if err != nil || stored.Version == 0 {
+		return 0, false, err
+	}
+	var doc document
+	err = json.Unmarshal(stored.Value, &doc)
+	return hlc.Timestamp(stored.Version), doc.At == r.At.String() && len(doc.Gaps) >= len(layout.GapsOf(r)), err
+}
+
+// AwaitRepair returns once the last recovery that this node knows is on record. Every group then serves.
+func (s *Repairs) AwaitRepair(ctx context.Context) error {
+	for layout := s.view.Layout(); len(layout.Recoveries) > 0; {
+		_, whole, err := s.recorded(ctx, layout, layout.LastRecovery())
+		if whole {
+			break
+		}
+		if !wait.Sleep(ctx, awaitPause) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return nil
+}

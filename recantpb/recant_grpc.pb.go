@@ -54,6 +54,8 @@ const (
 	Recant_SetProvider_FullMethodName       = "/recant.v1.Recant/SetProvider"
 	Recant_Routes_FullMethodName            = "/recant.v1.Recant/Routes"
 	Recant_Status_FullMethodName            = "/recant.v1.Recant/Status"
+	Recant_PlanRecovery_FullMethodName      = "/recant.v1.Recant/PlanRecovery"
+	Recant_Recover_FullMethodName           = "/recant.v1.Recant/Recover"
 	Recant_Vouch_FullMethodName             = "/recant.v1.Recant/Vouch"
 	Recant_CreateJoinToken_FullMethodName   = "/recant.v1.Recant/CreateJoinToken"
 	Recant_ChangeNode_FullMethodName        = "/recant.v1.Recant/ChangeNode"
@@ -120,7 +122,11 @@ type RecantClient interface {
 	SetProvider(ctx context.Context, in *SetProviderRequest, opts ...grpc.CallOption) (*SignInChange, error)
 	Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
-	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
+	// PlanRecovery says how the cluster would go on from the nodes that answer. It changes nothing.
+	PlanRecovery(ctx context.Context, in *PlanRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
+	// Recover applies a plan, and returns once every shard serves. It is safe to repeat.
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// Vouch plans a recovery and applies it at once, if some shards wait for one and it has no gap.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
 	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*JoinToken, error)
 	// ChangeNode starts or calls off a drain or a removal, and GetNode follows it.
@@ -492,6 +498,26 @@ func (c *recantClient) Status(ctx context.Context, in *StatusRequest, opts ...gr
 	return out, nil
 }
 
+func (c *recantClient) PlanRecovery(ctx context.Context, in *PlanRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryPlan)
+	err := c.cc.Invoke(ctx, Recant_PlanRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverResponse)
+	err := c.cc.Invoke(ctx, Recant_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VouchResponse)
@@ -610,7 +636,11 @@ type RecantServer interface {
 	SetProvider(context.Context, *SetProviderRequest) (*SignInChange, error)
 	Routes(context.Context, *RoutesRequest) (*RoutesResponse, error)
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
-	// Vouch lets a node's doubtful replicas stop waiting for members that do not answer.
+	// PlanRecovery says how the cluster would go on from the nodes that answer. It changes nothing.
+	PlanRecovery(context.Context, *PlanRecoveryRequest) (*RecoveryPlan, error)
+	// Recover applies a plan, and returns once every shard serves. It is safe to repeat.
+	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// Vouch plans a recovery and applies it at once, if some shards wait for one and it has no gap.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*JoinToken, error)
 	// ChangeNode starts or calls off a drain or a removal, and GetNode follows it.
@@ -733,6 +763,12 @@ func (UnimplementedRecantServer) Routes(context.Context, *RoutesRequest) (*Route
 }
 func (UnimplementedRecantServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedRecantServer) PlanRecovery(context.Context, *PlanRecoveryRequest) (*RecoveryPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanRecovery not implemented")
+}
+func (UnimplementedRecantServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedRecantServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
@@ -1392,6 +1428,42 @@ func _Recant_Status_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_PlanRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).PlanRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_PlanRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).PlanRecovery(ctx, req.(*PlanRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Recover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Recover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VouchRequest)
 	if err := dec(in); err != nil {
@@ -1642,6 +1714,14 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Recant_Status_Handler,
+		},
+		{
+			MethodName: "PlanRecovery",
+			Handler:    _Recant_PlanRecovery_Handler,
+		},
+		{
+			MethodName: "Recover",
+			Handler:    _Recant_Recover_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -56,6 +56,8 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "SetProvider", s.SetProvider),
 			unary(a, "Routes", s.Routes),
 			unary(a, "Status", s.Status),
+			unary(a, "PlanRecovery", s.PlanRecovery),
+			unary(a, "Recover", s.Recover),
 			unary(a, "Vouch", s.Vouch),
 			unary(a, "CreateJoinToken", s.CreateJoinToken),
 			unary(a, "ChangeNode", s.ChangeNode),

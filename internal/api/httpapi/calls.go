@@ -63,6 +63,8 @@ func (h *handler) calls() []route {
 		bind(h, del, "/v1/signin/provider", removeProviderRequest, s.SetProvider),
 		bind(h, get, "/v1/status", noInput[recantpb.StatusRequest], s.Status),
 		bind(h, get, "/v1/routes", noInput[recantpb.RoutesRequest], s.Routes),
+		bind(h, post, "/v1/recovery/plan", fromBody(maxBodyBytes, apijson.DecodePlanRecovery), s.PlanRecovery),
+		bind(h, post, "/v1/recovery", fromBody(maxBodyBytes, apijson.DecodeRecover), s.Recover),
 		bind(h, post, "/v1/nodes/{id}/vouch", vouchRequest, s.Vouch),
 		bind(h, post, "/v1/vouch", vouchRequest, s.Vouch),
 		bind(h, post, "/v1/nodes/{id}/drain", nodeRequest(recantpb.NodeAction_NODE_ACTION_DRAIN), s.ChangeNode),

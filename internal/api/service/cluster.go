@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/wait"
-	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Cluster reports on the nodes and acts on them.
 type Cluster interface {
 	Status(ctx context.Context) (*recantpb.StatusResponse, error)
-	// Vouch acts on the order's node alone, and once for its request. With All it leaves contradicted replicas as they are.
-	Vouch(ctx context.Context, order *wire.VouchOrder) (*recantpb.VouchResponse, error)
 	// Ready returns nil if this node should be sent traffic.
 	Ready() error
 }
@@ -43,20 +40,21 @@ const (
 	recordRetryGap  = 200 * time.Millisecond
 )
 
-// recorded writes w and then acts. But the shard that would hold the record may be waiting for this
+// recorded makes the writes and then acts. But a shard that would hold them may be waiting for this
 // very act. Then it acts first, and reports success only once that is recorded.
-func recorded[Resp any](ctx context.Context, s *Service, c Caller, w *recantpb.Write, what string, act func() (*Resp, error)) (*Resp, error) {
-	unrecorded := s.recordWithin(ctx, c, w, recordBeforeFor)
-	if unrecorded != nil && !isTransient(unrecorded) {
-		return nil, unrecorded
-	} else if unrecorded != nil {
+func recorded[Resp any](ctx context.Context, s *Service, c Caller, writes []*recantpb.Write, what string, act func() (*Resp, error)) (*Resp, error) {
+	writes, err := s.recordWithin(ctx, c, writes, recordBeforeFor)
+	if err != nil && !isTransient(err) {
+		return nil, err
+	}
+	for _, w := range writes {
 		s.owe(c, w)
 	}
 	resp, err := act()
-	if err != nil || unrecorded == nil {
+	if err != nil {
 		return resp, err
 	}
-	if err := s.recordWithin(ctx, c, w, recordAfterFor); err != nil {
+	if _, err := s.recordWithin(ctx, c, writes, recordAfterFor); err != nil {
 		return nil, errUnrecorded(what, err)
 	}
 	return resp, nil
@@ -73,20 +71,22 @@ func (s *Service) checkNode(name string) error {
 	return nil
 }
 
-// recordWithin repeats w until it is applied or refused, or the time is up.
-func (s *Service) recordWithin(ctx context.Context, c Caller, w *recantpb.Write, limit time.Duration) error {
+// recordWithin repeats each write until it is applied, one is refused, or the time is up. It returns those that are left.
+func (s *Service) recordWithin(ctx context.Context, c Caller, writes []*recantpb.Write, limit time.Duration) ([]*recantpb.Write, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for {
-		err := s.record(ctx, c, w)
+	for len(writes) > 0 {
+		err := s.record(ctx, c, writes[0])
 		if !isTransient(err) {
-			s.settle(w)
-			return err
+			s.settle(writes[0])
 		}
-		if !wait.Sleep(ctx, recordRetryGap) {
-			return err
+		if err == nil {
+			writes = writes[1:]
+		} else if !isTransient(err) || !wait.Sleep(ctx, recordRetryGap) {
+			return writes, err
 		}
 	}
+	return nil, nil
 }
 
 func isTransient(err error) bool {

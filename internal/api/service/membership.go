@@ -92,7 +92,7 @@ func (s *Service) ChangeNode(ctx context.Context, c Caller, req *recantpb.Change
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, w, "the request to "+action+" "+req.Node, func() (*recantpb.NodeProgress, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the request to "+action+" "+req.Node, func() (*recantpb.NodeProgress, error) {
 			return s.deps.Membership.ChangeNode(ctx, c.request(), req.Node, req.Action)
 		})
 	})
@@ -117,7 +117,7 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, w, "the change of settings", func() (*recantpb.Settings, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the change of settings", func() (*recantpb.Settings, error) {
 			return s.deps.Membership.Configure(ctx, c.request(), req, marker)
 		})
 	})
@@ -162,7 +162,7 @@ func (s *Service) Finalize(ctx context.Context, c Caller, req *recantpb.Finalize
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, w, "the end of the upgrade", func() (*recantpb.FinalizeResponse, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the end of the upgrade", func() (*recantpb.FinalizeResponse, error) {
 			return &recantpb.FinalizeResponse{Format: uint32(format)}, s.deps.Membership.Finalize(ctx, format, status.LayoutVersion)
 		})
 	})

@@ -34,6 +34,7 @@ type Deps struct {
 	Evidence   Evidence
 	Backups    Backups
 	SignIn     SignIn
+	Recoveries Recoveries
 	Repairs    Repairs
 	// Owed keeps the records of operations that could not be recorded first. It may be nil.
 	Owed File
@@ -149,6 +150,9 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 }
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time) error {
+	if err := s.deps.Recoveries.Fenced(); err != nil && r.cutOff == nil {
+		return err
+	}
 	if !r.unordered {
 		// A node that does not know the time cannot judge the expiry, and need not wait for the policy to say so.
 		if err := s.deps.Clock.Admit(ctx, 0); err != nil {

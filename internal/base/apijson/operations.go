@@ -73,11 +73,12 @@ func statusForm(r *recantpb.StatusResponse) any {
 		Control         any                `json:"control,omitzero"`
 		LayoutVersion   uint64             `json:"layout_version,omitzero"`
 		Format          uint32             `json:"format,omitzero"`
+		Epoch           uint64             `json:"epoch,omitzero"`
 		Settings        *recantpb.Settings `json:"settings,omitzero"`
 		Advice          []string           `json:"advice,omitempty"`
 	}{
 		r.Cluster, r.Shards, r.ShardsAvailable, mapped(r.Nodes, nodeStatusForm), mapped(r.Groups, groupStatusForm),
-		controlStatusForm(r.Control), r.LayoutVersion, r.Format, r.Settings, r.Advice,
+		controlStatusForm(r.Control), r.LayoutVersion, r.Format, r.Epoch, r.Settings, r.Advice,
 	}
 }
 
@@ -117,10 +118,13 @@ func nodeStatusForm(n *recantpb.NodeStatus) any {
 		WaitingForTime string  `json:"waiting_for_time,omitzero"`
 		ArchivedBytes  uint64  `json:"archived_bytes,omitzero"`
 		ArchiveProblem string  `json:"archive_problem,omitzero"`
+		Epoch          uint64  `json:"epoch,omitzero"`
+		Frozen         bool    `json:"frozen,omitzero"`
+		Fenced         string  `json:"fenced,omitzero"`
 	}{
 		n.Name, n.Zone, n.Up, n.ClockOffsetMs, n.ShardsLed, n.DiskFreeBytes, n.DiskFull, n.StoredBytes, n.CpuS, n.Elections,
 		n.Machine, n.State, n.Dead, n.ShardsHeld, n.Peers, n.Release, n.OldestFormat, n.NewestFormat, n.ClockDoubtMs, n.WaitingForTime,
-		n.ArchivedBytes, n.ArchiveProblem,
+		n.ArchivedBytes, n.ArchiveProblem, n.Epoch, n.Frozen, n.Fenced,
 	}
 }
 

@@ -14,6 +14,8 @@ type Recovery struct {
 	Actor  string `json:"actor"`
 	Via    string `json:"via,omitempty"`
 	Reason string `json:"reason,omitempty"`
+	// Request is set for a vouch with an idempotency key, so that a late attempt of it does not recover again.
+	Request uint64 `json:"request,omitempty"`
 }
 
 // Gap is a span of some shards' history from which a recovery may have lost changes.

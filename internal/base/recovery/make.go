@@ -55,7 +55,7 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	}
 	p.Layout.Epoch = string(p.Epoch())
 	p.Layout.Recoveries = append(slices.Clip(p.Layout.Recoveries),
-		cluster.Recovery{Epoch: p.After.Number() + 1, At: p.Order.At, Actor: order.Actor, Via: order.Via, Reason: order.Reason})
+		cluster.Recovery{Epoch: p.After.Number() + 1, At: p.Order.At, Actor: order.Actor, Via: order.Via, Reason: order.Reason, Request: order.Request})
 	for _, g := range p.Groups {
 		if g.Verdict == Gap {
 			p.Layout.Gaps = append(slices.Clip(p.Layout.Gaps), p.GapOf(g))

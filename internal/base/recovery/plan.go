@@ -34,8 +34,8 @@ type Order struct {
 	Actor  string `json:"actor,omitempty"`
 	Via    string `json:"via,omitempty"`
 	Reason string `json:"reason,omitempty"`
-	// Request tells a repeat of the call from another. It is empty for a call with no idempotency key.
-	Request []byte `json:"request,omitempty"`
+	// Request tells a repeat of the call from another. It is zero for a call with no idempotency key.
+	Request uint64 `json:"request,omitempty"`
 	// At is the time. A plan raises it to every report's.
 	At hlc.Timestamp `json:"at"`
 }
@@ -98,7 +98,9 @@ func (p *Plan) Loses() bool {
 }
 
 // Epoch returns the one that the plan begins. The nonces make it unlike any other.
-func (p *Plan) Epoch() Epoch { return p.After + Epoch(digest(p.After, p.Disks, uint64(p.Order.At))+".") }
+func (p *Plan) Epoch() Epoch {
+	return p.After + Epoch(digest(p.After, p.Disks, uint64(p.Order.At))+".")
+}
 
 // Lists reports whether a disk goes on.
 func (p *Plan) Lists(d Disk) bool { return slices.Contains(p.Disks, d) }

@@ -16,7 +16,7 @@ func (s *survey) nextLayout(lines []*line, groups []Group) (*cluster.Layout, err
 		}
 	}
 	next.Version = max(next.Version, newestLayout(s.reports).Version) + 1
-	next.Format = max(next.Format, cluster.Supported.Newest)
+	next.Format = max(next.Format, cluster.Format3)
 	next.Nodes, next.Groups, next.Dividing = slices.Clone(next.Nodes), slices.Clone(next.Groups), nil
 	next.Moves, next.Placed = map[cluster.GroupID]cluster.Move{}, map[cluster.GroupID]uint64{cluster.ControlGroup: next.Version}
 	for i, n := range next.Nodes {

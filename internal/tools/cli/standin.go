@@ -16,7 +16,7 @@ func (a *app) standInCommand() *cobra.Command {
 nothing in the folder that it reads. Start the new folder at the lost node's address, and it fetches the rest.
 
 This is how shards that have lost most of their replicas get a majority again. They then wait for
-"recant cluster vouch --all", as any write that only the lost disks held is gone.`,
+"recant cluster recover", as any write that only the lost disks held is gone.`,
 		Example: "  recant stand-in n2 --from /var/lib/recant/n1 --dir n2",
 	}
 	from := cmd.Flags().String("from", "", "the `folder` of a node that is left")

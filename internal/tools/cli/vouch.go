@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,20 +12,16 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// vouchAllRetryFor ends before a node gives up on recording a vouch for all. A repeat of that one would find no node
-// waiting, and so hide that it took effect.
-const vouchAllRetryFor = 9 * time.Second
-
 func (a *app) vouchCommand() *cobra.Command {
 	var req recantpb.VouchRequest
 	cmd := &cobra.Command{
-		Use: "vouch NODE|--all", Short: "Declare that a rebooted node's disk is intact, so that it stops waiting for dead peers",
+		Use: "vouch NODE|--all", Short: "Declare that rebooted disks are intact, and recover at once if nothing is then lost",
 		Long: `After a reboot a node cannot tell its own disk from an older copy, so its replicas wait to hear from
-the other members. If one of those is gone, vouching lets them go on without it.
+the other members. If one of those is gone, this plans a recovery and applies it in one step. It does nothing
+if no shard waits. If the plan has a gap, it prints the plan and fails; see "recant cluster recover".
 
-If the disk was in fact restored, swapped or emptied, acknowledged writes can be lost.
-
-Naming a node also has its contradicted replicas take part again, which --all never does.`,
+Naming a node does the same as --all: it vouches for every disk that waits. If one of them is in fact an
+older copy, acknowledged writes can be lost.`,
 		Example: `  recant cluster status
   recant cluster vouch --all --reason "power cut; n3 is destroyed; same disks"
   recant cluster vouch n2 --reason "rebooted; same disk"`,
@@ -35,11 +31,6 @@ Naming a node also has its contradicted replicas take part again, which --all ne
 			}
 			return nil
 		},
-		PreRun: func(cmd *cobra.Command, _ []string) {
-			if req.All && !cmd.Flags().Changed("retry-for") {
-				a.target.retryFor = vouchAllRetryFor
-			}
-		},
 	}
 	cmd.Flags().BoolVar(&req.All, "all", false, "vouch for every node that is up and waiting")
 	reasonFlag(cmd.Flags(), &req.Reason)
@@ -48,7 +39,9 @@ Naming a node also has its contradicted replicas take part again, which --all ne
 			req.Node = args[0]
 		}
 		reply, err := c.Service().Vouch(ctx, &req)
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), recantpb.VouchWouldLose) {
+			return cmp.Or(a.showPlan(ctx, c, nil), errors.New(recantpb.VouchWouldLose+", so a vouch is not enough"))
+		} else if err != nil {
 			return err
 		}
 		return a.result(reply, func() { a.printVouch(reply) })
@@ -63,9 +56,5 @@ func (a *app) printVouch(reply *recantpb.VouchResponse) {
 	a.printf("%s on %s stopped waiting\n", counted(reply.Shards, "shard"), strings.Join(reply.Nodes, ", "))
 	if reply.Risk != "" {
 		a.notef("%s", reply.Risk)
-	}
-	if len(reply.StillWaiting) > 0 {
-		a.notef("Some shards still wait on %s, and this vouch may enter history only once they are back. If those disks are intact too, run:", strings.Join(reply.StillWaiting, ", "))
-		a.notef("  %s", a.nextCommand("cluster vouch", nil, "--all", "--reason", "TEXT"))
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -61,7 +60,7 @@ func New(answer Answer) *Backend {
 	})
 	p := parts{b}
 	b.Service = service.New(service.Deps{
-		Signer: b.Signer, SignIn: p, Repairs: p, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Registry: b.Registry,
+		Signer: b.Signer, SignIn: p, Repairs: p, Clock: p, Router: p, Records: p, Audits: p, Rollbacks: p, Cluster: p, Recoveries: newLoneNode(p), Registry: b.Registry,
 	})
 	return b
 }
@@ -222,8 +221,4 @@ func (p parts) ListSuspensions(ctx context.Context, by records.Author, req *pb.L
 
 func (p parts) Status(ctx context.Context) (*pb.StatusResponse, error) {
 	return call(ctx, p, records.Author{}, new(pb.StatusRequest), new(pb.StatusResponse))
-}
-
-func (p parts) Vouch(ctx context.Context, order *wire.VouchOrder) (*pb.VouchResponse, error) {
-	return call(ctx, p, records.Author{}, order.Vouch, new(pb.VouchResponse))
 }

@@ -1,0 +1,64 @@
+package drive
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// A freeze or a thaw is one sync. A commit may have to cut a group's heirs from it.
+const freezeWithin, commitWithin = 5 * time.Second, 20 * time.Second
+
+// ErrWorse says that the frozen nodes gave a plan other than the one that was agreed. They have been thawed.
+var ErrWorse = recantpb.Invalidf("the nodes changed while they were being frozen, so nothing was done; ask for a new plan")
+
+// Apply freezes the nodes of an agreed plan, plans again from what they then hold, and commits that unless it is worse.
+// It goes on even if ctx ends, as frozen nodes serve nothing. Only an error with the code outcome_unknown leaves a plan committed.
+//
+// The first node takes the plan before any other is sent it. So of two runs over the same nodes, whatever the order
+// of their freezes, at most one commits anywhere. The other learns that it never will, and thaws.
+func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
+	ctx = context.WithoutCancel(ctx)
+	nodes := agreed.Nodes()
+	frozen, err := each(ctx, nodes, freezeWithin, d.Nodes.Freeze)
+	var final Draft
+	if err == nil {
+		final, err = d.draft(ctx, frozen)
+	}
+	if err == nil && (final.ID() != agreed.ID() || final.WorseThan(agreed.Plan) || final.VoidsTokens && !agreed.VoidsTokens) {
+		err = ErrWorse
+	}
+	if err == nil {
+		if err = d.commit(ctx, final.Plan, nodes[:1]); err != nil && !d.neverTakes(ctx, final.Plan) {
+			return Draft{}, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the nodes are frozen, and the plan may be committed (%v); run the recovery again", err)
+		}
+	}
+	if err != nil {
+		// One that does not hear stays frozen, and the status asks for another recovery.
+		_, _ = each(ctx, frozen, freezeWithin, func(ctx context.Context, r recovery.Report) (any, error) {
+			return nil, d.Nodes.Thaw(ctx, recovery.Disk{Node: r.Node, Nonce: r.Nonce})
+		})
+		return Draft{}, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+	}
+	_ = d.commit(ctx, final.Plan, nodes[1:]) // one that does not hear takes the plan from a peer
+	return final, nil
+}
+
+func (d Driver) commit(ctx context.Context, plan *recovery.Plan, nodes []cluster.NodeID) error {
+	_, err := each(ctx, nodes, commitWithin, func(ctx context.Context, id cluster.NodeID) (any, error) { return nil, d.Nodes.Commit(ctx, id, plan) })
+	return err
+}
+
+// neverTakes thaws the first node, and reports whether that has come before the plan, which it then refuses.
+func (d Driver) neverTakes(ctx context.Context, plan *recovery.Plan) bool {
+	ctx, cancel := context.WithTimeout(ctx, freezeWithin)
+	defer cancel()
+	if d.Nodes.Thaw(ctx, plan.Disks[0]) != nil {
+		return false
+	}
+	r, err := d.Nodes.Report(ctx, plan.Disks[0].Node)
+	return err == nil && r.Epoch != plan.Epoch() && !r.Epoch.Descends(plan.Epoch())
+}

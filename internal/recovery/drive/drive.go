@@ -1,0 +1,134 @@
+// Package drive runs a recovery from the node that an operator has called. It gathers the reports for a plan
+// (this file), and applies one by freezing the listed nodes and then committing it on each (apply.go).
+// It keeps no state, so any node can take over from another.
+package drive
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+)
+
+const (
+	// reportWithin is how long a node has to answer before a plan leaves it out.
+	reportWithin = 2 * time.Second
+	// askedAtOnce handshakes fit in that time on one core.
+	askedAtOnce = 64
+	// A frozen node that is about to take a plan from a peer is asked again, so many times and so far apart.
+	followTries, followPause = 5, 200 * time.Millisecond
+)
+
+// Nodes reaches every node, whatever its epoch. epoch.Keeper describes the calls.
+type Nodes interface {
+	Layout() *cluster.Layout
+	Now() hlc.Timestamp
+	Report(context.Context, cluster.NodeID) (recovery.Report, error)
+	Compare(context.Context, []recovery.Report) error
+	Freeze(context.Context, cluster.NodeID) (recovery.Report, error)
+	Thaw(context.Context, recovery.Disk) error
+	Commit(context.Context, cluster.NodeID, *recovery.Plan) error
+}
+
+// Driver serves one call.
+type Driver struct {
+	Nodes Nodes
+	Order recovery.Order
+	// StartSignIn makes a new epoch's sign-in policy from the listed nodes' copies, and says whether it voids all tokens.
+	StartSignIn func(*cluster.Layout, map[cluster.NodeID]json.RawMessage) (start json.RawMessage, voids bool, err error)
+}
+
+// Draft is a plan, with what else an operator must know of it.
+type Draft struct {
+	*recovery.Plan
+	// Reports are those of the listed nodes.
+	Reports     []recovery.Report
+	VoidsTokens bool
+}
+
+// Plan changes nothing. Its result lists all the nodes that answer, except those that are to be left out.
+func (d Driver) Plan(ctx context.Context, leaveOut []string) (Draft, error) {
+	reports, err := d.gather(ctx, leaveOut)
+	for try := 1; err == nil && try < followTries && aboutToFollow(reports) && wait.Sleep(ctx, followPause); try++ {
+		reports, err = d.gather(ctx, leaveOut)
+	}
+	if err != nil {
+		return Draft{}, err
+	}
+	return d.draft(ctx, reports)
+}
+
+// gather also asks the nodes that only others' layouts know.
+func (d Driver) gather(ctx context.Context, leaveOut []string) (reports []recovery.Report, _ error) {
+	widest := d.Nodes.Layout()
+	for asked := 0; asked < len(widest.Nodes); {
+		nodes := slices.DeleteFunc(slices.Clone(widest.Nodes[asked:]), func(n cluster.Node) bool {
+			return n.State == cluster.Removed || slices.Contains(leaveOut, n.Name)
+		})
+		asked = len(widest.Nodes)
+		answers, _ := each(ctx, nodes, reportWithin, func(ctx context.Context, n cluster.Node) (recovery.Report, error) { return d.Nodes.Report(ctx, n.ID) })
+		for _, r := range answers {
+			if reports = append(reports, r); len(r.Layout.Nodes) > len(widest.Nodes) {
+				widest = r.Layout
+			}
+		}
+	}
+	for _, name := range leaveOut {
+		if _, err := widest.Named(name); err != nil {
+			return nil, err
+		}
+	}
+	return reports, ctx.Err()
+}
+
+// aboutToFollow reports whether a node is frozen, and another has begun a later epoch.
+func aboutToFollow(reports []recovery.Report) bool {
+	return slices.ContainsFunc(reports, func(r recovery.Report) bool {
+		return r.Frozen && slices.ContainsFunc(reports, func(other recovery.Report) bool { return other.Epoch.Descends(r.Epoch) })
+	})
+}
+
+func (d Driver) draft(ctx context.Context, reports []recovery.Report) (Draft, error) {
+	d.Order.At = d.Nodes.Now()
+	plan, err := recovery.Make(d.Order, reports)
+	if err != nil {
+		return Draft{}, err
+	}
+	draft, copies := Draft{Plan: plan}, map[cluster.NodeID]json.RawMessage{}
+	for _, r := range reports {
+		if plan.Lists(recovery.Disk{Node: r.Node, Nonce: r.Nonce}) {
+			draft.Reports, copies[r.Node] = append(draft.Reports, r), r.SignIn
+		}
+	}
+	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan.Layout, copies); err != nil {
+		return Draft{}, err
+	}
+	return draft, d.Nodes.Compare(ctx, draft.Reports)
+}
+
+// each makes a call for every item at once. It returns the answers that came in time, and one of the failures.
+func each[Item, Answer any](ctx context.Context, items []Item, limit time.Duration, call func(context.Context, Item) (Answer, error)) ([]Answer, error) {
+	answers := make([][]Answer, len(items))
+	var calls errgroup.Group
+	calls.SetLimit(askedAtOnce)
+	for i, item := range items {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			answer, err := call(ctx, item)
+			if err == nil {
+				answers[i] = []Answer{answer}
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	return slices.Concat(answers...), err
+}

@@ -1,0 +1,78 @@
+// Package salvage writes out the changes that only a fenced disk holds. They never join the cluster's history
+// as they were. They can return only by an import, as new changes with an actor of their own.
+package salvage
+
+import (
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// item is a write as a batch has it.
+type item struct {
+	Op        string         `json:"op"`
+	Key       string         `json:"key"`
+	Value     jsontext.Value `json:"value,omitzero"`
+	IfVersion string         `json:"if_version,omitzero"`
+	Reason    string         `json:"reason"`
+}
+
+// Write writes JSON Lines for "recant import": for each key, the write that takes it to its last salvaged state.
+// That is conditional on the version which its first salvaged change replaced, so a record that has changed since is left alone.
+//
+// It reads the changes twice, so as to keep no values. Those of one key must come oldest first.
+func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
+	type run struct{ base, last uint64 }
+	runs := map[string]run{}
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		r, seen := runs[c.Key]
+		if !seen {
+			r.base = c.Prev
+		}
+		runs[c.Key] = run{r.base, c.Version}
+	}
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) {
+			if err := apijson.Encode(w, itemOf(c, r.base)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func itemOf(c *recantpb.Change, base uint64) item {
+	it := item{Op: "put", Key: c.Key, Value: c.Value, Reason: fmt.Sprintf("salvaged: version %s by %s", hlc.Timestamp(c.Version), c.Actor)}
+	if len(c.Value) == 0 {
+		it.Op, it.Value = "delete", nil
+	}
+	if base != 0 {
+		it.IfVersion = hlc.Timestamp(base).String()
+	}
+	return it
+}
+
+// WriteHistory writes every change, with its actor and reads, as an audit prints it.
+func WriteHistory(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
+	for c, err := range changes {
+		if err == nil {
+			err = apijson.Encode(w, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

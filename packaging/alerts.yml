@@ -21,10 +21,16 @@ groups:
         expr: recant_replicas_awaiting_vouch > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
-      - alert: RecantHistoryContradicted
-        expr: recant_replicas_contradicted > 0
+      - alert: RecantNodeFenced
+        expr: recant_fenced > 0 or recant_parted_peers > 0
+        for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} holds committed writes that the other replicas lack. Keep its folder, and run recant cluster status."}
+        annotations: {summary: "{{ $labels.instance }} may hold writes that other nodes have gone on without. Keep its folder, and run recant cluster status."}
+      - alert: RecantNodeFrozen
+        expr: recant_frozen > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A recovery has left {{ $labels.instance }} frozen. Finish it with recant cluster recover."}
       - alert: RecantHistoryDiffers
         expr: increase(recant_chain_comparisons_total{result=~"diverged|disputed"}[1h]) > 0 or recant_diverged_histories > 0
         labels: {severity: page}

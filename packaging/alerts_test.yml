@@ -174,14 +174,20 @@ tests:
             exp_annotations: {summary: "n1 has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
   - interval: 1m
     input_series:
-      - {series: 'recant_replicas_contradicted{instance="n1"}', values: '0 1'}
-      - {series: 'recant_replicas_contradicted{instance="n2"}', values: '0 0'}
+      - {series: 'recant_fenced{instance="n1"}', values: '0 1 1'}
+      - {series: 'recant_fenced{instance="n2"}', values: '0 0 1'}
+      - {series: 'recant_frozen{instance="n3"}', values: '0 1 1'}
     alert_rule_test:
-      - alertname: RecantHistoryContradicted
-        eval_time: 1m
+      - alertname: RecantNodeFenced
+        eval_time: 2m
         exp_alerts:
           - exp_labels: {instance: n1, severity: page}
-            exp_annotations: {summary: "n1 holds committed writes that the other replicas lack. Keep its folder, and run recant cluster status."}
+            exp_annotations: {summary: "n1 may hold writes that other nodes have gone on without. Keep its folder, and run recant cluster status."}
+      - alertname: RecantNodeFrozen
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: n3, severity: page}
+            exp_annotations: {summary: "A recovery has left n3 frozen. Finish it with recant cluster recover."}
   - interval: 1m
     input_series:
       - {series: 'recant_archive_bundles_bad{instance="n1"}', values: '0x9 2x20'}

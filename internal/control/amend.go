@@ -92,6 +92,8 @@ func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
 			return configure(draft, change.Settings)
 		case *wire.Amendment_Finalize:
 			return finalize(draft, change.Finalize)
+		case *wire.Amendment_Gaps:
+			return addGaps(draft, change.Gaps)
 		}
 		return nil
 	})

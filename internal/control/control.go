@@ -2,7 +2,7 @@
 //
 // The layout is a row in the control group, which is replicated like any other. Each node sends that
 // group's leader a pulse. The leader plans from those, and from what operators and new nodes ask.
-// Layouts then spread from node to node by version, within a branch. Nothing else waits for the control group:
+// Layouts then spread from node to node by version, within an epoch. Nothing else waits for the control group:
 // while it is down, the layout merely stands still.
 package control
 
@@ -27,8 +27,6 @@ const (
 	versionRow = "version"
 	// recordedRow is the version up to which history has the nodes' changes.
 	recordedRow = "recorded"
-	// branchedRow is the term in which the layout last began a branch.
-	branchedRow = "branched"
 	// grantedRows, with the ID of an operator's request, says when that was granted.
 	grantedRows = "granted/"
 )
@@ -66,18 +64,13 @@ func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs 
 func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*store.Writer, *cluster.Layout) (*cluster.Layout, error)) error {
 	var next *cluster.Layout
 	var refusal error // like an answer, it is certain only once the transaction has committed
-	term := r.Store().Applied().Term
 	err := r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
-		before, err := c.layoutIn(w)
+		before, err := c.layoutIn(w.Row)
 		if err != nil {
 			return err
 		}
-		current, err := c.branchAfterVouch(w, before, term)
-		if err != nil {
-			return err
-		}
-		if next, refusal = change(w, current); refusal != nil {
-			next = current
+		if next, refusal = change(w, before); refusal != nil {
+			next = before
 		}
 		if next == before {
 			return nil
@@ -96,17 +89,23 @@ func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*s
 
 func versionText(version uint64) []byte { return strconv.AppendUint(nil, version, 10) }
 
-func (c *Control) layoutIn(w *store.Writer) (*cluster.Layout, error) {
+// Newest returns the newest layout that this node has, even if only its replica of the control group knows of that.
+func (c *Control) Newest() *cluster.Layout {
+	if r := c.host.Replica(cluster.ControlGroup); r != nil {
+		if stored, err := c.layoutIn(r.Store().Row); err == nil {
+			return stored
+		}
+	}
+	return c.host.Layout()
+}
+
+func (c *Control) layoutIn(row func(store.Table, string) ([]byte, error)) (*cluster.Layout, error) {
 	known := c.host.Layout()
-	version, err := w.Row(store.Control, versionRow)
-	if err != nil || version == nil {
+	version, err := row(store.Control, versionRow)
+	if err != nil || version == nil || string(version) == string(versionText(known.Version)) {
 		return known, err
 	}
-	branched, err := w.Row(store.Control, branchedRow)
-	if err != nil || branched == nil && len(known.Branches) == 0 && string(version) == string(versionText(known.Version)) {
-		return known, err
-	}
-	text, err := w.Row(store.Control, layoutRow)
+	text, err := row(store.Control, layoutRow)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +113,7 @@ func (c *Control) layoutIn(w *store.Writer) (*cluster.Layout, error) {
 	if err := strict.JSON(text, stored); err != nil {
 		return nil, fmt.Errorf("the stored layout: %w", err)
 	}
-	return known.With(stored.Since(known.Version)) // it is no news if this leader has been deposed, or a vouch has lost writes
+	return known.With(stored.Since(known.Version)) // it is no news if this leader has been deposed
 }
 
 // ClusterIn returns the ID of the cluster that a store's control group names. It is empty until the first layout has been amended.

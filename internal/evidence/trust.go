@@ -42,7 +42,7 @@ func (t *trust) convicts(r *replica.Replica) bool {
 	if t.outvoted.IsZero() || !r.Following() {
 		t.outvoted = time.Now()
 	}
-	return time.Since(t.outvoted) >= firstComparisonAfter && !r.Contradicted()
+	return time.Since(t.outvoted) >= firstComparisonAfter && !r.Fenced()
 }
 
 func (t *trust) clear() {

@@ -129,7 +129,7 @@ func (w *Watch) Run(ctx context.Context) {
 	for pause := firstComparisonAfter; wait.Sleep(ctx, pause); pause = min(2*pause, compareEvery) {
 		w.forgetDropped()
 		for _, r := range w.host.Replicas() {
-			if w.compare(ctx, r); w.Disputed(r) && !r.Contradicted() {
+			if w.compare(ctx, r); w.Disputed(r) && !r.Fenced() {
 				pause = firstComparisonAfter / 2
 			}
 		}

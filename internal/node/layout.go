@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
-	"github.com/harbor-mutual/recant/internal/store"
 )
 
 const saveLayoutGap = 500 * time.Millisecond
@@ -35,35 +33,8 @@ func loadLayout(o Options, identity *cluster.Identity) *cluster.Layout {
 	return identity.Layout
 }
 
-// forgetBranch returns the layout to start from. A node whose data has been emptied forgets one that a vouch led to, as the
-// operator may be giving up that branch, and the node would refuse the other. It learns the layout again, as after a lost disk.
-func forgetBranch(o Options, identity *cluster.Identity, saved *cluster.Layout) (*cluster.Layout, error) {
-	if len(saved.Branches) == len(identity.Layout.Branches) || !isEmpty(o, storeDir) || !isEmpty(o, logDir) {
-		return saved, nil
-	}
-	return identity.Layout, saveLayout(o, identity.Layout)
-}
-
-// seatsAtStart leaves out the heirs of the parents that are still here, as the host may have to make them from those.
-func seatsAtStart(o Options, layout *cluster.Layout, self cluster.NodeID) []cluster.GroupID {
-	parents := slices.DeleteFunc(layout.Former.Groups(), func(g cluster.GroupID) bool { return !exists(o, store.HistoryDir(o.FS, storeDir, g)) })
-	return slices.DeleteFunc(layout.SeatsOn(self), func(g cluster.GroupID) bool {
-		return slices.ContainsFunc(parents, func(parent cluster.GroupID) bool { return layout.Descends(g, parent) })
-	})
-}
-
 func hasParted(layout *cluster.Layout, report *wire.NodeReport) bool {
-	return layout.PartedFrom(report.GetLayoutVersion(), report.GetLayoutBranches())
-}
-
-func adviseOnBranches(layout *cluster.Layout, reports []*wire.NodeReport) (advice []string) {
-	for i, report := range reports {
-		if hasParted(layout, report) {
-			advice = append(advice, fmt.Sprintf("The layout of %s and the one shown here have parted at a vouch, so each side may hold writes that the other lacks. "+
-				`Keep their folders, and follow "Contradicted history" in the runbook.`, layout.Nodes[i].Name))
-		}
-	}
-	return advice
+	return layout.PartedFrom(layout.Epoch, report.GetLayoutVersion(), report.GetLayoutBranches())
 }
 
 // KnownLayout returns the newest layout in a node's folder.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/backupsource"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/recovery/epoch"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 )
 
@@ -16,9 +17,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(newReplicationMetrics(h))
-	gauge := func(name, help string, value func() float64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "recant", Name: name, Help: help}, value))
-	}
+	gauge := gaugesIn(registry)
 	shards := func(name, help string, counts func(*replica.Replica) bool) {
 		gauge(name, help, func() (n float64) {
 			for _, r := range h.Replicas() {
@@ -49,9 +48,8 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 			return n
 		})
 	}
-	replicas("replicas_awaiting_vouch", "Replicas here that stay down until a missing node returns, or an operator vouches.", (*replica.Replica).NeedsVouch)
+	replicas("replicas_awaiting_vouch", "Replicas here that stay down until a missing node returns, or an operator recovers the cluster.", (*replica.Replica).NeedsVouch)
 	replicas("control_leaderless", "1 if this node is in the control group, and knows no leader for it.", func(r *replica.Replica) bool { return r.ID() == cluster.ControlGroup && !r.Following() })
-	replicas("replicas_contradicted", "Replicas here that hold committed history that their group has gone on without.", (*replica.Replica).Contradicted)
 	gauge("layout_version", "The newest layout that this node knows.", func() float64 { return float64(h.Layout().Version) })
 	gauge("active_format", "The format that the cluster writes.", func() float64 { return float64(h.Layout().ActiveFormat()) })
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -62,12 +60,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	gauge("peers", "Nodes that this one exchanges heartbeats with.", func() float64 { return float64(h.Peers.Links()) })
 	gauge("clock_offset_seconds", "This node's wall clock less the agreed time.", func() float64 { return h.Peers.WallOffset().Seconds() })
 	gauge("clock_doubt_seconds", "How far this node's time may be from the agreed time.", func() float64 { return h.Clock.Doubt().Seconds() })
-	gauge("clock_known", "1 once this node has learned the agreed time.", func() float64 {
-		if h.Clock.Known() {
-			return 1
-		}
-		return 0
-	})
+	gauge("clock_known", "1 once this node has learned the agreed time.", func() float64 { return oneIf(h.Clock.Known()) })
 	gauge("stored_bytes", "History, live state, heads and indexes on this node.", func() float64 { return float64(h.Store.StoredBytes()) })
 	gauge("live_bytes", "The part of stored_bytes that is live state.", func() float64 { return float64(h.Store.LiveBytes()) })
 	gauge("disk_free_bytes", "Free space on the data disk.", func() float64 { free, _ := h.DiskSpace(); return float64(free) })
@@ -88,4 +81,25 @@ func newBackupMetric(finished *backupsource.Finished) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "recant_last_backup_timestamp_seconds", Help: "The cut of the newest finished backup, as Unix time. It is 0 before the first, and on a node outside the control group.",
 	}, func() float64 { return float64(finished.Newest().Time().Unix()) })
+}
+
+func registerEpochMetrics(registry *prometheus.Registry, k *epoch.Keeper) {
+	gauge := gaugesIn(registry)
+	gauge("epoch", "How many recoveries have led to this node's data.", func() float64 { return float64(k.Status().Epoch) })
+	gauge("frozen", "1 while this node waits for a recovery's plan.", func() float64 { return oneIf(k.Status().Frozen) })
+	gauge("fenced", "1 while this node serves nothing, as the cluster has gone on without its disk.", func() float64 { return oneIf(k.Status().Fenced != "") })
+	gauge("parted_peers", "Running nodes whose epoch comes of a separate recovery.", func() float64 { return float64(len(k.Parted())) })
+}
+
+func gaugesIn(registry *prometheus.Registry) func(name, help string, value func() float64) {
+	return func(name, help string, value func() float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "recant", Name: name, Help: help}, value))
+	}
+}
+
+func oneIf(is bool) float64 {
+	if is {
+		return 1
+	}
+	return 0
 }

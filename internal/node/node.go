@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/recovery/epoch"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -43,6 +44,7 @@ type node struct {
 	identity *cluster.Identity
 	view     *cluster.View
 	control  *control.Control
+	keeper   *epoch.Keeper
 	wall     *skewedClock
 	host     *replica.Host
 	router   *route.Router
@@ -71,44 +73,81 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	o.Log = o.Log.With("node", identity.Layout.Node(identity.Self).Name)
-	layout := loadLayout(o, identity)
-	if err := checkMember(layout, identity.Self); err != nil {
+	p := &process{Options: o, identity: identity}
+	if p.folder, err = openEpoch(o); err != nil {
 		return err
 	}
-	if err := openFolder(ctx, &o, layout); errors.Is(err, errStopped) {
+	if err := p.open(ctx); errors.Is(err, errStopped) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if layout, err = forgetBranch(o, identity, layout); err != nil {
-		return err
-	}
-	view := cluster.NewView(layout)
-	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
 	for {
 		var running atomic.Pointer[node]
 		err := unlessStopHangs(ctx, func() bool { return running.Load().diskHangs() }, func() error {
-			return runOnce(ctx, o, identity, view, &running)
+			background := budget.New(o.Cores)
+			return p.withStore(background, func(o Options, st *store.Store) error { return p.runOnce(ctx, o, st, background, &running) })
 		})
-		if !errors.Is(err, store.ErrDamaged) || identity.Layout.Replicas() == 1 {
-			return err
-		}
-		o.Log.Error("the store is damaged, and will be rebuilt from the other replicas", "error", err)
-		if err := setAsideStore(o.FS, o.Dir); err != nil || ctx.Err() != nil {
+		if again, err := p.mend(ctx, err); !again || err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *cluster.View, running *atomic.Pointer[node]) (err error) {
-	background := budget.New(o.Cores)
+// process is what outlasts a node's stops to mend or empty its own folder.
+type process struct {
+	Options
+	identity *cluster.Identity
+	folder   *epoch.Folder
+	view     *cluster.View
+	settled  epoch.Outcome
+}
+
+// open returns once the node may open its data. It first empties that, if a fence has made it due.
+func (p *process) open(ctx context.Context) error {
+	if _, err := checkLabels(p.Options); err != nil {
+		return err
+	}
+	if err := p.folder.EmptyIfDue(p.empty); err != nil {
+		return err
+	}
+	p.view = cluster.NewView(p.folder.Layout(loadLayout(p.Options, p.identity)))
+	if err := checkMember(p.view.Layout(), p.identity.Self); err != nil {
+		return err
+	}
+	return openFolder(ctx, &p.Options, p.view.Layout())
+}
+
+// mend takes the error with which the node has stopped, and reports whether it is to run again.
+func (p *process) mend(ctx context.Context, err error) (again bool, _ error) {
+	if due, ok := errors.AsType[*epoch.Due](err); ok {
+		if err = p.settle(ctx, due); err == nil {
+			return true, p.open(ctx)
+		}
+	}
+	if !errors.Is(err, store.ErrDamaged) || p.identity.Layout.Replicas() == 1 {
+		return false, err
+	}
+	p.Log.Error("the store is damaged, and will be rebuilt from the other replicas", "error", err)
+	return true, setAsideStore(p.FS, p.Dir)
+}
+
+// withStore has the store open for as long as use runs, and gives that the options with which it was opened.
+func (p *process) withStore(background *budget.Budget, use func(Options, *store.Store) error) (err error) {
+	o, view := p.Options, p.view
+	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
 	o.Store.Archive = newArchive(o, view, background)
-	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), seatsAtStart(o, view.Layout(), identity.Self), o.Store)
+	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().SeatsOn(p.identity.Self), o.Store)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
 	defer o.Store.Archive.Close()
+	return use(o, st)
+}
+
+func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, background *budget.Budget, running *atomic.Pointer[node]) error {
+	identity, view := p.identity, p.view
 	ports, err := listen(o, identity.Layout.Node(identity.Self))
 	if err != nil {
 		return err
@@ -119,7 +158,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 	if err := n.beginStamps(); err != nil {
 		return err
 	}
-	if err := n.assemble(st, background); err != nil {
+	if err := n.assemble(st, background, epoch.Config{Folder: p.folder, Settled: p.settled}); err != nil {
 		return err
 	}
 	defer n.backups.Close()
@@ -128,7 +167,7 @@ func runOnce(ctx context.Context, o Options, identity *cluster.Identity, view *c
 	return n.run(ctx, ports)
 }
 
-func (n *node) assemble(st *store.Store, background *budget.Budget) error {
+func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoch.Config) error {
 	origin, err := readOrigin(n.FS, n.Dir)
 	if err != nil {
 		return err
@@ -143,7 +182,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	}
 	n.host, err = replica.Open(replica.Config{
 		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log,
-		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows, JustMade: n.JustMade,
+		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows, JustMade: n.JustMade, Frozen: keeping.Folder.Halted(),
 		WAL: wal.Options{
 			FS: n.FS, Dir: n.FS.PathJoin(n.Dir, logDir), FileBytes: n.LogFileBytes,
 			MarkFS: n.MarkFS, MarkPath: n.markPath(), Boot: n.boot(),
@@ -157,11 +196,6 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.archiver = archiver.New(n.router, n.host)
 	n.archiver.Register(n.metrics, n.Store.Archive)
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
-	wire.RegisterNodesServer(peers.Services(), nodesServer{
-		reporter{host: n.host, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime},
-		&vouchLog{fs: n.FS, path: n.FS.PathJoin(n.Dir, vouchesFile), clock: clock},
-		func() {},
-	})
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {
 		return err
@@ -177,14 +211,20 @@ func (n *node) assemble(st *store.Store, background *budget.Budget) error {
 	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	n.host.OnLeadControl(n.control.ExpireRequests)
+	keeping.Host, keeping.Router, keeping.Control, keeping.SignIn = n.host, n.router, n.control, n.signIn
+	if n.keeper, err = epoch.New(keeping); err != nil {
+		return err
+	}
+	registerEpochMetrics(n.metrics, n.keeper)
+	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
-		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs,
+		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
-		Cluster: restoredOverseer{overseer{n.host, n.control}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
+		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 	})
 	if err := n.service.LoadDebts(); err != nil {
 		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)
@@ -211,6 +251,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.keepLayout(inner, first, removed); return nil })
 	tasks.Go(func() error { n.control.Run(inner); return nil })
 	tasks.Go(func() error { return n.host.Run(inner) })
+	tasks.Go(func() error { return n.keeper.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { n.archiver.Run(inner); return nil })
@@ -221,14 +262,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
-	tasks.Go(func() error {
-		select {
-		case <-n.Crash:
-			stop()
-		case <-inner.Done():
-		}
-		return nil
-	})
+	tasks.Go(func() error { n.stopAtCrash(inner, stop); return nil })
 	tasks.Go(func() error {
 		defer stop()
 		return n.serveCallers(inner, ctx.Done(), ports)

@@ -123,3 +123,10 @@ func (c *skewedClock) reload() {
 	}
 	c.offset.Store(int64(offset))
 }
+
+// stopAtCrash calls stop if Crash is closed before ctx ends.
+func (o Options) stopAtCrash(ctx context.Context, stop func()) {
+	if arrives(ctx, o.Crash) {
+		stop()
+	}
+}

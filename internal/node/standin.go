@@ -12,7 +12,7 @@ import (
 // back with an empty disk, for which it needs only its identity. Every node has the keys to make that again.
 
 // MakeStandIn gives dir a new identity for the member with a name, from another member's folder, which may be in use.
-// It returns that member. The stand-in has no data, and makes a majority of empty disks only after a vouch.
+// It returns that member. The stand-in is like any node whose data is lost.
 func MakeStandIn(fs vfs.FS, from, dir, name string) (cluster.Node, error) {
 	source := Options{FS: fs, Dir: from}.withDefaults()
 	identity, err := ReadIdentity(fs, from)
@@ -37,7 +37,7 @@ func MakeStandIn(fs vfs.FS, from, dir, name string) (cluster.Node, error) {
 	if err != nil {
 		return lost, err
 	}
-	standIn.Key, standIn.StandIn = keyText, true
+	standIn.Key = keyText
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return lost, err
 	}

@@ -11,8 +11,10 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/archiver"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
+	"github.com/harbor-mutual/recant/internal/recovery/epoch"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -31,6 +33,7 @@ const (
 type reporter struct {
 	wire.UnimplementedNodesServer
 	host     *replica.Host
+	keeper   *epoch.Keeper
 	archiver *archiver.Archiver
 	watch    *evidence.Watch
 	cpuTime  func() time.Duration
@@ -45,6 +48,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 		Peers:   uint32(h.Peers.Links()),
 		Release: cluster.Release(), OldestFormat: uint32(cluster.Supported.Oldest), NewestFormat: uint32(cluster.Supported.Newest),
 	}
+	showEpoch(status, s.keeper.Status())
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()
 	archived := s.archiver.Report()
 	status.ArchivedBytes, status.ArchiveProblem = uint64(archived.Bytes), archived.Problem
@@ -60,7 +64,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 		if err != nil {
 			return nil, err
 		}
-		if s.watch.Disputed(r) && replicaStatus.State != "contradicted" {
+		if s.watch.Disputed(r) && !r.Fenced() {
 			replicaStatus.State = "disputed"
 		}
 		report.Replicas[uint32(r.ID())] = replicaStatus
@@ -72,15 +76,10 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 type overseer struct {
 	host    *replica.Host
 	control *control.Control
+	keeper  *epoch.Keeper
 }
 
-func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.Context, wire.NodesClient) error) error {
-	return o.host.Peers.Call(ctx, id, func(ctx context.Context, conn *grpc.ClientConn) error {
-		return call(ctx, wire.NewNodesClient(conn))
-	})
-}
-
-// Status asks every node about itself. It goes by the newest layout that any of them has on this branch, so it
+// Status asks every node about itself. It goes by the newest layout that any of them has, so it
 // shows a change that another node has just confirmed.
 func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) {
 	reports := collect(ctx, o.host.Layout(), nil, o.report)
@@ -94,16 +93,29 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 		o.control.CatchUpWith(ctx, newest)
 	}
 	layout := o.host.Layout()
-	return combine(layout, collect(ctx, layout, reports, o.report)), nil
+	status := combine(layout, collect(ctx, layout, reports, o.report))
+	status.Advice = append(adviseOnParting(layout, o.keeper.Parted()), status.Advice...)
+	return status, nil
 }
 
-// report returns nil for a node that fails to give one, which is shown as down.
+// report returns nil for a node that fails to give one, which is shown as down. So is one in another epoch, or fenced, which says only that.
 func (o overseer) report(ctx context.Context, id cluster.NodeID) (report *wire.NodeReport) {
-	_ = o.ask(ctx, id, func(ctx context.Context, nodes wire.NodesClient) (err error) {
-		report, err = nodes.Report(ctx, &recantpb.StatusRequest{})
+	err := o.host.Peers.Call(ctx, id, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		report, err = wire.NewNodesClient(conn).Report(ctx, &recantpb.StatusRequest{})
 		return err
 	})
+	if err == nil || o.host.Layout().Node(id).State == cluster.Removed {
+		return report
+	}
+	if met, err := o.keeper.Meet(ctx, id); err == nil && (met.Fenced != "" || met != o.keeper.Status()) {
+		report = &wire.NodeReport{Node: &recantpb.NodeStatus{}}
+		showEpoch(report.Node, met)
+	}
 	return report
+}
+
+func showEpoch(node *recantpb.NodeStatus, s epoch.Status) {
+	node.Epoch, node.Frozen, node.Fenced = s.Epoch, s.Frozen, s.Fenced
 }
 
 // collect extends the reports, which are by node, to the end of a layout's nodes.
@@ -128,7 +140,7 @@ func collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeRepor
 func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.StatusResponse {
 	status := &recantpb.StatusResponse{
 		Cluster: layout.ID, Shards: layout.Shards, LayoutVersion: layout.Version, Format: uint32(layout.ActiveFormat()),
-		Settings: layout.Settings(),
+		Settings: layout.Settings(), Epoch: recovery.Epoch(layout.Epoch).Number(),
 	}
 	held, led := map[cluster.NodeID][]cluster.GroupID{}, map[string]uint32{}
 	for _, g := range layout.WithControl() {
@@ -151,7 +163,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		node.State, node.Dead, node.ShardsHeld = progress.State, progress.Dead, progress.ShardsHeld
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Advice = slices.Concat(advise(status, reports), adviseOnBranches(layout, reports), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
+	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
 	return status
 }
 
@@ -163,7 +175,9 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 		r := reports[id-1].GetReplicas()[uint32(g)]
 		if r == nil {
 			r = &recantpb.ReplicaStatus{Node: layout.Node(id).Name, State: "left"}
-			if reports[id-1] == nil {
+			if reports[id-1].GetNode().GetFenced() != "" {
+				r.State = "fenced"
+			} else if reports[id-1].GetLayoutVersion() == 0 {
 				r.State = "down"
 			} else if slices.Contains(layout.Wanted(g), id) {
 				r.State = "joining"
@@ -183,7 +197,7 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 // showParent gives an heir's status what holds up its parent on the same node, as the status lists no parents.
 func showParent(heir, parent *recantpb.ReplicaStatus) {
 	heir.NeedsVouch = heir.NeedsVouch || parent.GetNeedsVouch()
-	if heir.State == "joining" && slices.Contains([]string{"doubtful", "contradicted", "disputed", "stalled"}, parent.GetState()) {
+	if heir.State == "joining" && slices.Contains([]string{"doubtful", "frozen", "fenced", "disputed", "stalled"}, parent.GetState()) {
 		heir.State, heir.WaitingFor = parent.State, parent.WaitingFor
 	}
 }

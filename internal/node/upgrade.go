@@ -145,13 +145,7 @@ func (r *rollCall) standBy(ctx context.Context, heardAll bool, compare peer.Comp
 			r.Log.Warn(r.explain().Message)
 		}
 	})
-	serving.Go(func() {
-		select {
-		case <-r.Crash:
-			stop()
-		case <-ctx.Done():
-		}
-	})
+	serving.Go(func() { r.stopAtCrash(ctx, stop) })
 	return await(ctx)
 }
 

@@ -22,6 +22,8 @@ import (
 type Division struct {
 	Shards uint32
 	Heirs  cluster.Ranges
+	// Only, unless it is empty, has those of the heirs that are to be made.
+	Only []cluster.GroupID
 	// The heirs start at this entry, with these members.
 	Index, Term uint64
 	Members     []byte
@@ -174,7 +176,7 @@ func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, g
 // brood is the heirs of one division.
 type brood struct {
 	Division
-	// all is by position, with nil for an heir that the store has already. due has the others.
+	// all is by position, with nil for an heir that the store has already, or is not to have. due has the others.
 	all, due []*unborn
 	divider  *divider
 	strayKey error
@@ -185,7 +187,7 @@ func (s *Store) beginHeirs(d Division, prepared bool) (*brood, error) {
 	b := &brood{Division: d, all: make([]*unborn, len(d.Heirs))}
 	b.divider = newDivider(b)
 	for i, r := range d.Heirs {
-		if s.Group(r.Group) == nil {
+		if s.Group(r.Group) == nil && (len(d.Only) == 0 || slices.Contains(d.Only, r.Group)) {
 			b.all[i] = &unborn{store: s, id: r.Group, own: r.Span(), tables: kv.NewLayer()}
 			b.due = append(b.due, b.all[i])
 		}

@@ -79,6 +79,17 @@ func readPlace(r *codec.Reader) (p Place) {
 // Whole reports whether the replica durably holds all the history up to its last entry that is not in the archive.
 func (g *Group) Whole() bool { return g.lack.Load() == nil && g.durableLack.Load() == nil }
 
+// LacksUpTo returns zero if the replica is whole and undamaged. Otherwise it lacks no history after that stamp.
+func (g *Group) LacksUpTo() hlc.Timestamp {
+	if g.Damaged() {
+		return max(g.Applied().Stamp, 1)
+	}
+	if l := cmp.Or(g.lack.Load(), g.durableLack.Load()); l != nil {
+		return max(l.copied.Stamp, 1)
+	}
+	return 0
+}
+
 // MissingBytes returns about the size of the segments that Heal has yet to fetch.
 func (g *Group) MissingBytes() (total int64) {
 	for _, col := range g.columns {

@@ -119,3 +119,9 @@ func (g *Group) Narrow(own cluster.Span, shards uint32) (err error) {
 	}
 	return g.install(&state, nil, batch)
 }
+
+// OwnShards returns an heir's shards. Any other group does not know its own.
+func (g *Group) OwnShards() (_ cluster.Span, isHeir bool, _ error) {
+	s, err := g.share()
+	return s.own, s.shards != 0, err
+}

@@ -18,7 +18,7 @@ func (l *Layout) Amend(edit func(draft *Layout) error) (*Layout, error) {
 	if next.ReplaceAfter != l.ReplaceAfter || !reflect.DeepEqual(next.Archive, l.Archive) || next.LeastGroups != l.LeastGroups {
 		next.Configured = next.Version
 	}
-	changed := next.Configured != l.Configured || next.Format != l.Format ||
+	changed := next.Configured != l.Configured || next.Format != l.Format || len(next.Gaps) != len(l.Gaps) ||
 		!slices.Equal(next.Planned, l.Planned) || !slices.Equal(next.Dividing, l.Dividing) ||
 		!maps.EqualFunc(next.Moves, l.Moves, func(a, b Move) bool { return reflect.DeepEqual(a, b) })
 	for i := range next.Nodes {
@@ -83,6 +83,7 @@ func SameNodes(a, b []NodeID) bool { return len(a) == len(b) && len(Without(a, b
 // Changes lead from one version of a layout to a later one. Their size is that of what changed, so
 // a large cluster does not send every node its whole layout at each step.
 type Changes struct {
+	Epoch        string               `json:"epoch,omitempty"`
 	From         uint64               `json:"from"`
 	Version      uint64               `json:"version"`
 	ReplaceAfter time.Duration        `json:"replace_after_ns"`
@@ -96,6 +97,7 @@ type Changes struct {
 	Planned      Ranges               `json:"planned,omitempty"`
 	LeastGroups  uint32               `json:"least_groups,omitempty"`
 	Configured   uint64               `json:"configured,omitempty"`
+	Gaps         []Gap                `json:"gaps,omitempty"`
 	Branches     Branches             `json:"branches,omitempty"`
 	BranchTerm   uint64               `json:"branch_term,omitempty"`
 	// Ranges and Former are whole, and are left out unless a group has been split since From.
@@ -108,7 +110,7 @@ func (l *Layout) Since(version uint64) *Changes {
 	c := &Changes{
 		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
 		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
-		Branches: l.Branches, BranchTerm: l.BranchTerm,
+		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm,
 	}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
@@ -128,10 +130,10 @@ func (l *Layout) Since(version uint64) *Changes {
 
 var errBadChanges = errors.New("the changes do not fit the layout")
 
-// With returns the layout after some changes, or l itself if they are no news. It refuses those of another branch.
+// With returns the layout after some changes, or l itself if they are no news. It refuses those of another epoch or branch.
 func (l *Layout) With(c *Changes) (*Layout, error) {
-	if l.PartedFrom(c.Version, c.Branches) {
-		return nil, ErrOtherBranch
+	if l.PartedFrom(c.Epoch, c.Version, c.Branches) {
+		return nil, ErrParted
 	}
 	if c.Version <= l.Version {
 		return l, nil
@@ -142,7 +144,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 	next := l.draft()
 	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
 	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
-	next.Branches, next.BranchTerm = c.Branches, c.BranchTerm
+	next.Gaps, next.Branches, next.BranchTerm = c.Gaps, c.Branches, c.BranchTerm
 	if len(c.Ranges) > 0 {
 		next.Ranges, next.Former = c.Ranges, c.Former
 	}

@@ -33,7 +33,7 @@ type Identity struct {
 	Layout *Layout `json:"layout"`
 	// Format is the one in which the node's folder was made. Format 1 left it out.
 	Format Format `json:"format,omitempty"`
-	// StandIn says that it was made after the node's own folder was lost. While most of a group's disks are lost, its replica waits for a vouch.
+	// StandIn is set in a stand-in from format 2, and no longer means anything.
 	StandIn bool `json:"stand_in,omitempty"`
 	// These four are PEM. Every node has the authority's key, so that any of them can let another join.
 	Authority    string `json:"authority"`

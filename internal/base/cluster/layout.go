@@ -101,10 +101,9 @@ type Layout struct {
 	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	Gaps       []Gap      `json:"gaps,omitempty"`
-	// Branches has those that lead to this version. It is empty until the control group is vouched for.
-	Branches Branches `json:"branches,omitempty"`
-	// BranchTerm is the control group's highest term in which one of those began.
-	BranchTerm uint64 `json:"branch_term,omitempty"`
+	// Branches and BranchTerm are left by vouches in format 2, and are only passed on.
+	Branches   Branches `json:"branches,omitempty"`
+	BranchTerm uint64   `json:"branch_term,omitempty"`
 }
 
 // UnmarshalJSON refuses a layout with a field that it does not know, or with a gap in its ranges.

@@ -19,6 +19,14 @@ func (g *Group) Go(work func()) bool {
 	return !g.closed
 }
 
+// Do is Go, and waits for the work.
+func (g *Group) Do(work func()) {
+	done := make(chan struct{})
+	if g.Go(func() { defer close(done); work() }) {
+		<-done
+	}
+}
+
 // Close returns once all the work has ended.
 func (g *Group) Close() {
 	g.mu.Lock()

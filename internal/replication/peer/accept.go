@@ -36,7 +36,7 @@ func (t *Transport) serverTLS() *tls.Config {
 			return joiners, nil
 		}
 		config := members.Clone()
-		config.NextProtos = memberProtocols(t.View.Layout().ActiveFormat())
+		config.NextProtos = memberProtocols(t.View.Layout().ActiveFormat(), t.side.Load().suffix)
 		return config, nil
 	}
 	return members
@@ -62,7 +62,7 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 	cancel()
 	state := conn.ConnectionState()
 	if err == nil && callProtocol.is(state.NegotiatedProtocol) {
-		calls.hand(conn)
+		calls.hand(namedConn{t.forCalls(conn), &caller{Addr: conn.RemoteAddr(), name: nameOn(conn)}})
 		return
 	}
 	defer conn.NetConn().Close()
@@ -75,6 +75,8 @@ func (t *Transport) serve(ctx context.Context, conn *tls.Conn, calls *handoverLi
 		err = Greeting{Upgraded: true, Process: t.process, Without: t.UpgradeWithout}.serve(conn, t.Identity, t.View)
 	case state.NegotiatedProtocol == compareProtocol:
 		err = t.onCompare.serve(ctx, conn)
+	case state.NegotiatedProtocol == recoverProtocol:
+		err = t.serveRecovery(ctx, conn)
 	case linkProtocol.is(state.NegotiatedProtocol):
 		err = t.serveLink(ctx, conn)
 	}
@@ -163,11 +165,11 @@ func newHandoverListener(addr net.Addr) *handoverListener {
 	return &handoverListener{addr, make(chan net.Conn), closed, cancel}
 }
 
-func (l *handoverListener) hand(conn *tls.Conn) {
+func (l *handoverListener) hand(conn net.Conn) {
 	select {
-	case l.conns <- namedConn{corked(conn), &caller{Addr: conn.RemoteAddr(), name: nameOn(conn)}}:
+	case l.conns <- conn:
 	case <-l.closed.Done():
-		conn.NetConn().Close()
+		conn.Close()
 	}
 }
 

@@ -196,7 +196,7 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		if failed.Store(err != nil); err != nil {
 			return nil, err
 		}
-		return countingConn{corked(secure), conn}, nil
+		return countingConn{t.forCalls(secure), conn}, nil
 	}
 	var err error
 	conn.ClientConn, err = grpc.NewClient("passthrough:///"+node.Peer,

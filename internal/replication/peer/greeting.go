@@ -19,6 +19,7 @@ type Greeting struct {
 	// Upgraded says that its folder has left format 1, or never was in it, or that it has heard from all.
 	Upgraded      bool   `json:"upgraded"`
 	LayoutVersion uint64 `json:"layout_version"`
+	Epoch         string `json:"epoch,omitempty"`
 	// Process is drawn at each start. It is zero while the node waits.
 	Process uint64        `json:"process,omitempty"`
 	Facts   cluster.Facts `json:"facts"`
@@ -79,7 +80,7 @@ type Standby struct {
 func (s Standby) Serve(ctx context.Context, listener net.Listener) {
 	config := forPeers(s.TLS)
 	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
-	config.NextProtos = memberProtocols(cluster.FirstRolling) // to refuse one would say that this build is unfit
+	config.NextProtos = memberProtocols(cluster.FirstRolling, "") // to refuse one would say that this build is unfit
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })

@@ -25,17 +25,18 @@ const (
 	joinProtocol    = "recant-join/2"
 	greetProtocol   = "recant-greet/1"
 	compareProtocol = "recant-compare/1"
+	recoverProtocol = "recant-recover/1"
 )
 
-func (p protocol) names(active cluster.Format) (names []string) {
+func (p protocol) names(active cluster.Format, sideSuffix string) (names []string) {
 	for f := cluster.Supported.Newest; f >= max(active, cluster.Supported.Oldest); f-- {
-		names = append(names, fmt.Sprintf("%s/%d", p, f))
+		names = append(names, fmt.Sprintf("%s/%d%s", p, f, sideSuffix))
 	}
 	return names
 }
 
-func memberProtocols(active cluster.Format) []string {
-	return slices.Concat(linkProtocol.names(active), callProtocol.names(active), []string{greetProtocol, compareProtocol})
+func memberProtocols(active cluster.Format, sideSuffix string) []string {
+	return slices.Concat(linkProtocol.names(active, sideSuffix), callProtocol.names(active, sideSuffix), []string{greetProtocol, compareProtocol, recoverProtocol})
 }
 
 func (p protocol) is(negotiated string) bool { return strings.HasPrefix(negotiated, string(p)+"/") }

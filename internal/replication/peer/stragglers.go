@@ -64,6 +64,10 @@ func (t *Transport) seekStragglers(ctx context.Context) {
 // LayoutVersionAt returns the version of another node's layout.
 func (t *Transport) LayoutVersionAt(ctx context.Context, id cluster.NodeID) (uint64, error) {
 	g, err := AskGreeting(ctx, t.Dial, t.tls, t.View.Layout().Node(id))
+	if err == nil && g.Epoch != t.View.Layout().Epoch {
+		t.estranged(id)
+		return 0, UnreachableError{t.View.Layout().Node(id).Name}
+	}
 	return g.LayoutVersion, err
 }
 
@@ -86,6 +90,10 @@ func unmissedIn(layout *cluster.Layout) (unmissed []cluster.NodeID) {
 // bringLayout follows a node's greeting with the changes that it lacks.
 func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *cluster.Layout) error {
 	_, err := exchangeGreeting(ctx, t.Dial, t.tls, node, func(conn *tls.Conn, g Greeting) error {
+		if g.Epoch != layout.Epoch {
+			t.estranged(node.ID)
+			return nil
+		}
 		if g.LayoutVersion >= layout.Version {
 			return nil
 		}
@@ -98,7 +106,7 @@ func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *
 // this one's layout has the authority's word for it.
 func (g Greeting) serve(conn *tls.Conn, identity *cluster.Identity, view *cluster.View) error {
 	layout := view.Layout()
-	g.LayoutVersion, g.Facts = layout.Version, identity.Facts(layout)
+	g.LayoutVersion, g.Epoch, g.Facts = layout.Version, layout.Epoch, identity.Facts(layout)
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}

@@ -77,6 +77,8 @@ type Transport struct {
 	receiver  Receiver
 	onJoin    JoinHandler
 	onCompare Comparer
+	recoverer Recoverer
+	side      atomic.Pointer[side]
 	server    *grpc.Server
 	// process tells this start of the node from any other. stop ends Run.
 	process uint64
@@ -115,6 +117,7 @@ func New(c Config) (*Transport, error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: callerSilence, Timeout: callerSilence}))
 	grpc_health_v1.RegisterHealthServer(t.server, health.NewServer())
 	t.links.Store(&linkSet{})
+	t.side.Store(newSide(c.View.Layout().Epoch, false))
 	t.unfit.Interval = time.Minute
 	t.agreement = hlc.NewAgreement(c.Clock, c.Wall, hlc.NodeID(c.Identity.Self))
 	return t, nil
@@ -150,10 +153,11 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*tls.Conn, error) {
-	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat()))
+	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat(), t.side.Load().suffix))
 	if refusedProtocols(err) {
+		t.estranged(node.ID)
 		t.unfit.Do(func() {
-			t.Log.Warn("a peer's build shares no format with this one, so they do not connect; see the runbook on upgrades",
+			t.Log.Warn("a peer is fenced or in another epoch, or its build shares no format with this one, so they do not connect; see `recant cluster status`",
 				"peer", node.Name, "this_build", cluster.Supported.String(), "active_format", t.View.Layout().ActiveFormat())
 		})
 	} else if errors.As(err, new(x509.UnknownAuthorityError)) {

@@ -1,15 +1,16 @@
 package replica
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
-// The rules for doubt hold while a majority of disks is sound, and every vouch is true. Beyond that, a
-// group can go on without entries that it had committed. A replica that still has them is then
-// contradicted: it keeps its log and its store, serves nothing, takes no part, and waits for an operator.
+// The rules for doubt hold while a majority of disks is sound. Beyond that, a group can go on without entries that it had
+// committed, with no recovery to say so. A replica that still has them is then contradicted, and its node is fenced.
 // This file finds that in a leader's entries, and copy.go in the source of a copy.
 
 // quietTicks without a record, a replica logs one just to note what is committed.
@@ -43,7 +44,7 @@ func (r *Replica) keepsCommitted(m *raftpb.Message) bool {
 	}
 	// Short of that, it could be a deposed leader whom this replica has overtaken by a copy.
 	if differs != 0 && m.GetCommit() >= differs {
-		r.contradict(cluster.NodeID(m.GetFrom()))
+		r.host.contradict(r.id)
 	}
 	return differs == 0
 }
@@ -64,19 +65,18 @@ func (r *Replica) differsAt(theirs, committed entryID) uint64 {
 	return 0
 }
 
-func (r *Replica) contradict(by cluster.NodeID) {
-	r.host.Log.Error("another replica contradicts history that this one holds as committed; it keeps that history, and takes no part until an operator decides",
-		"shards", r, "peer", r.host.Layout().Node(by).Name, "committed_index", r.committed().index)
-	r.setContradicted(true)
+// contradict has the host take no more part, until the node has acted on it. A frozen one has heard nothing that counts.
+func (h *Host) contradict(g cluster.GroupID) {
+	if !h.frozen.Swap(true) {
+		select {
+		case h.contradictions <- fmt.Sprintf("the other replicas of %s have gone on without entries that it holds as committed", h.Layout().Describe(g)):
+		default:
+		}
+	}
 }
 
-func (r *Replica) setContradicted(contradicted bool) {
-	r.stopRaft()
-	r.voter.contradicted, r.voter.floor = contradicted, entryID{} // a floor is in the other history, and would be passed on to emptied disks
-	r.store.SetDisputed(contradicted)
-	r.persist(&wire.LogRecord{}, nil)
-	r.start()
-}
+// Contradictions yields a reason why the node must be fenced.
+func (h *Host) Contradictions() <-chan string { return h.contradictions }
 
-// Contradicted reports whether the replica holds committed history that its group has gone on without.
-func (r *Replica) Contradicted() bool { return r.store.Disputed() }
+// Fenced reports whether the replica's history may not be its group's, and must be kept as it is.
+func (r *Replica) Fenced() bool { return r.store.Disputed() }

@@ -112,10 +112,9 @@ func (r *Replica) startFetch(source cluster.NodeID) {
 			}
 			h.Clock.Observe(r.store.Applied().Stamp)
 			if errors.Is(err, errContradicted) {
-				r.contradict(source)
-			} else {
-				r.start()
+				h.contradict(r.id)
 			}
+			r.start()
 			r.changed.fire()
 		})
 		return nil

@@ -47,10 +47,15 @@ func (h *Host) recover(logged map[cluster.GroupID]*wal.Group) error {
 	h.holding.Store(&holding{byID: map[cluster.GroupID]*Replica{}})
 	for _, id := range slices.Sorted(maps.Keys(logged)) {
 		if state := logged[id].State; state.Dropped {
-			h.tombstones[id] = voterFrom(state)
+			if (members{state.Known}).epoch() == h.epochNumber() {
+				h.tombstones[id] = voterFrom(state)
+			}
 			delete(logged, id)
 		} else if _, err := h.Store.Add(id); err != nil {
 			return err
+		} else if state.Contradicted { // as format 2 noted it
+			state.Contradicted = false
+			h.contradict(id)
 		}
 	}
 	for _, g := range h.Store.Groups() {
@@ -81,7 +86,7 @@ func (h *Host) addReplica(id cluster.GroupID, logged *wal.Group) *Replica {
 func (h *Host) followLayout(ctx context.Context) error {
 	for leaving := (departures{}); ; {
 		layout, newer := h.View.Watch()
-		if err := h.matchLayout(ctx, layout, leaving); err != nil && ctx.Err() == nil {
+		if err := h.arranging(ctx, func() error { return h.matchLayout(ctx, layout, leaving) }); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("adding or dropping a replica: %w", err)
 		}
 		select {
@@ -94,22 +99,12 @@ func (h *Host) followLayout(ctx context.Context) error {
 }
 
 func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving departures) error {
+	if h.frozen.Load() || layout.Epoch != h.Layout().Epoch {
+		return nil
+	}
 	h.stopPreparing(layout)
-	if err := h.remakeLostHeirs(ctx, layout); err != nil {
-		return err
-	}
-	withheld, err := h.withheldHeirs(ctx, layout, leaving)
-	if err != nil {
-		return err
-	}
 	for _, id := range layout.SeatsOn(h.Self) {
-		if h.Replica(id) != nil || slices.ContainsFunc(withheld, func(parent cluster.GroupID) bool { return layout.Descends(id, parent) }) {
-			continue
-		}
-		if err := h.adding.time(func() error { _, err := h.Store.Add(id); return err }); err != nil {
-			return err
-		}
-		if err := h.inLoop(ctx, func() { h.addReplica(id, nil).start() }); err != nil {
+		if err := h.seat(ctx, id); err != nil {
 			return err
 		}
 	}
@@ -139,12 +134,22 @@ func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving 
 	return nil
 }
 
-// drop deletes a replica that a layout does not list, unless the replica knows of a later layout, or
-// holds history that nobody else has.
+// seat gives the node a replica of a group, unless it has one. It is empty unless the store has the group.
+func (h *Host) seat(ctx context.Context, id cluster.GroupID) error {
+	if h.Replica(id) != nil {
+		return nil
+	}
+	if err := h.adding.time(func() error { _, err := h.Store.Add(id); return err }); err != nil {
+		return err
+	}
+	return h.inLoop(ctx, func() { h.addReplica(id, nil).start() })
+}
+
+// drop deletes a replica that a layout does not list, unless the replica knows of a later layout.
 func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) error {
 	buried := make(chan struct{})
 	err := h.inLoop(ctx, func() {
-		if layout.Version < r.voter.known.GetPlan() || r.voter.contradicted {
+		if layout.Version < r.voter.known.GetPlan() {
 			return
 		}
 		r.dropped.Store(true)
@@ -155,10 +160,7 @@ func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) err
 		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.logged(0)}
 		tombstone.State.Dropped = true
 		h.journal.queue.put(journalItem{tombstone, func() { close(buried) }})
-		r.stopHealing()
-		if r.fetch.cancel != nil {
-			r.fetch.cancel()
-		}
+		r.stopFetching()
 	})
 	if err != nil || !r.Dropped() {
 		return err

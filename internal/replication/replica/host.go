@@ -47,6 +47,8 @@ type Config struct {
 	DivideRows store.NewRowDivider
 	// JustMade says that the cluster was created a moment ago, so none of its groups can have moved.
 	JustMade bool
+	// Frozen has the host start as Freeze leaves it.
+	Frozen bool
 }
 
 // Host runs all of a node's replicas.
@@ -67,6 +69,10 @@ type Host struct {
 	opened   time.Time
 	disk     diskSpace
 	stopping atomic.Bool
+	frozen   atomic.Bool
+	// arranger is the lock that arranging takes.
+	arranger       chan struct{}
+	contradictions chan string
 	// proposedBytes counts the fragments that are proposed and not yet applied.
 	proposedBytes atomic.Int64
 	epoch         atomic.Uint64
@@ -121,6 +127,8 @@ func Open(c Config) (*Host, error) {
 	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, warm: map[*Replica]bool{}, inbox: newMailbox[func()]()}
 	h.applyTasks, h.mayDivide = make(chan *applyTask, queuedApplyTasks), make(chan struct{}, 1)
 	h.copyTurns, h.healTurn = make(chan struct{}, maxCopies), make(chan struct{}, 1)
+	h.arranger, h.contradictions = make(chan struct{}, 1), make(chan string, 1)
+	h.frozen.Store(c.Frozen)
 	h.emptyStandInUntil = map[seat]int{}
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {

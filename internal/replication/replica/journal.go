@@ -94,7 +94,6 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 	if record != nil {
 		r.voter.committed, r.loggedTick = r.committed(), r.host.ticks
 		record.Group, record.State = uint32(r.id), r.voter.logged(r.log.end().index)
-		r.showTerm()
 	}
 	r.unsynced.Add(1)
 	r.host.journal.queue.leave(journalItem{record, func() {

@@ -33,8 +33,6 @@ const (
 type departure struct {
 	cancel    context.CancelFunc
 	redundant atomic.Bool
-	// revived says that the replica is to make heirs of its own. See late_split.go.
-	revived atomic.Bool
 }
 
 // departures belong to followLayout.
@@ -50,7 +48,7 @@ func (ds departures) redundant(ctx context.Context, r *Replica, layout *cluster.
 		d := &departure{cancel: cancel}
 		ds[r] = d
 		r.host.tasks.Go(func() error {
-			if r.awaitRedundancy(ctx, d) {
+			if r.awaitRedundancy(ctx) {
 				d.redundant.Store(true)
 				wait.Nudge(r.host.mayDivide)
 			}
@@ -67,14 +65,14 @@ func (ds departures) end(r *Replica) {
 	}
 }
 
-func (r *Replica) awaitRedundancy(ctx context.Context, d *departure) bool {
+func (r *Replica) awaitRedundancy(ctx context.Context) bool {
 	for pause := shortestAskPause; ; pause = min(2*pause, longestAskPause) {
-		contradictedBy, err := r.findSuccessors(ctx)
+		err := r.findSuccessors(ctx)
 		if err == nil {
 			return true
 		}
-		if contradictedBy != 0 {
-			r.host.inbox.put(func() { r.contradictUnlisted(contradictedBy, d) })
+		if errors.Is(err, errContradicted) {
+			r.host.inbox.put(r.contradictUnlisted)
 		}
 		if pause < longestAskPause && 2*pause >= longestAskPause {
 			r.host.Log.Warn("this node keeps a replica that its layout does not list, until another node shows that it has that history", "shards", r, "error", err)
@@ -86,46 +84,33 @@ func (r *Replica) awaitRedundancy(ctx context.Context, d *departure) bool {
 }
 
 // contradictUnlisted, like drop, does not go by a layout that is older than what the replica knows.
-func (r *Replica) contradictUnlisted(by cluster.NodeID, d *departure) {
-	layout := r.host.Layout()
-	if r.Dropped() || r.voter.contradicted || layout.Version < r.voter.known.GetPlan() || slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
-		return
+func (r *Replica) contradictUnlisted() {
+	if layout := r.host.Layout(); !r.Dropped() && layout.Version >= r.voter.known.GetPlan() && !slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
+		r.host.contradict(r.id)
 	}
-	if r.mayBeRevived(layout) && (r.Following() && !r.leadsInVain() || r.Sealed()) {
-		d.revived.Store(true)
-		wait.Nudge(r.host.mayDivide)
-		return
-	}
-	r.contradict(by)
 }
 
-// leadsInVain reports whether Raft has elected a replica that knows of another history's seal. It never begins a leadership, so never seals its own.
-func (r *Replica) leadsInVain() bool {
-	known := r.voter.known
-	return r.Leader() == r.host.Self && r.lead.Load() == nil && known.GetSeal() != nil && !r.log.holds(known.entry())
-}
-
-// findSuccessors fails unless the replica is redundant. It then also names a holder of another history, if it has met one.
-func (r *Replica) findSuccessors(ctx context.Context) (contradictedBy cluster.NodeID, _ error) {
+// findSuccessors fails unless the replica is redundant. The error is errContradicted if it has met a holder of another history.
+func (r *Replica) findSuccessors(ctx context.Context) error {
 	layout, held := r.host.Layout(), r.describeHistory()
 	groups := []cluster.GroupID{r.id}
 	if layout.Ended(r.id) {
 		groups, held.Index = layout.HeirsOf(r.id).Groups(), 1 // their logs go on from the seal, which need not be its last entry
 	}
 	for _, g := range groups {
-		held.Group, contradictedBy = uint32(g), 0
-		err := errors.New("no node is listed for it")
+		held.Group = uint32(g)
+		failure := errors.New("no node is listed for it")
 		if !slices.ContainsFunc(layout.Holders(g), func(node cluster.NodeID) bool {
-			err = r.host.askCovers(ctx, node, held)
-			if errors.Is(err, errContradicted) {
-				contradictedBy = node
+			err := r.host.askCovers(ctx, node, held)
+			if !errors.Is(failure, errContradicted) {
+				failure = err
 			}
 			return err == nil
 		}) {
-			return contradictedBy, err
+			return failure
 		}
 	}
-	return 0, nil
+	return nil
 }
 
 // describeHistory gives the chain as it was when the changes were applied, which damage since then has not altered.
@@ -183,7 +168,7 @@ func (h *Host) covering(req *wire.FetchRequest) (*Replica, error) {
 }
 
 func (r *Replica) checkHistory(req *wire.FetchRequest) error {
-	if r.host.Layout().PartedFrom(req.LayoutVersion, req.LayoutBranches) {
+	if layout := r.host.Layout(); layout.PartedFrom(layout.Epoch, req.LayoutVersion, req.LayoutBranches) {
 		return errContradicted
 	}
 	if err := r.store.Disowned(); err != nil || len(req.Chain) == 0 {

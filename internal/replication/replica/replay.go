@@ -4,6 +4,10 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // replay applies what the log holds as committed and the last checkpoint lacks, before the node takes
@@ -28,4 +32,29 @@ func (r *Replica) replay() {
 			return
 		}
 	}
+}
+
+// ApplyWholeLog gives a stopped node's store all of a group's log, committed or not. It returns the stamp up to which that is known to be.
+func ApplyWholeLog(g *store.Group, logged *wal.Group) (committed hlc.Timestamp, _ error) {
+	applied := g.Applied()
+	if committed = applied.Stamp; logged == nil {
+		return committed, nil
+	}
+	log := newMemoryLog(&Replica{store: g}, logged)
+	if !log.holds(entryID{applied.Term, applied.Index}) { // a copy has overtaken it
+		return committed, nil
+	}
+	known := entryID{logged.State.CommittedTerm, logged.State.CommittedIndex}
+	for _, e := range log.entries[applied.Index-log.base.index:] {
+		if changesMembers(e) {
+			continue
+		}
+		if err := g.Apply(e.GetIndex(), e.GetTerm(), e.Data); err != nil {
+			return 0, err
+		}
+		if e.GetIndex() <= known.index && log.holds(known) {
+			committed = g.Applied().Stamp
+		}
+	}
+	return committed, nil
 }

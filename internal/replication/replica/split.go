@@ -84,10 +84,16 @@ func (h *Host) startPreparing(ctx context.Context, layout *cluster.Layout) {
 // stopPreparing comes before all else that a layout calls for, as none of that may run beside it.
 func (h *Host) stopPreparing(layout *cluster.Layout) {
 	for _, r := range h.Replicas() {
-		if r.stopPreparing != nil && len(r.heirsToPrepare(layout)) == 0 {
-			r.stopPreparing()
-			r.stopPreparing = nil
+		if len(r.heirsToPrepare(layout)) == 0 {
+			r.endPreparing()
 		}
+	}
+}
+
+func (r *Replica) endPreparing() {
+	if r.stopPreparing != nil {
+		r.stopPreparing()
+		r.stopPreparing = nil
 	}
 }
 
@@ -126,9 +132,7 @@ func (h *Host) divide(ctx context.Context, r *Replica, layout *cluster.Layout) e
 		if l := r.lead.Load(); l != nil && r.election.successor == 0 {
 			r.reconcile(l)
 		}
-		if !r.voter.contradicted {
-			last = r.members()
-		}
+		last = r.members()
 	})
 	if err != nil || last.GetSeal() == nil {
 		return err

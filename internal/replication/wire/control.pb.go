@@ -317,6 +317,7 @@ type Amendment struct {
 	//	*Amendment_SetState
 	//	*Amendment_Settings
 	//	*Amendment_Finalize
+	//	*Amendment_Gaps
 	Change isAmendment_Change `protobuf_oneof:"change"`
 	// The same in every attempt at one request, of which only one takes effect. A join needs none.
 	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
@@ -406,6 +407,15 @@ func (x *Amendment) GetFinalize() *Finalization {
 	return nil
 }
 
+func (x *Amendment) GetGaps() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Amendment_Gaps); ok {
+			return x.Gaps
+		}
+	}
+	return nil
+}
+
 func (x *Amendment) GetRequest() []byte {
 	if x != nil {
 		return x.Request
@@ -441,6 +451,11 @@ type Amendment_Finalize struct {
 	Finalize *Finalization `protobuf:"bytes,6,opt,name=finalize,proto3,oneof"`
 }
 
+type Amendment_Gaps struct {
+	// A list of cluster.Gap, as JSON.
+	Gaps []byte `protobuf:"bytes,8,opt,name=gaps,proto3,oneof"`
+}
+
 func (*Amendment_Join) isAmendment_Change() {}
 
 func (*Amendment_SetState) isAmendment_Change() {}
@@ -448,6 +463,8 @@ func (*Amendment_SetState) isAmendment_Change() {}
 func (*Amendment_Settings) isAmendment_Change() {}
 
 func (*Amendment_Finalize) isAmendment_Change() {}
+
+func (*Amendment_Gaps) isAmendment_Change() {}
 
 // Settings changes those that are not zero.
 type Settings struct {
@@ -658,13 +675,14 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\amembers\x12\x18\n" +
 	"\ahealing\x18\x04 \x01(\bR\ahealing\x12\x14\n" +
 	"\x05sound\x18\n" +
-	" \x01(\bR\x05sound\"\xaa\x02\n" +
+	" \x01(\bR\x05sound\"\xc0\x02\n" +
 	"\tAmendment\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x14\n" +
 	"\x04join\x18\x02 \x01(\fH\x00R\x04join\x125\n" +
 	"\tset_state\x18\x03 \x01(\v2\x16.recant.wire.NodeStateH\x00R\bsetState\x123\n" +
 	"\bsettings\x18\a \x01(\v2\x15.recant.wire.SettingsH\x00R\bsettings\x127\n" +
-	"\bfinalize\x18\x06 \x01(\v2\x19.recant.wire.FinalizationH\x00R\bfinalize\x12\x18\n" +
+	"\bfinalize\x18\x06 \x01(\v2\x19.recant.wire.FinalizationH\x00R\bfinalize\x12\x14\n" +
+	"\x04gaps\x18\b \x01(\fH\x00R\x04gaps\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\fR\arequest\x12*\n" +
 	"\arefusal\x18\x14 \x01(\v2\x10.recant.v1.ErrorR\arefusalB\b\n" +
 	"\x06change\"\xad\x01\n" +
@@ -736,6 +754,7 @@ func file_internal_replication_wire_control_proto_init() {
 		(*Amendment_SetState)(nil),
 		(*Amendment_Settings)(nil),
 		(*Amendment_Finalize)(nil),
+		(*Amendment_Gaps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

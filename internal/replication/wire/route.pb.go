@@ -265,6 +265,59 @@ func (x *Stamp) GetAt() uint64 {
 	return 0
 }
 
+// ChainAt asks for the hash chain of a group's history up to a stamp, or answers that.
+type ChainAt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Chain         []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainAt) Reset() {
+	*x = ChainAt{}
+	mi := &file_internal_replication_wire_route_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainAt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainAt) ProtoMessage() {}
+
+func (x *ChainAt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_route_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainAt.ProtoReflect.Descriptor instead.
+func (*ChainAt) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_route_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChainAt) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *ChainAt) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 // Loss asks a replica whether a node has gone silent, and been replaced as its group's leader.
 type Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +329,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_replication_wire_route_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +341,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_route_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +354,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_route_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_wire_route_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Loss) GetNode() uint32 {
@@ -314,68 +367,6 @@ func (x *Loss) GetNode() uint32 {
 func (x *Loss) GetLost() bool {
 	if x != nil {
 		return x.Lost
-	}
-	return false
-}
-
-type VouchOrder struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Vouch *recantpb.VouchRequest `protobuf:"bytes,1,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	// The operator's request, if that has an idempotency key.
-	Request uint64 `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The node was not waiting. It notes the request, so that a late attempt cannot vouch for it.
-	NoteOnly      bool `protobuf:"varint,3,opt,name=note_only,json=noteOnly,proto3" json:"note_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VouchOrder) Reset() {
-	*x = VouchOrder{}
-	mi := &file_internal_replication_wire_route_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VouchOrder) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VouchOrder) ProtoMessage() {}
-
-func (x *VouchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_route_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VouchOrder.ProtoReflect.Descriptor instead.
-func (*VouchOrder) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_route_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *VouchOrder) GetVouch() *recantpb.VouchRequest {
-	if x != nil {
-		return x.Vouch
-	}
-	return nil
-}
-
-func (x *VouchOrder) GetRequest() uint64 {
-	if x != nil {
-		return x.Request
-	}
-	return 0
-}
-
-func (x *VouchOrder) GetNoteOnly() bool {
-	if x != nil {
-		return x.NoteOnly
 	}
 	return false
 }
@@ -483,15 +474,13 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\"\x17\n" +
 	"\x05Stamp\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x06R\x02at\".\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\"5\n" +
+	"\aChainAt\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\".\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"r\n" +
-	"\n" +
-	"VouchOrder\x12-\n" +
-	"\x05vouch\x18\x01 \x01(\v2\x17.recant.v1.VouchRequestR\x05vouch\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\x06R\arequest\x12\x1b\n" +
-	"\tnote_only\x18\x03 \x01(\bR\bnoteOnly\"\xc5\x03\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xc5\x03\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.recant.v1.NodeStatusR\x04node\x12A\n" +
@@ -507,10 +496,9 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012r\n" +
 	"\aRouting\x120\n" +
 	"\x04Call\x12\x13.recant.wire.Bundle\x1a\x13.recant.wire.Bundle\x125\n" +
-	"\x05Brief\x12\x13.recant.wire.Bundle\x1a\x13.recant.wire.Bundle(\x010\x012\x80\x01\n" +
+	"\x05Brief\x12\x13.recant.wire.Bundle\x1a\x13.recant.wire.Bundle(\x010\x012D\n" +
 	"\x05Nodes\x12;\n" +
-	"\x06Report\x12\x18.recant.v1.StatusRequest\x1a\x17.recant.wire.NodeReport\x12:\n" +
-	"\x05Vouch\x12\x17.recant.wire.VouchOrder\x1a\x18.recant.v1.VouchResponseB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\x06Report\x12\x18.recant.v1.StatusRequest\x1a\x17.recant.wire.NodeReportB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_route_proto_rawDescOnce sync.Once
@@ -529,39 +517,34 @@ var file_internal_replication_wire_route_proto_goTypes = []any{
 	(*Bundle)(nil),                 // 0: recant.wire.Bundle
 	(*Part)(nil),                   // 1: recant.wire.Part
 	(*Stamp)(nil),                  // 2: recant.wire.Stamp
-	(*Loss)(nil),                   // 3: recant.wire.Loss
-	(*VouchOrder)(nil),             // 4: recant.wire.VouchOrder
+	(*ChainAt)(nil),                // 3: recant.wire.ChainAt
+	(*Loss)(nil),                   // 4: recant.wire.Loss
 	(*NodeReport)(nil),             // 5: recant.wire.NodeReport
 	nil,                            // 6: recant.wire.NodeReport.ReplicasEntry
 	nil,                            // 7: recant.wire.NodeReport.LayoutBranchesEntry
 	(*recantpb.Error)(nil),         // 8: recant.v1.Error
-	(*recantpb.VouchRequest)(nil),  // 9: recant.v1.VouchRequest
-	(*recantpb.NodeStatus)(nil),    // 10: recant.v1.NodeStatus
-	(*recantpb.ReplicaStatus)(nil), // 11: recant.v1.ReplicaStatus
-	(*recantpb.StatusRequest)(nil), // 12: recant.v1.StatusRequest
-	(*recantpb.VouchResponse)(nil), // 13: recant.v1.VouchResponse
+	(*recantpb.NodeStatus)(nil),    // 9: recant.v1.NodeStatus
+	(*recantpb.ReplicaStatus)(nil), // 10: recant.v1.ReplicaStatus
+	(*recantpb.StatusRequest)(nil), // 11: recant.v1.StatusRequest
 }
 var file_internal_replication_wire_route_proto_depIdxs = []int32{
 	1,  // 0: recant.wire.Bundle.parts:type_name -> recant.wire.Part
 	8,  // 1: recant.wire.Part.error:type_name -> recant.v1.Error
-	9,  // 2: recant.wire.VouchOrder.vouch:type_name -> recant.v1.VouchRequest
-	10, // 3: recant.wire.NodeReport.node:type_name -> recant.v1.NodeStatus
-	6,  // 4: recant.wire.NodeReport.replicas:type_name -> recant.wire.NodeReport.ReplicasEntry
-	7,  // 5: recant.wire.NodeReport.layout_branches:type_name -> recant.wire.NodeReport.LayoutBranchesEntry
-	11, // 6: recant.wire.NodeReport.ReplicasEntry.value:type_name -> recant.v1.ReplicaStatus
-	0,  // 7: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
-	0,  // 8: recant.wire.Routing.Brief:input_type -> recant.wire.Bundle
-	12, // 9: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
-	4,  // 10: recant.wire.Nodes.Vouch:input_type -> recant.wire.VouchOrder
-	0,  // 11: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
-	0,  // 12: recant.wire.Routing.Brief:output_type -> recant.wire.Bundle
-	5,  // 13: recant.wire.Nodes.Report:output_type -> recant.wire.NodeReport
-	13, // 14: recant.wire.Nodes.Vouch:output_type -> recant.v1.VouchResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 2: recant.wire.NodeReport.node:type_name -> recant.v1.NodeStatus
+	6,  // 3: recant.wire.NodeReport.replicas:type_name -> recant.wire.NodeReport.ReplicasEntry
+	7,  // 4: recant.wire.NodeReport.layout_branches:type_name -> recant.wire.NodeReport.LayoutBranchesEntry
+	10, // 5: recant.wire.NodeReport.ReplicasEntry.value:type_name -> recant.v1.ReplicaStatus
+	0,  // 6: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
+	0,  // 7: recant.wire.Routing.Brief:input_type -> recant.wire.Bundle
+	11, // 8: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
+	0,  // 9: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
+	0,  // 10: recant.wire.Routing.Brief:output_type -> recant.wire.Bundle
+	5,  // 11: recant.wire.Nodes.Report:output_type -> recant.wire.NodeReport
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_route_proto_init() }

@@ -162,7 +162,6 @@ var Routing_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Nodes_Report_FullMethodName = "/recant.wire.Nodes/Report"
-	Nodes_Vouch_FullMethodName  = "/recant.wire.Nodes/Vouch"
 )
 
 // NodesClient is the client API for Nodes service.
@@ -171,7 +170,6 @@ const (
 type NodesClient interface {
 	// Report returns the status of one node and its replicas.
 	Report(ctx context.Context, in *recantpb.StatusRequest, opts ...grpc.CallOption) (*NodeReport, error)
-	Vouch(ctx context.Context, in *VouchOrder, opts ...grpc.CallOption) (*recantpb.VouchResponse, error)
 }
 
 type nodesClient struct {
@@ -192,23 +190,12 @@ func (c *nodesClient) Report(ctx context.Context, in *recantpb.StatusRequest, op
 	return out, nil
 }
 
-func (c *nodesClient) Vouch(ctx context.Context, in *VouchOrder, opts ...grpc.CallOption) (*recantpb.VouchResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(recantpb.VouchResponse)
-	err := c.cc.Invoke(ctx, Nodes_Vouch_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // NodesServer is the server API for Nodes service.
 // All implementations must embed UnimplementedNodesServer
 // for forward compatibility.
 type NodesServer interface {
 	// Report returns the status of one node and its replicas.
 	Report(context.Context, *recantpb.StatusRequest) (*NodeReport, error)
-	Vouch(context.Context, *VouchOrder) (*recantpb.VouchResponse, error)
 	mustEmbedUnimplementedNodesServer()
 }
 
@@ -221,9 +208,6 @@ type UnimplementedNodesServer struct{}
 
 func (UnimplementedNodesServer) Report(context.Context, *recantpb.StatusRequest) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
-}
-func (UnimplementedNodesServer) Vouch(context.Context, *VouchOrder) (*recantpb.VouchResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedNodesServer) mustEmbedUnimplementedNodesServer() {}
 func (UnimplementedNodesServer) testEmbeddedByValue()               {}
@@ -264,24 +248,6 @@ func _Nodes_Report_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Nodes_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(VouchOrder)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(NodesServer).Vouch(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Nodes_Vouch_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(NodesServer).Vouch(ctx, req.(*VouchOrder))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Nodes_ServiceDesc is the grpc.ServiceDesc for Nodes service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -292,10 +258,6 @@ var Nodes_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Report",
 			Handler:    _Nodes_Report_Handler,
-		},
-		{
-			MethodName: "Vouch",
-			Handler:    _Nodes_Vouch_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

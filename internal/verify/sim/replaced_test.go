@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
 
-func TestAReplicaThatWasReplacedAfterAWrongVouchIsContradicted(t *testing.T) {
+func TestAReplicaThatWasReplacedAfterAWrongVouchIsFenced(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups     uint32
 		lostWrites int
@@ -32,19 +31,11 @@ func TestAReplicaThatWasReplacedAfterAWrongVouchIsContradicted(t *testing.T) {
 
 				third.start()
 				time.Sleep(10 * time.Second) // time enough to compare
-				s.awaitRest()
-				lost := s.missingVia(old[0], ofThird)
-				if lost == nil {
+				s.awaitKept(third)
+				if s.requireSalvaged(old[0], third, ofThird) == 0 {
 					t.Fatal("the vouch gave up no write")
 				}
-				if advice := s.adviceOf(old[0]); !strings.Contains(advice, third.name+" holds committed writes") {
-					t.Fatalf("%v; the advice is %q", lost, advice)
-				}
-				s.requireAcked(third)
-
-				third.lose(dataDir) // the runbook's step 2
-				third.disk.Remove("/layout")
-				third.start()
+				giveUpHistoryOf(third)
 				s.awaitRest()
 				s.awaitAdvice("")
 			})

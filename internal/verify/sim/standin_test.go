@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,17 +37,12 @@ func (s *scenario) standIn(from *machine, lost ...*machine) (standIns []*machine
 	return standIns
 }
 
-// acceptLostMajority requires the cluster to ask for a vouch, and gives it.
+// acceptLostMajority requires the cluster to ask for a recovery, and makes one.
 func (s *scenario) acceptLostMajority(via *machine) {
 	s.t.Helper()
 	time.Sleep(10 * time.Second)
-	if status, err := via.status(); err != nil || !strings.Contains(strings.Join(status.Advice, " "), "only the lost disks held") {
-		s.t.Fatalf("the status gives the advice %q, %v", status.GetAdvice(), err)
-	}
-	reply, err := call(via, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{All: true, Reason: "two machines burned"})
-	if err != nil || len(reply.Nodes) == 0 || len(reply.StillWaiting) > 0 {
-		s.t.Fatalf("vouching for all gave %v, %v", reply, err)
-	}
+	s.requireAdviceToRecover(via)
+	s.recover(via)
 }
 
 func TestEveryShardIsRevivedFromTheLastNode(t *testing.T) {
@@ -250,54 +244,25 @@ func (s *scenario) loseAfterMoves(c missedMoves) (left, lost []*machine) {
 	return left, lost
 }
 
-// vouchForWhole vouches for the nodes that wait, and fails unless the cluster is whole.
-func vouchForWhole(via *machine) error {
-	_, _ = call(via, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{All: true, Reason: "two machines burned"}) // its record's shard may be down
-	status, err := via.status()
-	if err != nil || slices.ContainsFunc(append(status.Groups, status.Control), func(g *recantpb.GroupStatus) bool { return !isWhole(g) }) {
-		return errors.Join(err, fmt.Errorf("the cluster is not whole: %v", status))
-	}
-	return nil
-}
-
-// vouchUntilWhole goes on vouching, as a stand-in may begin to wait only once the survivor has had its vouch.
-func (s *scenario) vouchUntilWhole(via *machine) {
-	s.t.Helper()
-	s.await(func() error { return vouchForWhole(via) })
-}
-
 func TestStandInsReviveAGroupWhoseSurvivorMissedMoves(t *testing.T) {
 	for name, c := range map[string]missedMoves{
-		"one":                   {replicas: 3, left: 1, replaced: 1},
-		"two":                   {replicas: 3, left: 1, replaced: 2},
-		"two, and it rebooted":  {replicas: 3, left: 1, replaced: 2, reboots: true},
-		"two drains":            {replicas: 3, left: 1, replaced: 2, drains: true},
-		"one, and two are left": {replicas: 5, left: 2, replaced: 1},
+		"one":                     {replicas: 3, left: 1, replaced: 1},
+		"two":                     {replicas: 3, left: 1, replaced: 2},
+		"two, and it rebooted":    {replicas: 3, left: 1, replaced: 2, reboots: true},
+		"two drains":              {replicas: 3, left: 1, replaced: 2, drains: true},
+		"one, and two are left":   {replicas: 5, left: 2, replaced: 1},
+		"three, and two are left": {replicas: 5, left: 2, replaced: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, withGroups(oneGroup(c.replicas), c.replicas+c.replaced+1, 1), func(s *scenario) {
 				left, lost := s.loseAfterMoves(c)
 				s.standIn(s.machines[0], lost...)
 				s.requireNoService(left[0])
-				s.vouchUntilWhole(left[0])
+				s.recover(left[0])
 				s.awaitRest()
 			})
 		})
 	}
-}
-
-func TestStandInsReviveAGroupWhoseTwoSurvivorsMissedThreeMoves(t *testing.T) {
-	simulate(t, withGroups(oneGroup(5), 9, 1), func(w *world) {
-		s := &scenario{world: w}
-		left, lost := s.loseAfterMoves(missedMoves{replicas: 5, left: 2, replaced: 3})
-		s.standIn(s.machines[0], lost...)
-		var err error
-		for range 3 {
-			time.Sleep(10 * time.Second)
-			err = vouchForWhole(left[0])
-		}
-		knownbug.Shows(s.t, "stand-ins-need-a-sole-survivor", err)
-	})
 }
 
 func TestALostDiskWithMissedMovesIsOfUseUntilTheVouch(t *testing.T) {
@@ -309,7 +274,7 @@ func TestALostDiskWithMissedMovesIsOfUseUntilTheVouch(t *testing.T) {
 		s.machines = append(s.machines, lost[0])
 		lost[0].start()
 		time.Sleep(5 * time.Second)
-		s.vouchUntilWhole(left[0])
+		s.recover(left[0])
 		if record, err := get(left[0], last); err != nil || record.Version == 0 {
 			s.t.Errorf("the lost disk's last write reads as %v, %v", record, err)
 		}
@@ -320,7 +285,7 @@ func TestLostDisksWithMissedMovesServeNoSecondHistory(t *testing.T) {
 	runScenario(t, withGroups(oneGroup(3), 6, 1), func(s *scenario) {
 		left, lost := s.loseAfterMoves(missedMoves{replicas: 3, left: 1, replaced: 2})
 		standIns := s.standIn(s.machines[0], lost...)
-		s.vouchUntilWhole(left[0])
+		s.recover(left[0])
 		s.write(left[0], 10)
 		s.requireNoSecondHistory(left[0], standIns, lost)
 	})
@@ -355,7 +320,7 @@ func TestStandInsReviveAGroupWhoseSurvivorMissedASplit(t *testing.T) {
 			runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
 				left, lost, standIns := s.loseAfterSplit(sealed)
 				s.requireNoService(left)
-				s.vouchUntilWhole(left)
+				s.recover(left)
 				s.write(left, 10)
 				s.requireNoSecondHistory(left, standIns, lost)
 			})
@@ -363,26 +328,20 @@ func TestStandInsReviveAGroupWhoseSurvivorMissedASplit(t *testing.T) {
 	}
 }
 
-// A parent that was vouched for before gets no empty heirs, so no replica in the status asks for its vouch.
-func TestAVouchByNameMakesMissedHeirsThroughAPowerCut(t *testing.T) {
+func TestASecondRecoveryMakesMissedHeirsThroughAPowerCut(t *testing.T) {
 	runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
 		witness, first := s.machines[3], set(s.machines[0], s.machines[1])
 		time.Sleep(time.Second)
 		s.destroy(first...)
 		s.standIn(witness, first...)
-		s.vouchUntilWhole(witness)
+		s.acceptLostMajority(witness)
 
 		left, _, _ := s.loseAfterSplit(false)
 		s.requireNoService(left)
 		struck := left.atFirstHeir(1, func() { left.losePower(0) })
-		_, err := call(witness, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: left.name, Reason: "two machines burned"})
-		select {
-		case <-struck:
-		case <-time.After(time.Minute):
-			s.t.Fatalf("no heir was begun after a vouch that gave %v", err)
-		}
-		left.start()
-		s.vouchUntilWhole(left)
+		go func() { <-struck; left.start() }()
+		s.recover(witness)
+		<-struck
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -50,16 +48,9 @@ func (s *scenario) part(lost, since func()) parting {
 
 // keepThird follows the runbook.
 func (p parting) keepThird() {
-	for _, m := range p.vouched {
-		m.lose(dataDir)
-	}
-	for _, m := range p.vouched {
-		m.start()
-	}
+	giveUpHistoryOf(p.vouched...)
 	time.Sleep(4 * time.Second)
-	if _, err := call(p.third, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: p.third.name, Reason: "keep"}); err != nil {
-		p.t.Fatal(err)
-	}
+	p.recover(p.vouched[0])
 	p.acked = p.ofThird
 	p.awaitHealth()
 }
@@ -85,7 +76,7 @@ func (s *scenario) requireOneLayout(groups int, replaceAfterS uint64) {
 	}
 }
 
-func TestLayoutsThatPartedAtAVouchWaitForTheOperatorsChoice(t *testing.T) {
+func TestANodeWithAnotherLayoutIsFencedUntilTheOperatorChooses(t *testing.T) {
 	for name, changes := range map[string]uint64{"the returning node's version is higher": 1, "it is lower": 20} {
 		run := func(t *testing.T, choose func(parting)) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -100,7 +91,7 @@ func TestLayoutsThatPartedAtAVouchWaitForTheOperatorsChoice(t *testing.T) {
 				})
 				for _, m := range p.vouched {
 					s.requireAcked(m)
-					if status, err := m.status(); !strings.Contains(strings.Join(status.GetAdvice(), " "), "The layout of "+p.third.name) {
+					if status, err := m.status(); !strings.Contains(strings.Join(status.GetAdvice(), " "), p.third.name+" is fenced") {
 						t.Errorf("%s gives the advice %q, %v", m, status.GetAdvice(), err)
 					}
 				}
@@ -117,9 +108,7 @@ func TestLayoutsThatPartedAtAVouchWaitForTheOperatorsChoice(t *testing.T) {
 		}
 		t.Run(name+", and it is given up", func(t *testing.T) {
 			run(t, func(p parting) {
-				p.third.lose(dataDir)
-				p.third.disk.Remove("/layout")
-				p.third.start()
+				giveUpHistoryOf(p.third)
 				p.awaitHealth()
 				p.requireOneLayout(1, 600)
 			})
@@ -147,7 +136,7 @@ func TestANodeThatMissedATrueVouchTakesTheLayoutsSince(t *testing.T) {
 	})
 }
 
-func TestAVouchedNodeThatHasLostItsSeatTakesTheLayoutsSince(t *testing.T) {
+func TestAVouchAmongNodesThatAreCutOffChangesNothing(t *testing.T) {
 	runScenario(t, twoTrios(), func(s *scenario) {
 		unseated, timekeeper := s.machines[2], s.machines[3]
 		s.change(drain, timekeeper) // so that nothing moves to it during the cut
@@ -156,15 +145,10 @@ func TestAVouchedNodeThatHasLostItsSeatTakesTheLayoutsSince(t *testing.T) {
 		heal := s.isolate(unseated, timekeeper)
 		s.change(drain, unseated)
 		unseated.start()
-		s.await(func() error {
-			// It applies, and may then wait in vain for the shard of its own record.
-			_, _ = call(timekeeper, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: unseated.name, Reason: "a reboot"})
-			status, err := unseated.status()
-			if !slices.ContainsFunc(status.GetControl().GetReplicas(), func(r *recantpb.ReplicaStatus) bool { return r.Term > cluster.VouchTerms }) {
-				return fmt.Errorf("no vouch shows in %v, %w", status.GetControl(), err)
-			}
-			return nil
-		})
+		time.Sleep(5 * time.Second)
+		if reply, err := call(timekeeper, api.Vouch, &recantpb.VouchRequest{Node: unseated.name, Reason: "a reboot"}); len(reply.GetNodes()) > 0 {
+			t.Fatalf("the vouch gave %v, %v", reply, err)
+		}
 		heal()
 		s.setReplaceAfter(900)
 		s.requireOneLayout(2, 900)
@@ -182,15 +166,90 @@ func TestTheSettingsOfAHistoryThatIsGivenUpGoWithIt(t *testing.T) {
 		s.setReplaceAfter(900)
 		p := s.part(func() {}, func() { s.setReplaceAfter(600) })
 		p.keepThird()
-		status, err := p.third.status()
-		if err != nil {
-			t.Fatal(err)
+		s.requireOneLayout(1, 900)
+		if record, err := get(p.third, "_cluster/settings"); err != nil || !strings.Contains(string(record.Value), `"replace_after_s":900`) {
+			t.Errorf("the settings are on record as %v, %v", record, err)
 		}
-		record, _ := get(p.third, "_cluster/settings")
-		t.Logf("%s", record.GetValue())
-		if got := status.Settings.ReplaceAfterS; got != 900 {
-			err = fmt.Errorf("the history that was kept has 900 s, and the status shows %d s", got)
+	})
+}
+
+// vouchAfterPowerCut starts two of three nodes, with every clock so far ahead, and vouches for them.
+func (s *scenario) vouchAfterPowerCut(ahead time.Duration, running ...*machine) {
+	s.t.Helper()
+	for _, m := range s.machines {
+		m.losePower(0)
+		m.skew.Store(int64(ahead))
+	}
+	s.startForVouch(running...)
+	mustCall(running[0], api.Vouch, &recantpb.VouchRequest{All: true, Reason: "a power cut"})
+	s.write(running[0], 10)
+}
+
+// The first two nodes go back to disks from before a true vouch, and get a wrong one. Neither epoch descends from the other.
+func TestSeparateRecoveriesRefuseEachOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		vouchedBefore bool
+		aheadAtFirst  time.Duration
+		keepThird     bool
+	}{
+		"and the third is kept":       {keepThird: true},
+		"and the third is given up":   {},
+		"after an earlier one":        {vouchedBefore: true, keepThird: true},
+		"the first with clocks ahead": {aheadAtFirst: time.Hour, keepThird: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				p := parting{scenario: s, vouched: s.machines[:2], third: s.machines[2]}
+				if c.vouchedBefore {
+					s.vouchAfterPowerCut(time.Hour, p.vouched...)
+					p.third.start()
+				}
+				putBack := s.copyDisks(p.vouched...)
+				s.vouchAfterPowerCut(c.aheadAtFirst, p.vouched[0], p.third)
+				p.vouched[1].start()
+				s.awaitRest()
+				killSettled(s.machines...)
+				p.ofThird = s.acked
+				putBack()
+				s.vouchAfterPowerCut(0, p.vouched...)
+				s.write(p.vouched[0], 30)
+				p.third.start()
+
+				time.Sleep(10 * time.Second) // time enough to do harm
+				for _, m := range p.vouched {
+					s.requireAcked(m)
+					if advice := s.adviceOf(m); !strings.Contains(advice, "separate recovery has gone on with "+p.third.name) {
+						t.Errorf("%s gives the advice %q", m, advice)
+					}
+				}
+				if c.keepThird {
+					p.keepThird()
+				} else {
+					giveUpHistoryOf(p.third)
+				}
+			})
+		})
+	}
+}
+
+func TestRecoveringFromTheFencedSideFencesTheOther(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		p := s.part(func() {}, func() {})
+		s.awaitKept(p.third)
+		if lost := s.requireSalvaged(p.vouched[0], p.third, p.ofThird); lost != 10 {
+			t.Fatalf("%d writes are lost", lost)
 		}
-		knownbug.Shows(t, "dropped-history-leaves-its-settings", err)
+		emptied, other, since := p.vouched[0], p.vouched[1], s.acked
+		giveUpHistoryOf(emptied)
+		other.kill()
+		time.Sleep(5 * time.Second)
+		s.recover(emptied)
+		s.acked = p.ofThird
+		other.start()
+		s.awaitKept(other)
+		if lost := s.requireSalvaged(p.third, other, since); lost != 10 {
+			t.Fatalf("%d writes are lost", lost)
+		}
+		giveUpHistoryOf(other)
 	})
 }

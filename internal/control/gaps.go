@@ -1,0 +1,45 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// AddGaps puts in the layout the spans in which a fenced disk has shown writes to be lost, unless it has them already.
+func (c *Control) AddGaps(ctx context.Context, gaps []cluster.Gap) error {
+	if c.host.Layout().ActiveFormat() < cluster.Format3 { // it has no place for them, and the fenced node's alert must do
+		return nil
+	}
+	text, err := json.Marshal(gaps)
+	if err == nil {
+		_, err = c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_Gaps{Gaps: text}})
+	}
+	return err
+}
+
+func addGaps(draft *cluster.Layout, text []byte) error {
+	var gaps []cluster.Gap
+	if err := strict.JSON(text, &gaps); err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		if !covers(draft.Gaps, gap) {
+			draft.Gaps = append(slices.Clip(draft.Gaps), gap)
+		}
+	}
+	return nil
+}
+
+func covers(known []cluster.Gap, gap cluster.Gap) bool {
+	for shard := gap.FirstShard; shard <= gap.LastShard; shard++ {
+		if !slices.ContainsFunc(known, func(k cluster.Gap) bool { return k.HasShard(shard) && k.After <= gap.After && gap.UpTo <= k.UpTo }) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,194 @@
+package epoch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"sort"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Data is a stopped node's.
+type Data struct {
+	Self   cluster.Node
+	Layout *cluster.Layout
+	// Store is given entries that may not be committed, so it must then be closed with no checkpoint.
+	Store  *store.Store
+	Logged map[cluster.GroupID]*wal.Group
+	// Salvage makes a durable export under a name, and returns its path.
+	Salvage func(name string, changes iter.Seq2[*recantpb.Change, error]) (path string, _ error)
+	Log     *slog.Logger
+}
+
+// Outcome says why a node is still fenced after Settle.
+type Outcome struct {
+	of *fence
+	// kept is the reason, if only an operator can end it.
+	kept string
+	// failures counts the attempts that the cluster has not answered.
+	failures int
+}
+
+func (o Outcome) keeps(f *fence) bool { return o.of == f && o.kept != "" }
+
+func (o Outcome) describe(f *fence) string {
+	if o.keeps(f) {
+		return f.Why + ", and it keeps its data, as " + o.kept
+	}
+	return f.Why + ", and it waits for the other nodes to show that they have its history"
+}
+
+// Settle exports the changes that the fenced node holds and the cluster lacks. If none of those is known to have been
+// committed, the folder is then due to be emptied. Otherwise the node keeps everything, and the cluster gets a gap.
+func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Outcome {
+	kept, err := d.salvage(ctx, data)
+	if member := d.into.Layout.Node(data.Self.ID); kept == "" && (member.Name != data.Self.Name || member.Key != data.Self.Key) {
+		kept = "it is not a member in that epoch; it can join again with an empty folder"
+	}
+	if kept == "" && err == nil {
+		due := *f.fence
+		due.Next = d.into
+		if err = write(f.fenceFile, due); err == nil {
+			f.fence = &due
+			return Outcome{}
+		}
+	}
+	if isHelpers(err) {
+		data.Log.Warn("could not salvage this node's data yet", "error", err)
+		return Outcome{failures: last.failures + 1}
+	} else if err != nil {
+		kept = "that could not be salvaged: " + err.Error()
+	}
+	data.Log.Error("this node stays fenced, and keeps its data until an operator decides", "why", kept)
+	return Outcome{of: f.fence, kept: kept}
+}
+
+// surplus is the changes to some shards that one replica holds, and the cluster lacks.
+type surplus struct {
+	group    *store.Group
+	shards   cluster.Span
+	versions []hlc.Timestamp
+	// committed is the stamp up to which the replica knows its log to be committed.
+	committed hlc.Timestamp
+}
+
+// salvage returns the reason to keep the data, if there is one.
+func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
+	found, err := d.findSurplus(ctx, data)
+	if err != nil || len(found) == 0 {
+		return "", err
+	}
+	var gaps []cluster.Gap
+	var newest hlc.Timestamp
+	number := epochOf(d.into.Layout).Number()
+	for _, s := range found {
+		first, last := s.versions[0], s.versions[len(s.versions)-1]
+		if newest = max(newest, last); first <= s.committed {
+			gaps = append(gaps, cluster.Gap{Epoch: number, FirstShard: s.shards.First, LastShard: s.shards.Last, After: first - 1, UpTo: last})
+		}
+	}
+	path, err := data.Salvage(fmt.Sprintf("epoch-%d-%d", number, uint64(newest)), changesIn(found))
+	if err != nil {
+		return "", err
+	}
+	data.Log.Warn("salvaged changes that the cluster lacks", "file", path, "committed", len(gaps) > 0)
+	if len(gaps) == 0 {
+		return "", nil
+	}
+	if d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
+		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
+	}
+	return "it holds committed writes that the cluster lacks, which are in " + path, err
+}
+
+func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ error) {
+	for _, g := range groupsWithData(data.Store) {
+		committed, err := replica.ApplyWholeLog(g, data.Logged[g.ID()])
+		if err != nil {
+			return nil, err
+		}
+		spans, err := d.spansOf(ctx, g, data.Layout)
+		if err != nil {
+			return nil, err
+		}
+		for _, span := range spans {
+			versions, err := d.lacking(ctx, g, span, data.Layout.Shards)
+			if err != nil {
+				return nil, err
+			} else if len(versions) > 0 {
+				found = append(found, surplus{g, span, versions, committed})
+			}
+		}
+	}
+	return found, nil
+}
+
+// lacking returns the versions of a group's changes to some shards, from where its chain and the cluster's part.
+// It leaves out the cluster's own notes on its nodes and settings.
+func (d *Due) lacking(ctx context.Context, g *store.Group, span cluster.Span, shards uint32) (versions []hlc.Timestamp, err error) {
+	end, lastChain := g.Ancestry()
+	differs := func(at hlc.Timestamp) bool {
+		own := lastChain // which even a replica that is healing has
+		if err == nil && at != end.Stamp {
+			var chain store.Hash
+			chain, err = g.Chain(at)
+			own = chain[:]
+		}
+		var theirs reply
+		if err == nil {
+			theirs, err = d.askHelper(ctx, request{Op: opChain, Shard: span.First, Stamp: at})
+		}
+		return err == nil && !bytes.Equal(own, theirs.Chain)
+	}
+	shared := end.Stamp
+	for back := hlc.Timestamp(time.Second); shared > 0 && differs(shared); back *= 2 { // older history may be in the archive
+		shared -= min(shared, back)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for c, err := range g.Skim(store.Range{After: shared, UpTo: end.Stamp}) {
+		if err != nil {
+			return nil, err
+		}
+		if span.Has(recantpb.ShardOf(c.Key, shards)) && c.Actor != cluster.Actor {
+			versions = append(versions, c.Version)
+		}
+	}
+	first := sort.Search(len(versions), func(i int) bool { return differs(versions[i]) })
+	return versions[first:], err
+}
+
+// changesIn yields each change once, though a parent and its heir may both have it. Each key's come in order.
+func changesIn(found []surplus) iter.Seq2[*recantpb.Change, error] {
+	return func(yield func(*recantpb.Change, error) bool) {
+		last := map[string]hlc.Timestamp{}
+		for _, s := range found {
+			past := s.group.Past()
+			for _, version := range s.versions {
+				c, err := s.group.Change(version)
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if version <= last[c.Key] {
+					continue
+				}
+				row := c.Proto(nil)
+				last[row.Key] = version
+				if row.Value, err = past.Value(version); !yield(row, err) {
+					return
+				}
+			}
+		}
+	}
+}

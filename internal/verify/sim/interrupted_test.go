@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// epochDraft is synced once for a freeze, once for its plan, and once when that has been followed.
+const epochDraft, fencedDraft = "/data/epoch.new", "/fenced.new"
+
+// atSync calls act before a sync: the one that is so many after the nth of a file.
+func (m *machine) atSync(path string, nth, after int64, act func()) <-chan struct{} {
+	var ofFile, since atomic.Int64
+	struck := make(chan struct{})
+	m.disk.Trap(func(op simdisk.Op) error {
+		if op.Kind != simdisk.Sync {
+			return nil
+		}
+		if op.Path == path {
+			ofFile.Add(1)
+		}
+		if ofFile.Load() >= nth && since.Add(1) == after+1 {
+			act()
+			close(struck)
+		}
+		return nil
+	})
+	return struck
+}
+
+func tryVouch(via *machine) {
+	reply, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "a power cut"})
+	via.world.logf("vouch: %v, %v", reply, err)
+}
+
+func (s *scenario) requireEpoch(number uint64) {
+	s.t.Helper()
+	for _, n := range mustCall(s.machines[0], api.Status, &recantpb.StatusRequest{}).Nodes {
+		if n.Epoch != number || n.Frozen || n.Fenced != "" {
+			s.t.Fatalf("epoch %d is due, and the status has %v", number, n)
+		}
+	}
+}
+
+// The survivors' logs differ, so one has to catch up with the other.
+func (s *scenario) cutPowerWhileOneLags() (dead, ahead, behind *machine) {
+	dead, ahead, behind = s.machines[2], s.machines[1], s.machines[0]
+	behind.losePower(0)
+	s.await(func() error { _, err := s.tryWrite(ahead); return err })
+	s.write(ahead, 12)
+	cutPower(dead, ahead)
+	s.startForVouch(ahead, behind)
+	return dead, ahead, behind
+}
+
+func TestARecoveryOutlastsACrashAtAnySync(t *testing.T) {
+	slow.Test(t)
+	for after := range int64(36) {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			for _, reboots := range []bool{false, true} {
+				runScenario(t, withGroups(oneGroup(3), 3, 2), func(s *scenario) {
+					dead, victim, via := s.cutPowerWhileOneLags()
+					end := victim.killAtOnce
+					if reboots {
+						end = func() { victim.losePower(50) }
+					}
+					struck := victim.atSync(epochDraft, 1, after, end)
+					tryVouch(via)
+					<-struck
+					victim.start()
+					time.Sleep(6 * time.Second)
+					if s.adviceOf(via) != "" {
+						mustCall(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "again"})
+					}
+					s.write(via, 4)
+					s.requireAcked(victim)
+					dead.start()
+				})
+			}
+		})
+	}
+}
+
+func TestAFrozenNodeTakesItsPlanFromAPeer(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 2), func(s *scenario) {
+		dead, source, via := s.cutPowerWhileOneLags()
+		source.atSync(epochDraft, 2, 0, source.killAtOnce)
+		tryVouch(via)
+		dead.start() // it has all the writes, and is fenced, so it must not take the source's place
+		s.requireNoService(via, dead)
+		source.start()
+		s.awaitHealth()
+		s.requireEpoch(1)
+	})
+}
+
+// The copy has the nonce, and so follows the plan a second time. It has then forgotten what it acknowledged since.
+func TestACopyOfAFrozenDiskDoesNotVote(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		lagging, holder, copied := s.cutPowerWhileOneLags()
+		copied.atSync(epochDraft, 2, 0, copied.killAtOnce)
+		tryVouch(holder)
+		image := copied.disk.Snapshot()
+		startAll(copied, lagging)
+		s.awaitHealth()
+		killSettled(lagging)
+		s.await(func() error { _, err := s.tryWrite(holder); return err })
+		holder.kill()
+		copied.restore(image)
+		lagging.start()
+		s.requireNoService(copied, lagging)
+		holder.start()
+	})
+}
+
+func TestDataFromBeforeARecoveryIsFenced(t *testing.T) {
+	for _, folders := range [][]string{{"/"}, {dataDir}, {logDir, "/data/store"}} {
+		t.Run(strings.Join(folders, "+"), func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				dead, via, old := s.cutPowerWhileOneLags()
+				image := old.disk.Snapshot()
+				s.recover(via)
+				s.write(via, 5)
+				killSettled(old)
+				old.wait()
+				for _, folder := range folders {
+					old.disk.RestoreFolder(image, folder)
+				}
+				old.start()
+				s.requireNoService(old, via)
+				if advice := s.adviceOf(via); !strings.Contains(advice, old.name+" is fenced") {
+					t.Fatalf("the advice is %q", advice)
+				}
+				giveUpHistoryOf(dead)
+				s.acceptLostMajority(via)
+				s.awaitHealth()
+				s.requireEpoch(2)
+			})
+		})
+	}
+}
+
+// loseATail leaves a write in the log of a leader that is then down for a recovery.
+func (s *scenario) loseATail() (leader *machine, key string) {
+	leader, others := s.roles()
+	time.Sleep(time.Second)
+	cutPower(others...)
+	key, _ = s.tryWrite(leader) // it has no majority
+	leader.kill()
+	s.startForVouch(others...)
+	s.recover(others[0])
+	s.write(others[0], 3)
+	return leader, key
+}
+
+func TestAFencedNodeSalvagesAndRefillsThroughAPowerCutAtAnySync(t *testing.T) {
+	slow.Test(t)
+	for after := range int64(30) {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				leader, key := s.loseATail()
+				struck := leader.atSync(fencedDraft, 1, after, func() { leader.losePower(50) })
+				leader.start()
+				<-struck
+				leader.start()
+				s.awaitHealth()
+				s.requireEpoch(1)
+				if salvaged := leader.salvage(); !strings.Contains(salvaged, string(valueOf(key))) || strings.Count(salvaged, "\n") != 1 {
+					t.Errorf("the salvage should have only %s, and is %q", key, salvaged)
+				}
+				if gaps := mustCall(leader, api.Audit, &recantpb.AuditRequest{}).Gaps; len(gaps) > 0 {
+					t.Errorf("no acknowledged write is lost, and the gaps are %v", gaps)
+				}
+			})
+		})
+	}
+}
+
+// Two nodes go back to machines that they had left, with marks that agree. Nothing tells them that they are old.
+func TestANodeThatIsContradictedWithNoRecoveryIsFenced(t *testing.T) {
+	for _, laterWrites := range []int{1, 300} { // it is sent entries, or offered a copy
+		t.Run(fmt.Sprint(laterWrites), func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				old, holder := s.machines[:2], s.machines[2]
+				s.awaitHealth()
+				common, left := len(s.acked), []simdisk.Machine{old[0].move(), old[1].move()}
+				startAll(old...)
+				s.awaitHealth()
+				s.write(holder, 10)
+				killSettled(s.machines...)
+				held := s.acked
+				s.acked = held[:common:common]
+				for range 4 { // elections, which take their terms past the holder's
+					for i, m := range old {
+						if m.kill(); left != nil {
+							m.goBack(left[i])
+						}
+					}
+					left = nil
+					startAll(old...)
+					s.await(func() error { _, err := s.tryWrite(old[0]); return err })
+				}
+				s.write(old[0], laterWrites)
+
+				holder.start()
+				s.awaitKept(holder)
+				holder.kill()
+				holder.start()
+				s.requireNoService(holder)
+				if lost := s.requireSalvaged(old[0], holder, held); lost != 10 {
+					t.Fatalf("%d writes are lost", lost)
+				}
+				giveUpHistoryOf(holder)
+			})
+		})
+	}
+}

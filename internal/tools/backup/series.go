@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -88,6 +89,9 @@ func (c contents) checkOwner(cluster string) error {
 // claimSection has an object for each cluster that has found the place empty and gone on to its first manifest.
 const claimSection = "claims"
 
+// clusterID tells a claim from what servers and file managers leave in a folder, such as an empty object with the folder's name.
+var clusterID = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
 // claim lets at most one of the clusters whose first backups overlap go on, as each looks only after it has written.
 func (b *Backup) claim(ctx context.Context) error {
 	if err := b.shelf.Put(ctx, claimSection+"/"+b.Checkpoint.Cluster, []byte("\n")); err != nil {
@@ -96,7 +100,9 @@ func (b *Backup) claim(ctx context.Context) error {
 	claims, err := b.shelf.List(ctx, claimSection)
 	var found contents
 	for name := range claims {
-		found.clusters = append(found.clusters, strings.TrimPrefix(name, claimSection+"/"))
+		if id := strings.TrimPrefix(name, claimSection+"/"); clusterID.MatchString(id) {
+			found.clusters = append(found.clusters, id)
+		}
 	}
 	return cmp.Or(err, found.checkOwner(b.Checkpoint.Cluster))
 }

@@ -14,15 +14,16 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/route"
 )
 
-// A disk is most easily changed while its node is down. So once a replica that was on the disk at the start has a leader, and
-// so a majority to ask, it serves nothing until it has compared its chain. And one that is disputed serves nothing until a
-// majority agrees, since it cannot tell whether it is the sound one.
+// A disk is most easily changed while its node is down. So a replica that was on the disk at the start serves nothing until it
+// has compared its chain. If too few answer, it serves only while it has a leader: most of its group then run, and may be
+// healing. One that is disputed serves nothing until a majority agrees, since it cannot tell whether it is the sound one.
 
 // The first comparison is repeated after firstPause until enough have answered, for firstPatience at most.
 const firstPause, firstPatience = 10 * time.Millisecond, time.Second
 
 var (
 	errUncompared = fmt.Errorf("%w: it has just started, and is comparing its history with the others'", route.ErrWithheld)
+	errAlone      = fmt.Errorf("%w: it has no leader, and since its start no majority has confirmed its history", route.ErrWithheld)
 	errDisputed   = fmt.Errorf("%w: the replicas' histories differ, and no majority agrees; start the missing nodes, or run recant verify with a checkpoint", route.ErrWithheld)
 )
 
@@ -31,6 +32,8 @@ type trust struct {
 	// judging is held while a comparison is acted on.
 	judging              sync.Mutex
 	uncompared, disputed atomic.Bool
+	// tried says that the first comparison is over, though too few may have answered.
+	tried atomic.Bool
 	// outvoted is when it was first seen to differ from a majority, or zero. judging guards it.
 	outvoted time.Time
 }
@@ -46,6 +49,7 @@ func (t *trust) convicts(r *replica.Replica) bool {
 }
 
 func (t *trust) clear() {
+	t.uncompared.Store(false)
 	t.disputed.Store(false)
 	t.outvoted = time.Time{}
 }
@@ -60,9 +64,13 @@ func (w *Watch) trustOf(r *replica.Replica) *trust {
 
 // withholds is the router's gate. The calls that settle a doubt pass, as do those that show no history.
 func (w *Watch) withholds(r *replica.Replica, method string) (err error) {
-	if t := w.trustOf(r); t.disputed.Load() {
+	switch t := w.trustOf(r); {
+	case t.disputed.Load():
 		err = errDisputed
-	} else if t.uncompared.Load() && r.Following() {
+	case !t.uncompared.Load():
+	case !r.Following():
+		err = errAlone
+	case !t.tried.Load():
 		err = errUncompared
 	}
 	if err != nil && (strings.HasPrefix(method, "evidence.") || strings.HasPrefix(method, "route.")) {
@@ -82,7 +90,7 @@ func (w *Watch) distrustAll() {
 }
 
 func (w *Watch) compareFirst(ctx context.Context, r *replica.Replica) {
-	defer w.trustOf(r).uncompared.Store(false)
+	defer w.trustOf(r).tried.Store(true)
 	for changed := r.Changed(); !r.Following(); changed = r.Changed() {
 		select {
 		case <-changed:

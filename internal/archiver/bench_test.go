@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -24,11 +25,11 @@ type afar struct {
 	requests, bytes *atomic.Int64
 }
 
-func (a afar) ReadAt(ctx context.Context, name string, buf []byte, offset int64) error {
+func (a afar) ReadPart(ctx context.Context, name string, offset, length int64, w io.Writer) error {
 	a.requests.Add(1)
-	a.bytes.Add(int64(len(buf)))
+	a.bytes.Add(length)
 	time.Sleep(30 * time.Millisecond)
-	return a.Shelf.ReadAt(ctx, name, buf, offset)
+	return a.Shelf.ReadPart(ctx, name, offset, length, w)
 }
 
 // BenchmarkAuditFromAfar times the first page of what one actor did to 100 policies in one of 24 "months", with empty caches.

@@ -49,7 +49,7 @@ func (a *Archiver) Report() (report Report) {
 			report.Overdue = max(report.Overdue, time.Duration(now-oldest)-settings.KeepLocal)
 		}
 		if report.Bytes, report.Bad = report.Bytes+marks.Bytes, report.Bad+len(bad); len(bad) > 0 {
-			lost = fmt.Sprintf("the archive's %s, of %s, is missing or altered (%d in all)", bad[0].Name(), r, report.Bad)
+			lost = fmt.Sprintf("the archive's %s, of %s, is missing or altered, or cannot be read (%d in all)", bad[0].Name(), r, report.Bad)
 		}
 	}
 	report.Failing, report.Problem = failure != "", cmp.Or(lost, failure)
@@ -65,7 +65,7 @@ func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archiv
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "recant", Name: name, Help: help}, func() float64 { return value(a.Report()) }))
 	}
 	gauge("archive_bytes", "The size of the archived history of the shards that this node leads.", func(r Report) float64 { return float64(r.Bytes) })
-	gauge("archive_bundles_bad", "Bundles of the shards that this node leads that are missing or altered.", func(r Report) float64 { return float64(r.Bad) })
+	gauge("archive_bundles_bad", "Bundles of the shards that this node leads that are missing, altered or unreadable.", func(r Report) float64 { return float64(r.Bad) })
 	gauge("archive_overdue_seconds", "How long the oldest history of the shards that this node leads has been due to be archived.", func(r Report) float64 { return r.Overdue.Seconds() })
 	gauge("archive_failing", "1 while this node cannot move history to the archive, or check it there.", func(r Report) float64 {
 		if r.Failing {

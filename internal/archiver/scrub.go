@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -52,10 +53,14 @@ func (a *Archiver) record(ctx context.Context, job archive.Job, r *replica.Repli
 	}
 	job.Pause()
 	for _, err := range found.Bad {
-		a.host.Log.Error(meaning, "shards", r, "error", err)
+		if errors.Is(err, archive.ErrUnreadable) {
+			a.host.Log.Error("the archive answers, but does not give a bundle; look at that object's permissions, key and storage class", "shards", r, "error", err)
+		} else {
+			a.host.Log.Error(meaning, "shards", r, "error", err)
+		}
 	}
 	for _, name := range found.Mended {
-		a.host.Log.Warn("a bundle that was missing or altered has been put back", "shards", r, "bundle", name)
+		a.host.Log.Warn("a bundle that was missing, altered or unreadable is sound again", "shards", r, "bundle", name)
 	}
 	if found.Empty() {
 		return nil

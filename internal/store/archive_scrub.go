@@ -50,7 +50,7 @@ func (g *Group) bundlesFrom(from string, limit int) (bundles []Bundle, _ error) 
 	return bundles, nil
 }
 
-// BadBundles returns the bundles that were missing or altered when they were last read.
+// BadBundles returns the bundles that were missing, altered or unreadable when they were last read.
 func (g *Group) BadBundles() (bad []Bundle, _ error) {
 	for row, err := range g.Rows(Archive, badRows, "") {
 		if err != nil {
@@ -109,14 +109,16 @@ func (g *Group) RecheckArchive(ctx context.Context, job archive.Job) (*ArchiveFi
 	return f, err
 }
 
-// checkBundles stops at the first about which it can learn nothing.
+// checkBundles stops if the whole archive is out of use. It goes on past a bundle that alone cannot be read, which
+// is not uploaded again: a locked bucket would keep each such upload, and refuse it too.
 func (g *Group) checkBundles(ctx context.Context, job archive.Job, bundles []Bundle, f *ArchiveFindings) (done int, _ error) {
 	for done, b := range bundles {
-		_, found := g.store.opts.Archive.Get(ctx, job, b.Bundle)
-		if found != nil && !errors.Is(found, archive.ErrBad) {
+		found := g.store.opts.Archive.Check(ctx, job, b.Bundle)
+		unreadable := errors.Is(found, archive.ErrUnreadable)
+		if found != nil && !unreadable && !errors.Is(found, archive.ErrBad) {
 			return done, found
 		}
-		bad := found != nil && g.uploadAgain(ctx, job, b) != nil
+		bad := unreadable || found != nil && g.uploadAgain(ctx, job, b) != nil
 		key := badRows + b.key()
 		before, err := g.Row(Archive, key)
 		switch {

@@ -33,7 +33,7 @@ const (
 	bundleRows = "b" // + column + the next segment's first version: an archive.Bundle
 	marksRow   = "m" // the ArchiveMarks
 	scrubRow   = "s" // when the scrub's pass began, and the key from which it goes on
-	badRows    = "x" // + a bundle's key: the scrub found it missing or altered
+	badRows    = "x" // + a bundle's key: the scrub found it missing, altered or unreadable
 )
 
 // SegmentCounts has a number of segments for each column, counted from the first.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -127,42 +128,63 @@ func passing(err error) bool {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, limit int64) (data []byte, err error) {
-	err = b.download(ctx, name, minio.GetObjectOptions{}, func(body io.Reader, _ http.Header) (err error) {
+	err = b.download(ctx, name, &minio.GetObjectOptions{}, func(body io.Reader, _ http.Header) (err error) {
 		data, err = io.ReadAll(io.LimitReader(body, limit))
 		return err
 	})
 	return data, err
 }
 
-func (b *bucket) ReadAt(ctx context.Context, name string, buf []byte, offset int64) error {
+func (b *bucket) ReadPart(ctx context.Context, name string, offset, length int64, w io.Writer) error {
 	var opts minio.GetObjectOptions
-	last := offset + int64(len(buf)) - 1
-	if err := opts.SetRange(offset, last); err != nil {
+	end := offset + length
+	if err := opts.SetRange(offset, end-1); err != nil {
 		return err
 	}
-	short := false
-	err := b.download(ctx, name, opts, func(body io.Reader, header http.Header) (err error) {
-		if short = !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/", offset, last)); short {
+	var verdict error
+	err := b.download(ctx, name, &opts, func(body io.Reader, header http.Header) error {
+		if verdict = checkRange(header, offset, end); verdict != nil {
+			return nil //nolint:nilerr // another attempt would end alike
+		}
+		n, err := io.CopyN(w, body, end-offset)
+		if offset += n; err == nil {
 			return nil
 		}
-		if _, err := io.ReadFull(body, buf); err != nil {
-			return fmt.Errorf("the download broke off: %s", err.Error()) // which does not say that the object is short
-		}
-		return nil
+		// It is not wrapped, as it does not say that the object is short. The next attempt asks for the rest.
+		return errors.Join(fmt.Errorf("the download broke off: %s", err.Error()), opts.SetRange(offset, end-1))
 	})
-	if short || minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.InvalidRange {
-		return b.about(name, io.ErrUnexpectedEOF)
+	if minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.InvalidRange {
+		verdict = io.ErrUnexpectedEOF
 	}
-	return err
+	return cmp.Or(b.about(name, verdict), err)
 }
 
-// download starts again if read fails.
-func (b *bucket) download(ctx context.Context, name string, opts minio.GetObjectOptions, read func(io.Reader, http.Header) error) error {
+// checkRange fails unless a reply's body begins with the bytes that were asked for. Only a size that the server
+// states makes an object short: whatever else is wrong is the server's fault, and says nothing about the object.
+func checkRange(header http.Header, offset, end int64) error {
+	var first, last, size int64
+	given := header.Get("Content-Range")
+	stated, _ := fmt.Sscanf(given, "bytes %d-%d/%d", &first, &last, &size) // the size may be "*"
+	switch {
+	case given == "" && offset == 0: // a server may ignore a range, and send the whole object
+		if size, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64); err == nil && size < end {
+			return io.ErrUnexpectedEOF
+		}
+	case stated == 3 && size < end:
+		return io.ErrUnexpectedEOF
+	case stated < 2 || first != offset:
+		return fmt.Errorf("the server does not send parts of objects: for bytes %d-%d, its Content-Range is %q", offset, end-1, given)
+	}
+	return nil
+}
+
+// download asks again if read fails, which may first change opts.
+func (b *bucket) download(ctx context.Context, name string, opts *minio.GetObjectOptions, read func(io.Reader, http.Header) error) error {
 	for attempt := 1; ; attempt++ {
 		var body io.ReadCloser
 		var header http.Header
 		err := repeat(ctx, func() (err error) {
-			body, _, header, err = minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, opts)
+			body, _, header, err = minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, *opts)
 			return err
 		})
 		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {

@@ -37,18 +37,18 @@ func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error)
 	return io.ReadAll(io.LimitReader(file, limit))
 }
 
-func (f folder) ReadAt(_ context.Context, name string, buf []byte, offset int64) error {
+func (f folder) ReadPart(_ context.Context, name string, offset, length int64, w io.Writer) error {
 	file, err := os.Open(filepath.Join(string(f), name))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if offset == 0 {
-		if info, err := file.Stat(); err == nil && info.Size() <= int64(len(buf)) {
+		if info, err := file.Stat(); err == nil && info.Size() <= length {
 			durable.Forget(file.Fd(), 0, 0)
 		}
 	}
-	if _, err = file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
+	if _, err = io.CopyN(w, io.NewSectionReader(file, offset, length), length); errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", file.Name(), io.ErrUnexpectedEOF)
 	}
 	return err

@@ -2,6 +2,7 @@ package shelf_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -47,8 +48,8 @@ func TestAWholeObjectIsReadFromTheDisk(t *testing.T) {
 		t.Skip("the temporary folder has no disk whose reads are counted")
 	}
 	for how, read := range map[string]func() error{
-		"Get":    func() error { _, err := s.Get(t.Context(), name, size); return err },
-		"ReadAt": func() error { return s.ReadAt(t.Context(), name, buf, 0) },
+		"Get":      func() error { _, err := s.Get(t.Context(), name, size); return err },
+		"ReadPart": func() error { return s.ReadPart(t.Context(), name, 0, size, io.Discard) },
 	} {
 		// The system may keep a few pages that it has only just read.
 		if got := fromDisk(t, read); got < size/4 {

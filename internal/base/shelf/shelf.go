@@ -3,6 +3,7 @@ package shelf
 
 import (
 	"context"
+	"io"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,8 +18,8 @@ type Shelf interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns an object, or its first limit bytes.
 	Get(ctx context.Context, name string, limit int64) ([]byte, error)
-	// ReadAt fills buf from a part of an object. If the object is shorter, the error wraps io.ErrUnexpectedEOF.
-	ReadAt(ctx context.Context, name string, buf []byte, offset int64) error
+	// ReadPart writes a part of an object to w, as it arrives. If the object is shorter, the error wraps io.ErrUnexpectedEOF.
+	ReadPart(ctx context.Context, name string, offset, length int64, w io.Writer) error
 	// List returns the sizes of a section's objects, by their whole names.
 	List(ctx context.Context, section string) (map[string]int64, error)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
@@ -44,9 +45,9 @@ func checkParts(t *testing.T, location string, config shelf.S3Config) {
 		{"a/digits", 0, "0", nil}, {"a/digits", 0, "0123456789", nil}, {"a/digits", 7, "789", nil},
 		{"a/digits", 8, "89.", io.ErrUnexpectedEOF}, {"a/digits", 20, ".", io.ErrUnexpectedEOF}, {"a/other", 0, ".", fs.ErrNotExist},
 	} {
-		buf := make([]byte, len(c.want))
-		if err := s.ReadAt(t.Context(), c.name, buf, c.offset); !errors.Is(err, c.err) || err == nil && string(buf) != c.want {
-			t.Errorf("%+v: got %q, %v", c, buf, err)
+		var got strings.Builder
+		if err := s.ReadPart(t.Context(), c.name, c.offset, int64(len(c.want)), &got); !errors.Is(err, c.err) || err == nil && got.String() != c.want {
+			t.Errorf("%+v: got %q, %v", c, got.String(), err)
 		}
 	}
 	if _, err := s.Get(t.Context(), "a/other", 10); !errors.Is(err, fs.ErrNotExist) {

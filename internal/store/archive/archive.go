@@ -11,8 +11,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,18 +20,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const (
-	// readPatience bounds a read that a caller waits for, and wholePatience the transfer of a bundle.
-	readPatience  = 5 * time.Second
-	wholePatience = 5 * time.Minute
-	// After a location has failed a read, others fail at once for restFor, so that a batch waits once and not for each item.
-	restFor = time.Second
-	// maxRequests bounds the requests in flight at one location, among them any that a dead mount never answers.
-	// Each has its own, or a dead one would in time take them all, and no other could be set or read.
-	maxRequests = 256
-	// markers starts the name of a marker's object.
-	markers = "markers/"
-)
+// markers starts the name of a marker's object.
+const markers = "markers/"
 
 // Options configure an Archive.
 type Options struct {
@@ -53,24 +41,20 @@ type Archive struct {
 	cancel context.CancelFunc
 	// Reads and Failures count the requests for parts of bundles.
 	Reads, Failures atomic.Uint64
+	// arrived counts the bytes of all downloads, as they come.
+	arrived atomic.Int64
 
 	mu     sync.Mutex
 	places map[string]*place
 	cache  cache
-}
-
-type place struct {
-	shelf    shelf.Shelf
-	requests chan struct{}
-	// failure is repeated until restUntil.
-	failure   error
-	restUntil time.Time
+	ahead  readAhead
 }
 
 // New returns an Archive, which touches nothing until it is used.
 func New(opts Options) *Archive {
 	a := &Archive{opts: opts, places: map[string]*place{}}
 	a.cache = cache{limit: cmp.Or(opts.CacheBytes, 32<<20), parts: map[partID]*part{}}
+	a.ahead = readAhead{window: firstWindow, wished: map[partID]bool{}}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if opts.Waiting == nil {
 		a.opts.Waiting = func() func() { return func() {} }
@@ -80,52 +64,6 @@ func New(opts Options) *Archive {
 
 // Close fails the reads that are under way, and all later ones.
 func (a *Archive) Close() { a.cancel() }
-
-func (a *Archive) placeAt(location string) (*place, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.places[location] == nil {
-		s, err := a.opts.Open(location)
-		if err != nil {
-			return nil, err
-		}
-		a.places[location] = &place{shelf: s, requests: make(chan struct{}, maxRequests)}
-	}
-	return a.places[location], nil
-}
-
-// request gives up after a while even if do does not, as a folder on a dead mount would not. So do may
-// outlast it, and must keep what it writes to itself until it returns.
-func request[T any](ctx context.Context, a *Archive, location string, patience time.Duration, do func(context.Context, shelf.Shelf) (T, error)) (none T, _ error) {
-	p, err := a.placeAt(location)
-	if err != nil {
-		return none, err
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it has not answered in %v", patience))
-	defer cancel()
-	select {
-	case p.requests <- struct{}{}:
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		defer func() { <-p.requests }()
-		var err error
-		result, err = do(ctx, p.shelf)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = fmt.Errorf("%w (%s)", ErrBad, err.Error())
-		}
-		return result, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
-}
 
 // failure has a code for callers, and keeps its cause for errors.Is.
 func failure(location string, b Bundle, cause error) error {
@@ -214,7 +152,7 @@ func (p Present) findMarker(ctx context.Context) error {
 // Put stores a bundle, and reads it back.
 func (p Present) Put(ctx context.Context, job Job, b Bundle, object []byte) error {
 	job.Pause()
-	_, err := request(ctx, p.archive, p.location, wholePatience, func(ctx context.Context, s shelf.Shelf) (struct{}, error) {
+	_, err := request(ctx, p.archive, p.location, uploadPatience, func(ctx context.Context, s shelf.Shelf) (struct{}, error) {
 		return struct{}{}, s.Put(ctx, b.Name(), object)
 	})
 	if err != nil {
@@ -242,12 +180,30 @@ func (a *Archive) Get(ctx context.Context, job Job, b Bundle) (file []byte, err 
 	return file, err
 }
 
+// Check reads a bundle whole. If the archive gives its marker but not this bundle, the error wraps ErrUnreadable.
+// That must be so twice in a row, so that the end of an outage is not blamed on a bundle.
+func (a *Archive) Check(ctx context.Context, job Job, b Bundle) (err error) {
+	for range 2 {
+		if _, err = a.Get(ctx, job, b); err == nil || errors.Is(err, ErrBad) || !a.answers(ctx) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s %w: %w", b.Name(), ErrUnreadable, err)
+}
+
+// answers reports whether the present location gives its marker, or says that it has none.
+func (a *Archive) answers(ctx context.Context) bool {
+	settings := a.opts.Settings()
+	if len(settings.Locations) == 0 || ctx.Err() != nil {
+		return false
+	}
+	err := Present{settings.Marker, a, settings.Locations[0]}.findMarker(ctx)
+	return err == nil || errors.Is(err, ErrBad)
+}
+
 func (a *Archive) getFrom(ctx context.Context, job Job, location string, b Bundle) ([]byte, error) {
 	job.Pause()
-	object, err := request(ctx, a, location, wholePatience, func(ctx context.Context, s shelf.Shelf) ([]byte, error) {
-		object := make([]byte, b.Bytes())
-		return object, s.ReadAt(ctx, b.Name(), object, 0)
-	})
+	object, err := a.download(ctx, location, wholePatience, b.Name(), 0, b.Bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -257,28 +213,7 @@ func (a *Archive) getFrom(ctx context.Context, job Job, location string, b Bundl
 	return object[:b.Size], nil
 }
 
-// readPart reads from one location, unless that has just failed.
-func (a *Archive) readPart(location string, b Bundle, offset, length int64) ([]byte, error) {
-	a.mu.Lock()
-	if p := a.places[location]; p != nil && time.Now().Before(p.restUntil) {
-		defer a.mu.Unlock()
-		return nil, p.failure
-	}
-	a.mu.Unlock()
-	a.Reads.Add(1)
-	data, err := request(a.ctx, a, location, readPatience, func(ctx context.Context, s shelf.Shelf) ([]byte, error) {
-		data := make([]byte, length)
-		return data, s.ReadAt(ctx, b.Name(), data, offset)
-	})
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if p := a.places[location]; p != nil && err != nil && !errors.Is(err, ErrBad) {
-		p.failure, p.restUntil = err, time.Now().Add(restFor)
-	}
-	return data, err
-}
-
-// Mark checks that this node can write to a location and read what it wrote, which is a new marker.
+// Mark checks that this node can write a new marker to a location, and read it back whole and in part.
 func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ error) {
 	p := Present{rand.Text(), a, location}
 	_, err := request(ctx, a, location, readPatience, func(ctx context.Context, s shelf.Shelf) (struct{}, error) {
@@ -286,6 +221,12 @@ func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ e
 	})
 	if err == nil {
 		err = p.findMarker(ctx)
+	}
+	if err == nil {
+		var part []byte
+		if part, err = a.download(ctx, location, readPatience, markers+p.Marker, 1, int64(len(p.Marker)-1)); err == nil && string(part) != p.Marker[1:] {
+			err = ErrBad
+		}
 	}
 	if errors.Is(err, ErrBad) {
 		err = fmt.Errorf("what was written there %w", err)

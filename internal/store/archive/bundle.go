@@ -17,6 +17,9 @@ const chunkBytes = 64 << 10
 // ErrBad is wrapped by the error for a bundle that the archive has lost or altered.
 var ErrBad = errors.New("is missing or altered")
 
+// ErrUnreadable is wrapped by the error for a bundle that an archive does not give, though it answers.
+var ErrUnreadable = errors.New("cannot be read")
+
 type hash = [sha256.Size]byte
 
 // Bundle describes one object of the archive: a sealed segment's file, and then a table with the SHA-256
@@ -34,6 +37,8 @@ func (b Bundle) Name() string {
 }
 
 func chunksIn(size int64) int { return int((size + chunkBytes - 1) / chunkBytes) }
+
+func (b Bundle) chunkSize(number int) int64 { return min(chunkBytes, b.Size-int64(number)*chunkBytes) }
 
 // TableBytes returns how much a bundle adds to a file of some size.
 func TableBytes(size int64) int { return chunksIn(size) * sha256.Size }

@@ -38,17 +38,23 @@ type cache struct {
 	limit, held, awaited int64
 }
 
-// claim returns a part, and whether the caller must fetch it.
-func (c *cache) claim(id partID, bytes int64) (p *part, fetch bool) {
-	if p = c.parts[id]; p == nil {
-		p = &part{id: id, bytes: bytes, ready: make(chan struct{})}
-		c.parts[id], c.awaited = p, c.awaited+bytes
-		return p, true
-	}
-	if p.place != nil {
+// use returns a part that is here or on its way, or nil.
+func (c *cache) use(id partID) *part {
+	p := c.parts[id]
+	if p != nil && p.place != nil {
 		c.order.MoveToFront(p.place)
 	}
-	return p, false
+	return p
+}
+
+// claim returns a part, and whether the caller must fetch it.
+func (c *cache) claim(id partID, bytes int64) (p *part, fetch bool) {
+	if p = c.use(id); p != nil {
+		return p, false
+	}
+	p = &part{id: id, bytes: bytes, ready: make(chan struct{})}
+	c.parts[id], c.awaited = p, c.awaited+bytes
+	return p, true
 }
 
 // settle keeps no failure, so the next reader asks again.
@@ -114,17 +120,6 @@ func (r *remote) ReadAt(buf []byte, offset int64) error {
 	return nil
 }
 
-// Prefetch implements column.Remote. It does nothing if what is on its way would already push itself out of the cache.
-func (r *remote) Prefetch(offset, end int64) {
-	a := r.archive
-	a.mu.Lock()
-	room := a.cache.awaited+end-offset <= a.cache.limit/2
-	a.mu.Unlock()
-	if room {
-		r.start(offset, end)
-	}
-}
-
 // Has implements column.Remote.
 func (r *remote) Has(offset, end int64) bool {
 	a := r.archive
@@ -138,15 +133,22 @@ func (r *remote) Has(offset, end int64) bool {
 	return true
 }
 
-// start returns the chunks that hold a range, and asks for those that nobody has. The table is asked
-// for beside them, so a first read takes one round trip.
-func (r *remote) start(offset, end int64) (parts []*part) {
+// start returns the chunks that hold a range, and at once asks for those that nobody has.
+func (r *remote) start(offset, end int64) []*part {
+	if offset >= end {
+		return nil
+	}
+	r.archive.mu.Lock()
+	defer r.archive.mu.Unlock()
+	return r.claim(int(offset/chunkBytes), chunksIn(end))
+}
+
+// claim is start for a caller who holds Archive.mu. The table is asked for beside the chunks, so a first read takes one round trip.
+func (r *remote) claim(first, end int) (parts []*part) {
 	a, b := r.archive, r.bundle
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	var runs [][]*part
-	for number, joins := int(offset/chunkBytes), false; offset < end && number < chunksIn(end); number++ {
-		p, fetch := a.cache.claim(partID{b.Hash, number}, min(chunkBytes, b.Size-int64(number)*chunkBytes))
+	for number, joins := first, false; number < end; number++ {
+		p, fetch := a.cache.claim(partID{b.Hash, number}, b.chunkSize(number))
 		if last := len(runs) - 1; fetch && joins && len(runs[last]) < chunksPerRequest {
 			runs[last] = append(runs[last], p)
 		} else if fetch {
@@ -180,7 +182,7 @@ func (r *remote) fetchTable(table *part) {
 
 func (r *remote) fetchChunks(table *part, run []*part) {
 	first, length := run[0].id.number, int64(len(run)-1)*chunkBytes+run[len(run)-1].bytes
-	chunks := make([][]byte, len(run))
+	chunks, done := make([][]byte, len(run)), r.archive.timeFetch()
 	err := r.archive.anywhere(r.bundle, func(location string) error {
 		data, err := r.archive.readPart(location, r.bundle, int64(first)*chunkBytes, length)
 		if <-table.ready; err != nil || table.err != nil {
@@ -200,4 +202,5 @@ func (r *remote) fetchChunks(table *part, run []*part) {
 	for i, p := range run {
 		r.archive.settle(p, chunks[i], err)
 	}
+	done()
 }

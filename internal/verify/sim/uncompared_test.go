@@ -29,7 +29,7 @@ func TestAReplicaThatStartsAloneDoesNotAnswerForThePast(t *testing.T) {
 				}
 			}
 			if len(spared) < 2 {
-				key, holders = s.nameIn(int(g), ""), append(spared, others...)
+				key, holders = s.nameIn(int(g), ""), slices.Concat(spared, others)
 			}
 		}
 		alone := holders[0]

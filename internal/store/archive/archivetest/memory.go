@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -44,6 +45,10 @@ type Memory struct {
 	objects map[string][]byte
 	fault   Fault
 	reads   int
+	refused map[string]bool
+	// All replies share a link of rate bytes a second, unless that is zero. It is taken until busyUntil, and has carried sent.
+	rate, sent int64
+	busyUntil  time.Time
 }
 
 // Open ignores the location.
@@ -54,6 +59,30 @@ func (m *Memory) Set(f Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = f
+}
+
+// Refuse denies every read of some objects, and of no others.
+func (m *Memory) Refuse(names ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.refused = map[string]bool{}
+	for _, name := range names {
+		m.refused[name] = true
+	}
+}
+
+// Throttle has all parts that are read share a link of so many bytes a second. Zero lifts the limit.
+func (m *Memory) Throttle(rate int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rate = rate
+}
+
+// Sent counts the bytes that ReadPart has given.
+func (m *Memory) Sent() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sent
 }
 
 // Reads counts the requests to read, whether or not they failed.
@@ -126,6 +155,9 @@ func (m *Memory) Get(ctx context.Context, name string, limit int64) ([]byte, err
 	if m.reads++; err == nil && !found {
 		err = fs.ErrNotExist
 	}
+	if err == nil && m.refused[name] {
+		return nil, errors.New("access denied")
+	}
 	if fault == Garbling {
 		data = bytes.Clone(data)
 		for i := 0; i < len(data); i += 16 {
@@ -135,13 +167,36 @@ func (m *Memory) Get(ctx context.Context, name string, limit int64) ([]byte, err
 	return data[:min(int64(len(data)), limit)], err
 }
 
-// ReadAt implements shelf.Shelf.
-func (m *Memory) ReadAt(ctx context.Context, name string, buf []byte, offset int64) error {
-	data, err := m.Get(ctx, name, offset+int64(len(buf)))
-	if err == nil && copy(buf, data[min(offset, int64(len(data))):]) < len(buf) {
+// ReadPart implements shelf.Shelf.
+func (m *Memory) ReadPart(ctx context.Context, name string, offset, length int64, w io.Writer) error {
+	data, err := m.Get(ctx, name, offset+length)
+	if err != nil {
+		return err
+	}
+	if int64(len(data)) < offset+length {
 		return io.ErrUnexpectedEOF
 	}
-	return err
+	for packet := range slices.Chunk(data[offset:], 16<<10) {
+		if pause := m.send(len(packet)); pause > 0 && !wait.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+		if _, err := w.Write(packet); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send returns how long some bytes take to cross the link, behind those that already wait for it.
+func (m *Memory) send(bytes int) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.sent += int64(bytes); m.rate == 0 {
+		return 0
+	}
+	takes := max(time.Until(m.busyUntil), 0) + time.Duration(bytes)*time.Second/time.Duration(m.rate)
+	m.busyUntil = time.Now().Add(takes)
+	return takes
 }
 
 // List implements shelf.Shelf. An archive is never listed.

@@ -54,6 +54,25 @@ With local medians, a token from the foremost node waited at all the others: on 
 timestamp pull a node's time up to 100 ms forward brought that to 5.2 ms. Its first form hardly faded, as nodes pulled each other back up, so pulled time ran a sixteenth slow.
 With one time there is nothing to pull. Those 48 machines have not been measured again.
 
+## Any doubt
+
+At first a node in over 10 ms of doubt gave up the order, and [answered wrongly](bugs/order-lapses-in-doubt.md). Only the last of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Refuse in over 10 ms | A cluster whose links are slow would serve nothing |
+| Wait until every node has seen the stamp | One dead node would stop every reply |
+| Wait out any doubt, with no limit | A side that is cut off for a day stamps 35 s ahead. When it returns, every node's replies wait that long |
+| Wait out any doubt while the keeper hears most clocks, and up to a second otherwise | Chosen. Slow links bound the doubt, and a return costs the others a second at most |
+
+Three rules had rested on nobody relying on a wide span:
+
+- A keeper stopped its span from widening only if most nodes followed it over quick links. Any links now do, and it is replaced only by a node that has a quick one. Otherwise each new keeper would add its own doubt to everyone's.
+- A keeper with a wide span dropped it at once. It now does so only if every node follows it. With a node missing, it keeps what lies within 10 ms of most clocks, and slews the rest away in 50 s.
+- A reply's token was the newest stamp on the node, which doubt can put so far ahead that others call it invalid. In that case it now covers only what replies have shown.
+
+A wrong guess: a partition of 40 s would show the bug. Simulated clocks do not drift, so the best guess was right. It took a start over slow links.
+
 ## A start
 
 Two of six nodes cannot tell whether their clocks are both right or both a day ahead, and the last stamp in their logs cannot tell them either: the cluster may have been down for a day.

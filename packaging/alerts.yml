@@ -78,7 +78,7 @@ groups:
         expr: recant_clock_doubt_seconds > 0.01
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "The time on {{ $labels.instance }} is in doubt by over 10 ms, so a write with no causal token may sort before an earlier one."}
+        annotations: {summary: "The time on {{ $labels.instance }} is in doubt by over 10 ms, so replies wait to keep changes in order."}
       - alert: RecantWaitingForTime
         expr: recant_clock_known == 0
         for: 1m

@@ -136,7 +136,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {instance: n1, severity: ticket}
-            exp_annotations: {summary: "The time on n1 is in doubt by over 10 ms, so a write with no causal token may sort before an earlier one."}
+            exp_annotations: {summary: "The time on n1 is in doubt by over 10 ms, so replies wait to keep changes in order."}
       - alertname: RecantWaitingForTime
         eval_time: 3m
         exp_alerts:

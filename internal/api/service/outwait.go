@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -8,6 +10,14 @@ import (
 // A reply waits until the newest change that it tells of has passed on every node. So a write that
 // follows it sorts after that change, with no token. The wait counts from the change's stamp: it runs
 // beside the commit and the way back to this node, and is nearly always over by then.
+
+// mendsCluster reports whether a call is answered even where order cannot be kept, as it may be the way out of that.
+func (r rule) mendsCluster() bool { return slices.Equal(r.anyOf, operators) }
+
+// unconfirmed takes the place of a reply that could not wait. The code says whether the call may have had an effect.
+func unconfirmed(why error, code recantpb.Code) *recantpb.Error {
+	return recantpb.Errorf(code, "the reply was held back: %s", recantpb.AsError(why, code).Message)
+}
 
 // newestShown returns a timestamp at or above every change that a reply tells of.
 func (s *Service) newestShown(resp any, failure *recantpb.Error) (newest hlc.Timestamp) {

@@ -44,7 +44,8 @@ type Deps struct {
 type Clock interface {
 	Admit(ctx context.Context, t hlc.Timestamp) error
 	Latest() hlc.Timestamp
-	Outwait(t hlc.Timestamp)
+	Outwait(ctx context.Context, t hlc.Timestamp) error
+	Token() hlc.Timestamp
 	Now() hlc.Timestamp
 }
 
@@ -83,7 +84,7 @@ func New(d Deps) *Service {
 
 // After returns the causal token for a reply. Take it once the call has returned.
 func (s *Service) After() hlc.Timestamp {
-	return max(s.deps.Clock.Latest(), 1) // zero is not a version
+	return max(s.deps.Clock.Token(), 1) // zero is not a version
 }
 
 // RoutesEpoch returns a number that changes whenever the answer of Routes does.
@@ -136,7 +137,9 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 	}
 	failure := recantpb.AsError(err, unexplained)
 	if !r.unordered {
-		s.deps.Clock.Outwait(s.newestShown(resp, failure))
+		if err := s.deps.Clock.Outwait(ctx, s.newestShown(resp, failure)); err != nil && !r.mendsCluster() {
+			failure = unconfirmed(err, unexplained)
+		}
 	}
 	s.metrics.observe(r.name, failure.GetCode(), time.Since(start))
 	if failure != nil {

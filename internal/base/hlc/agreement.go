@@ -38,6 +38,8 @@ const (
 	termPatience = 3 * time.Second
 	// trustPatience is how long a node whose clock is trusted first listens for the time.
 	trustPatience = 3 * time.Second
+	// trustedDoubt is the most that such a node has while most nodes cannot be heard.
+	trustedDoubt = time.Millisecond
 	// firstTrips with a peer may all have been slowed by a start, so until then only a quick one counts.
 	firstTrips = 3
 	// peerLife is how long a silent peer is remembered.
@@ -72,7 +74,7 @@ type News struct {
 	Keeper, Term uint64
 	// Known says that it has the time, and Followed that most nodes take theirs from it, over quick links.
 	Known, Followed bool
-	// Until it has the time, it has Heard so many clocks, and the first and the last are so far Apart.
+	// It has Heard so many clocks. Until it has the time, the first and the last are so far Apart.
 	Heard uint32
 	Apart time.Duration
 }
@@ -110,6 +112,8 @@ type Agreement struct {
 	newsAt, followedAt time.Duration
 	keeper             *keeper // nil unless this node is it
 	creep              creep
+	// trip is the longest that a round trip to a peer takes.
+	trip time.Duration
 }
 
 type peerClock struct {
@@ -127,9 +131,14 @@ func (p *peerClock) sent() time.Duration { return p.last.Sent - p.lead.Latest }
 
 func (p *peerClock) newsAt() time.Duration { return p.sent() - p.last.Age }
 
-func (p *peerClock) counts(now time.Duration) bool {
-	return (p.trips >= firstTrips || p.trips > 0 && p.lead.doubt() <= MaxDoubt) && now-p.newsAt() <= newsLife
+func (p *peerClock) near() bool { return p.trips > 0 && p.lead.doubt() <= MaxDoubt }
+
+func (a *Agreement) counts(p *peerClock, now time.Duration) bool {
+	return (p.trips >= firstTrips || p.near()) && now-p.newsAt() <= a.stretch(newsLife)
 }
+
+// stretch adds the time by which news may seem to age on its way, which is a round trip for each hop.
+func (a *Agreement) stretch(wait time.Duration) time.Duration { return wait + 3*a.trip }
 
 // NewAgreement returns an agreement that does nothing until it has voters. wall may be wrong.
 func NewAgreement(clock *Clock, wall func() time.Time, self NodeID) *Agreement {
@@ -141,6 +150,13 @@ func (a *Agreement) SetVoters(v Voters) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.voters = v
+}
+
+// SetRoundTrip says how long the slowest link's round trips take, so that news which comes over it is not too old.
+func (a *Agreement) SetRoundTrip(trip time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.trip = trip
 }
 
 // ReadingFor returns the reading to send to a peer now.
@@ -193,12 +209,12 @@ func (a *Agreement) Settle() {
 	now := a.clock.monotonic()
 	maps.DeleteFunc(a.peers, func(_ NodeID, p *peerClock) bool { return now-p.received > peerLife })
 	best, found := a.bestNews(now)
-	if best.Followed || best.Keeper != a.news.Keeper {
+	if best.Followed || best.Keeper != a.news.Keeper || a.hearsMost(best) && !a.hasNearPeer(now) {
 		a.followedAt = now
 	}
 	switch {
 	case a.keeper != nil && (!found || !best.beats(a.news)):
-	case !found || a.clock.Known() && !best.Known || now-a.followedAt > termPatience:
+	case !found || a.clock.Known() && !best.Known || now-a.followedAt > a.stretch(termPatience):
 		a.claim(now)
 	default:
 		a.follow(now, best)
@@ -212,10 +228,33 @@ func (a *Agreement) Settle() {
 	if a.keeper != nil {
 		a.keep(now)
 	}
-	if !a.clock.Known() {
+	if a.clock.Known() {
+		a.anchor(now)
+	} else {
 		a.clock.why.Store(new(a.whyUnknown()))
 	}
 	a.creep.step(a.clock, now)
+}
+
+func (a *Agreement) hearsMost(n News) bool { return n.Followed || int(n.Heard) >= a.voters.majority() }
+
+// hasNearPeer is false where all links are slow. Another keeper would then be no better, and would add its own doubt to everyone's.
+func (a *Agreement) hasNearPeer(now time.Duration) bool {
+	for _, p := range a.peers {
+		if p.near() && a.counts(p, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// anchor notes whether the doubt can grow without end. It does not where the operator, or the layout, says that no unheard node takes writes.
+func (a *Agreement) anchor(now time.Duration) {
+	if a.hearsMost(a.news) {
+		a.clock.anchoredUntil.Store(int64(now + anchorLife))
+	} else if s := a.clock.setting.Load(); a.voters.Trusted || a.voters.Sole {
+		a.clock.set(&setting{s.at(now).within(around(s.believed, trustedDoubt)), now, s.believed})
+	}
 }
 
 // bestNews returns the freshest news of the best keeper, other than this node.
@@ -223,7 +262,7 @@ func (a *Agreement) bestNews(now time.Duration) (best News, found bool) {
 	freshest := map[uint64]*peerClock{}
 	for _, p := range a.peers {
 		keeper := p.last.News.Keeper
-		if q := freshest[keeper]; p.counts(now) && (q == nil || p.newsAt() > q.newsAt()) && (a.keeper == nil || keeper != a.news.Keeper) {
+		if q := freshest[keeper]; a.counts(p, now) && (q == nil || p.newsAt() > q.newsAt()) && (a.keeper == nil || keeper != a.news.Keeper) {
 			freshest[keeper] = p
 		}
 	}
@@ -238,7 +277,7 @@ func (a *Agreement) bestNews(now time.Duration) (best News, found bool) {
 // peersOn returns the peers that have a keeper's time as it now is, with the freshest first.
 func (a *Agreement) peersOn(news News, now time.Duration) (peers []*peerClock) {
 	for _, p := range a.peers {
-		if p.counts(now) && p.last.News.sameTime(news) {
+		if a.counts(p, now) && p.last.News.sameTime(news) {
 			peers = append(peers, p)
 		}
 	}
@@ -285,7 +324,7 @@ func (a *Agreement) narrow(now time.Duration, peers []*peerClock, sameTime bool)
 func (a *Agreement) gather(now time.Duration) {
 	walls := map[NodeID]Span{}
 	for _, p := range a.peers {
-		if !p.counts(now) || p.last.News.Keeper != a.news.Keeper || p.last.Hops <= a.hops {
+		if !a.counts(p, now) || p.last.News.Keeper != a.news.Keeper || p.last.Hops <= a.hops {
 			continue
 		}
 		for _, v := range p.last.Votes {

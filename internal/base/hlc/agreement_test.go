@@ -120,12 +120,12 @@ func (c *testCluster) within(tolerance time.Duration) func() {
 
 func (c *testCluster) onTime() { c.within(time.Millisecond)() }
 
-// ordered checks that what has passed on any node is below the next stamp of every node that is not in too much doubt.
+// ordered checks that what has passed on any node is below the next stamp of every node, whatever its doubt.
 func (c *testCluster) ordered() {
 	var passed, next = Timestamp(0), Max
 	for _, n := range c.up() {
-		if s, now := n.clock.setting.Load(), n.clock.monotonic(); s != nil && n.clock.Doubt() <= MaxDoubt {
-			passed, next = max(passed, Timestamp(now+s.at(now).Earliest)), min(next, n.clock.physical())
+		if s, now := n.clock.setting.Load(), n.clock.monotonic(); s != nil {
+			passed, next = max(passed, Timestamp(now+s.at(now).Earliest)), min(next, Timestamp(now+s.at(now).Latest))
 		}
 	}
 	if passed > next {

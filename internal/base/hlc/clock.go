@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxDoubt is the most doubt about the agreed time that a node waits out.
+	// MaxDoubt is the most doubt about the agreed time that a node on a sound network has.
 	MaxDoubt = 10 * time.Millisecond
 	// maxLead is how far ahead of this node a caller's timestamp may be. The caller then waits for it:
 	// nothing that a caller sends ever moves the clock.
@@ -27,7 +27,10 @@ type Clock struct {
 	setting atomic.Pointer[setting] // nil until the time is known
 	stretch atomic.Pointer[stretch] // the same
 	why     atomic.Pointer[string]  // it is not known yet
-	latest  atomic.Uint64
+	// shown is the highest timestamp that a reply has told of.
+	latest, shown atomic.Uint64
+	// anchoredUntil is anchorLife after the keeper was last known to hear most clocks.
+	anchoredUntil atomic.Int64
 
 	waited, outwaited atomic.Int64
 }
@@ -82,10 +85,12 @@ func (c *Clock) Now() Timestamp {
 func (c *Clock) Latest() Timestamp { return Timestamp(c.latest.Load()) }
 
 // Observe moves the clock up to a timestamp from a log or a peer. Callers' timestamps go to Admit.
-func (c *Clock) Observe(t Timestamp) {
+func (c *Clock) Observe(t Timestamp) { raise(&c.latest, t) }
+
+func raise(highest *atomic.Uint64, t Timestamp) {
 	for {
-		latest := c.latest.Load()
-		if uint64(t) <= latest || c.latest.CompareAndSwap(latest, uint64(t)) {
+		old := highest.Load()
+		if uint64(t) <= old || highest.CompareAndSwap(old, uint64(t)) {
 			return
 		}
 	}
@@ -115,27 +120,6 @@ func (c *Clock) Admit(ctx context.Context, t Timestamp) error {
 // Waited returns the time that all callers together have spent in Admit.
 func (c *Clock) Waited() time.Duration { return time.Duration(c.waited.Load()) }
 
-// Outwait returns once t has passed on every node, so that whatever is stamped afterwards sorts above it.
-// It does not wait in more than MaxDoubt, nor for a timestamp that such doubt cannot explain.
-func (c *Clock) Outwait(t Timestamp) {
-	// Both the issuer's span and this node's may lie wholly to one side of the agreed time.
-	const longest = 4 * MaxDoubt
-	for s := c.setting.Load(); s != nil; s = c.setting.Load() {
-		now := c.monotonic()
-		span := s.at(now)
-		left := time.Duration(t) - now - span.Earliest
-		if left < 0 || left > longest || span.doubt() > MaxDoubt {
-			return
-		}
-		left += share(left, 2*wanderPPM) + time.Microsecond // the span widens meanwhile
-		c.outwaited.Add(int64(left))
-		time.Sleep(left)
-	}
-}
-
-// Outwaited returns the time that all callers together have had to spend in Outwait.
-func (c *Clock) Outwaited() time.Duration { return time.Duration(c.outwaited.Load()) }
-
 // Doubt returns how far this node's time may be from the agreed time, or zero while that is unknown.
 // Versions that run ahead of it, as they do after it was set back, count as doubt.
 func (c *Clock) Doubt() time.Duration {
@@ -154,8 +138,8 @@ func (c *Clock) monotonic() time.Duration {
 	return awake + c.sleep.total(time.Duration(now.UnixNano()-c.origin.UnixNano())-awake)
 }
 
-// physical is the latest that the agreed time may be. In too much doubt it is the best guess, or
-// one node that is cut off would carry every version ahead when it returned.
+// physical is the latest that the agreed time may be. In much doubt it is the best guess, or an idle node
+// that is cut off would carry every version ahead when it returned. Only Order then goes to the latest.
 func (c *Clock) physical() Timestamp {
 	s, now := c.setting.Load(), c.monotonic()
 	if s == nil {

@@ -83,7 +83,7 @@ func TestOutwaitTakesOnlyWhatIsLeftOfTheDoubt(t *testing.T) {
 		c.talk(2 * time.Second)
 		for _, n := range c.nodes {
 			stamp := n.clock.Now()
-			n.clock.Outwait(stamp)
+			c.outwait(n, stamp)
 			for _, other := range c.nodes {
 				if other.clock.physical() <= stamp {
 					t.Errorf("node %d's stamp has not passed on node %d", n.id, other.id)
@@ -93,8 +93,8 @@ func TestOutwaitTakesOnlyWhatIsLeftOfTheDoubt(t *testing.T) {
 			stamp = n.clock.Now()
 			time.Sleep(7 * time.Millisecond) // a commit, which takes a round trip and more
 			waited := n.clock.Outwaited()
-			n.clock.Outwait(stamp)
-			n.clock.Outwait(stamp.Add(time.Hour))
+			c.outwait(n, stamp)
+			c.outwait(n, stamp.Add(time.Hour))
 			if more := n.clock.Outwaited() - waited; more > 0 {
 				t.Errorf("node %d waited %v", n.id, more)
 			}
@@ -110,6 +110,6 @@ func BenchmarkOutwaitWhenOver(b *testing.B) {
 	stamp := clock.Now().Add(-time.Second)
 	b.ReportAllocs()
 	for b.Loop() {
-		clock.Outwait(stamp)
+		_ = clock.Outwait(b.Context(), stamp)
 	}
 }

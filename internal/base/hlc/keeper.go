@@ -91,21 +91,21 @@ func (a *Agreement) keep(now time.Duration) {
 	}
 	followed := near >= a.voters.majority()
 	if old := a.clock.setting.Load(); old != nil {
-		a.clock.set(a.steer(now, old, followed))
+		a.clock.set(a.steer(now, old))
 	} else if first, ok := a.firstTime(now); ok {
 		a.clock.set(&setting{exactly(first), now, first})
 	}
-	a.news.Known = a.clock.Known()
+	a.news.Known, a.news.Heard = a.clock.Known(), uint32(len(a.votes))
 	a.news.Followed, a.newsAt = followed && a.news.Known, now
 }
 
 // firstTime returns the time to start with, once the votes leave little room for a minority to have set it.
 func (a *Agreement) firstTime(now time.Duration) (time.Duration, bool) {
 	all, _ := a.voters.bounds(a.votes, len(a.votes), 1)
-	a.news.Heard, a.news.Apart = uint32(len(a.votes)), all.Latest-all.Earliest
+	a.news.Apart = all.Latest - all.Earliest
 	count := max(a.voters.toStart(), len(a.votes)/2+1)
 	span, ok := a.voters.bounds(a.votes, count, 1)
-	if !ok || span.Latest-span.Earliest > startApart {
+	if !ok || span.Latest-span.Earliest > max(startApart, a.trip+MaxDoubt) {
 		a.keeper.shortAt = now
 		return 0, false
 	}
@@ -121,32 +121,35 @@ func (a *Agreement) firstTime(now time.Duration) (time.Duration, bool) {
 }
 
 // steer moves the time towards the votes. It slews if it can, as every span allows for that, and a step breaks them all.
-func (a *Agreement) steer(now time.Duration, old *setting, followed bool) *setting {
+func (a *Agreement) steer(now time.Duration, old *setting) *setting {
 	var off time.Duration
-	if span, ok := a.voters.bounds(a.votes, a.voters.majority(), a.voters.zonesToMove()); ok {
-		off = span.nearest(old.believed) - old.believed
+	voted, ok := a.voters.bounds(a.votes, a.voters.majority(), a.voters.zonesToMove())
+	if ok {
+		off = voted.nearest(old.believed) - old.believed
 	}
-	if a.keeper.steps(now, off) {
+	if a.keeper.steps(now, off, a.stretch(stepPatience)) {
 		a.news.Term++
 		return &setting{exactly(old.believed + off), now, old.believed + off}
 	}
 	slew := share(min(now-a.newsAt, lease), slewPPM)
-	toward := func(from, to time.Duration) time.Duration { return Span{from - slew, from + slew}.nearest(to) }
+	toward := func(from, to time.Duration) time.Duration { return around(from, slew).nearest(to) }
 	believed, span := toward(old.believed, old.believed+off), old.at(now)
 	switch {
-	case !followed: // there may be another keeper
-		const widest = MaxDoubt + MaxDoubt/10
-		return &setting{Span{max(min(span.Earliest, believed), believed-widest), min(max(span.Latest, believed), believed+widest)}, now, believed}
-	case len(a.votes) == len(a.voters.Zones) || span.doubt() > MaxDoubt: // no node relies on the rest of the span
+	case len(a.votes) < a.voters.majority(): // there may be another keeper
+		return &setting{span.including(believed), now, believed}
+	case len(a.votes) == len(a.voters.Zones): // no node relies on the rest of the span
 		span = exactly(believed)
 	default:
 		span = Span{toward(span.Earliest, believed), toward(span.Latest, believed)}
+		if ok { // no keeper has let the time stay further than this from most clocks
+			span = span.within(voted.plus(around(0, MaxDoubt)).including(believed))
+		}
 	}
 	return &setting{span, now + lease, believed}
 }
 
 // steps reports whether the time has long been too far off to slew.
-func (k *keeper) steps(now, off time.Duration) bool {
+func (k *keeper) steps(now, off, patience time.Duration) bool {
 	direction := 0
 	if off.Abs() > MaxDoubt {
 		direction = cmp.Compare(off, 0)
@@ -154,5 +157,5 @@ func (k *keeper) steps(now, off time.Duration) bool {
 	if direction == 0 || direction != k.direction {
 		k.calmAt, k.direction = now, direction
 	}
-	return now-k.calmAt > stepPatience
+	return now-k.calmAt > patience
 }

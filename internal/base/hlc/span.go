@@ -7,6 +7,10 @@ type Span struct{ Earliest, Latest time.Duration }
 
 func exactly(d time.Duration) Span { return Span{d, d} }
 
+func around(d, doubt time.Duration) Span { return Span{d - doubt, d + doubt} }
+
+func (s Span) including(d time.Duration) Span { return Span{min(s.Earliest, d), max(s.Latest, d)} }
+
 // doubt is how far the value may be from the span's middle.
 func (s Span) doubt() time.Duration { return (s.Latest - s.Earliest) / 2 }
 

@@ -27,9 +27,10 @@ func (t *Transport) greet(ctx context.Context) {
 			t.follow(ctx, layout)
 			followed, t.sharesGroupsWith = layout, layout.PeersOf(t.Identity.Self)
 		}
+		t.measureSpeed()
+		t.measurePace()
 		t.agreement.Settle()
 		news.tell(t)
-		t.measureSpeed()
 		for _, l := range *t.links.Load() {
 			if l.needed.Load() {
 				l.keep()
@@ -73,6 +74,7 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 	if echoed {
 		l.echoed.Store(new(now.Add(-age)))
 		l.trips.add(age - time.Duration(h.Reading.GetHeldNs()))
+		l.gaps.setTrip(l.trips.longest(paceSamples))
 	}
 	return nil
 }

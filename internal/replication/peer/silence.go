@@ -30,6 +30,8 @@ type gaps struct {
 	last     atomic.Int64
 	overdue  atomic.Bool
 	patience atomic.Int64
+	// longestTrip is the link's part of its peer's Pace.
+	longestTrip atomic.Int64
 	// alarm is put off at each hello, so that a sound link wakes nobody.
 	alarm *time.Timer
 
@@ -40,6 +42,10 @@ type gaps struct {
 func newGaps() *gaps {
 	return &gaps{began: time.Now(), excess: firstGap - helloEvery, alarm: time.NewTimer(0)}
 }
+
+func (g *gaps) trip() time.Duration { return time.Duration(g.longestTrip.Load()) }
+
+func (g *gaps) setTrip(trip time.Duration) { g.longestTrip.Store(int64(min(trip, slowest))) }
 
 func (g *gaps) connected() {
 	g.last.Store(int64(time.Since(g.began)))

@@ -44,6 +44,16 @@ func (r *recent) add(took time.Duration) {
 	r.samples[r.count%recentSamples], r.count, r.added = max(took, 1), r.count+1, time.Now()
 }
 
+// longest returns the longest of the last n samples.
+func (r *recent) longest(n int) (longest time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := max(r.count-n, 0); i < r.count; i++ {
+		longest = max(longest, r.samples[i%recentSamples])
+	}
+	return longest
+}
+
 // quartiles returns nil if they are not known.
 func (r *recent) quartiles() *wire.Quartiles {
 	r.mu.Lock()
@@ -72,20 +82,37 @@ func (w *syncWait) take() (_ time.Duration, known bool) {
 	return time.Duration(squares / max(sum, 1)), sum > 0
 }
 
-// NoteSync takes the time of one sync of this node's log.
-func (t *Transport) NoteSync(took time.Duration) {
-	w, ns := &t.syncWait, float64(max(took, 1))
+// TimeSync runs one sync of this node's log.
+func (t *Transport) TimeSync(run func() error) error {
+	began := time.Now()
+	t.syncPace.began.Store(&began)
+	defer t.syncPace.began.Store(nil)
+	err := run()
+	w, ns := &t.syncWait, float64(max(time.Since(began), 1))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sum, w.squares = w.sum+ns, w.squares+ns*ns
+	return err
 }
+
+// measureSyncs gives a disk that is too slow to have quartiles an upper one all the same, from which peers take its Pace.
+func (t *Transport) measureSyncs() *wire.Quartiles {
+	if took, known := t.syncWait.take(); known {
+		t.syncs.add(took)
+		t.syncPace.add(took)
+	}
+	q := t.syncs.quartiles()
+	if worst := t.syncPace.now(); worst > SlowPace {
+		return &wire.Quartiles{LowerNs: q.GetLowerNs(), UpperNs: max(q.GetUpperNs(), int64(worst))}
+	}
+	return q
+}
+
+func syncPaceIn(h *wire.Heartbeat) time.Duration { return quartilesOf(h.GetSync()).Upper }
 
 // measureSpeed works out what this round's hellos say.
 func (t *Transport) measureSpeed() {
-	if took, known := t.syncWait.take(); known {
-		t.syncs.add(took)
-	}
-	own := &wire.Heartbeat{Sync: t.syncs.quartiles()}
+	own := &wire.Heartbeat{Sync: t.measureSyncs()}
 	for _, id := range t.sharesGroupsWith {
 		if l := t.linkTo(id); l != nil {
 			own.RoundTrips = append(own.RoundTrips, &wire.RoundTrip{Node: uint32(id), Took: l.trips.quartiles()})

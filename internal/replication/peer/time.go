@@ -37,7 +37,7 @@ func (n *timeNews) tell(t *Transport) {
 	if err := t.Clock.Ready(); err != nil {
 		trouble = err.Error()
 	} else if t.Clock.Doubt() > hlc.MaxDoubt {
-		trouble = "this node's time is in doubt by over " + hlc.MaxDoubt.String() + ", so a write with no causal token may sort before an earlier one"
+		trouble = "this node's time is in doubt by over " + hlc.MaxDoubt.String() + ", so replies wait to keep changes in order"
 	}
 	switch trouble {
 	case n.trouble:

@@ -92,6 +92,8 @@ type Transport struct {
 	speed            atomic.Pointer[wire.Heartbeat]
 	syncWait         syncWait
 	syncs            recent
+	syncPace         syncPace
+	slowest          atomic.Pointer[Pace]
 	sharesGroupsWith []cluster.NodeID
 
 	mu    sync.Mutex

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,11 +60,10 @@ func (j *journal) write(items []journalItem) error {
 		}
 	}
 	if len(records) > 0 {
-		began := time.Now()
-		if err := j.writing.time(func() error { return j.log.Append(records) }); err != nil {
+		write := func() error { return j.log.Append(records) }
+		if err := j.host.Peers.TimeSync(func() error { return j.writing.time(write) }); err != nil {
 			return err
 		}
-		j.host.Peers.NoteSync(time.Since(began))
 	}
 	for _, item := range items {
 		item.then()

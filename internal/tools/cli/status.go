@@ -69,7 +69,7 @@ func (a *app) printTimeCautions(nodes []*recantpb.NodeStatus) {
 		a.printf("\nWaiting for the time: %s. The last says: %s.\n", strings.Join(waiting, ", "), why)
 	}
 	if len(doubting) > 0 {
-		a.printf("\nThe time is in doubt by over %s on %s, so a write with no causal token may sort before an earlier one.\n",
+		a.printf("\nThe time is in doubt by over %s on %s, so replies wait to keep changes in order.\n",
 			hlc.MaxDoubt, strings.Join(doubting, ", "))
 	}
 }

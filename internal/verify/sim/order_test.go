@@ -62,8 +62,14 @@ func create(via *machine, key string) (*recantpb.WriteResult, error) {
 }
 
 // Three nodes are cut off, and go on serving their own group. Their doubt grows far past a commit's length,
-// so only the wait keeps the order, however a caller learns of the first write. Later they serve without it.
-func TestOrderHoldsAcrossAPartitionWhileTheDoubtIsSmall(t *testing.T) {
+// so only the wait keeps the order, however a caller learns of the first write.
+func TestOrderHoldsAcrossAPartition(t *testing.T) {
+	for _, length := range []time.Duration{10 * time.Second, 40 * time.Second} {
+		t.Run(length.String(), func(t *testing.T) { writeAcrossAPartition(t, length) })
+	}
+}
+
+func writeAcrossAPartition(t *testing.T, length time.Duration) {
 	nineQuickNodes(t, func(s *scenario) {
 		few, many := s.policyHolders() // any other three could not tell which tokens have been revoked
 		mustCreate := func(via *machine, key string) uint64 {
@@ -74,7 +80,7 @@ func TestOrderHoldsAcrossAPartitionWhileTheDoubtIsSmall(t *testing.T) {
 			return result.GetVersion()
 		}
 		heal := s.isolate(few...)
-		time.Sleep(10 * time.Second)
+		time.Sleep(length)
 		for how, learns := range map[string]func(key string) bool{
 			"an acknowledgement": nil,
 			"a get":              func(key string) bool { record, _ := get(few[1], key); return len(record.GetValue()) > 0 },
@@ -106,15 +112,35 @@ func TestOrderHoldsAcrossAPartitionWhileTheDoubtIsSmall(t *testing.T) {
 			}
 		}
 
-		time.Sleep(30 * time.Second)
-		began := time.Now()
-		mustCreate(few[0], s.keyOn(few))
-		if took := time.Since(began); took > 5*time.Millisecond {
-			s.t.Errorf("in too much doubt, a write took %v", took)
-		}
-		if !strings.Contains(s.diary.String(), "time is in doubt") {
+		if length > 30*time.Second && !strings.Contains(s.diary.String(), "time is in doubt") {
 			s.t.Error("no node has said that its time is in doubt")
 		}
 		heal()
+	})
+}
+
+// Three nodes start far from the rest, and cannot tell that their own clocks are slow. Each side commits far sooner than it can ask the other.
+func TestOrderHoldsBetweenDistantNodes(t *testing.T) {
+	nineQuickNodes(t, func(s *scenario) {
+		few, many := s.policyHolders()
+		for _, m := range few {
+			m.stop()
+			m.skew.Store(int64(-15 * time.Millisecond))
+			for _, other := range many {
+				defer both(s.network.Lengthen(m.host, other.host, 40*time.Millisecond), s.network.Lengthen(other.host, m.host, 40*time.Millisecond))()
+			}
+		}
+		for _, m := range few {
+			m.start()
+		}
+		time.Sleep(5 * time.Second)
+		var last uint64
+		for _, side := range [][]*machine{many, few, many, few} {
+			result, err := create(side[0], s.keyOn(side))
+			if err != nil || result.Version <= last {
+				s.t.Fatalf("a write through %s followed version %d, and gave %v, %v", side[0], last, result, err)
+			}
+			last = result.Version
+		}
 	})
 }

@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// Every wait for another node is a fixed time, which suits a sound cluster, plus some multiple of a Pace. So
+// a cluster whose links or disks are slow waits longer, and a sound one notices a failure as soon as it can.
+
+const (
+	// slowest is the longest round trip or sync that is waited for. Beyond it, a link is cut or a disk hangs.
+	slowest = 5 * time.Second
+	// SlowPace is the least that is worth telling an operator of.
+	SlowPace = 100 * time.Millisecond
+	// paceSamples of a link's round trips cover its jitter, and are over within a second of a stall.
+	paceSamples = 8
+	// syncMemory is how long an idle disk is taken to be as slow as it last was.
+	syncMemory = 30 * time.Second
+)
+
+// Pace is how long a round trip to a node, and a sync of its log, have lately taken at worst. Zero is not known.
+type Pace struct{ Trip, Sync time.Duration }
+
+// Round is how long the node takes to answer something that it must first log.
+func (p Pace) Round() time.Duration { return p.Trip + p.Sync }
+
+// PaceOf returns a node's pace. For one with no link to this one, it is the Slowest.
+func (t *Transport) PaceOf(id cluster.NodeID) Pace {
+	if id == t.Identity.Self {
+		return Pace{Sync: syncPaceIn(t.speed.Load())}
+	}
+	if l := t.linkTo(id); l != nil {
+		return l.pace()
+	}
+	return t.Slowest()
+}
+
+func (l *link) pace() Pace { return Pace{l.gaps.trip(), syncPaceIn(l.speed.Load())} }
+
+// Slowest returns the worst pace of this node and the running ones that it is linked to, leaving out disks that hang.
+func (t *Transport) Slowest() Pace {
+	if p := t.slowest.Load(); p != nil {
+		return *p
+	}
+	return Pace{}
+}
+
+// Stretch returns how long to wait for work on any nodes that takes so many rounds, given the wait in a sound cluster.
+func (t *Transport) Stretch(wait time.Duration, rounds int) time.Duration {
+	return wait + time.Duration(rounds)*t.Slowest().Round()
+}
+
+func (t *Transport) measurePace() {
+	var worst Pace
+	include := func(p Pace) {
+		if worst.Trip = max(worst.Trip, p.Trip); p.Sync < slowest {
+			worst.Sync = max(worst.Sync, p.Sync)
+		}
+	}
+	include(t.PaceOf(t.Identity.Self))
+	for id, l := range *t.links.Load() {
+		if !t.LongSilent(id) {
+			include(l.pace())
+		}
+	}
+	t.slowest.Store(&worst)
+	t.agreement.SetRoundTrip(worst.Trip)
+}
+
+// syncPace follows this node's syncs. It rises at once, even while a sync is under way, and falls by a quarter with each sample.
+type syncPace struct {
+	began atomic.Pointer[time.Time] // nil between syncs
+
+	// The rest belongs to greet.
+	worst   time.Duration
+	sampled time.Time
+}
+
+func (p *syncPace) add(took time.Duration) {
+	p.worst, p.sampled = min(max(took, p.remembered()*3/4), slowest), time.Now()
+}
+
+func (p *syncPace) remembered() time.Duration {
+	if time.Since(p.sampled) > syncMemory {
+		return 0
+	}
+	return p.worst
+}
+
+func (p *syncPace) now() time.Duration {
+	if began := p.began.Load(); began != nil {
+		return min(max(p.remembered(), time.Since(*began)), slowest)
+	}
+	return p.remembered()
+}

@@ -7,3 +7,4 @@
 - **Cost:** In such a table, a split cell that leaves no other sign passes.
 - **Not changed:** Where only the rows end in a separator, one narrower row with an empty last column, or one with text beyond it, fails them all. That file is ambiguous, and the message says how to mend it.
 - **Test:** `TestABlockOfRowsAsWideAsTheirHeaderIsRead`.
+- **Replaced:** this rule and its tests went when the import [stopped guessing](../strict-import.md). `layout_test.go` in internal/tools/intake has the present ones.

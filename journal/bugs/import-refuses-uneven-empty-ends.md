@@ -7,3 +7,4 @@
 - **Cost:** in that doubtful case a split with no such sign, as in `Smith,John`, passes, and the sound cells `1` and `200` still fail.
 - **Later:** [every-row-shifted-alike](every-row-shifted-alike.md) made the other rows count as signs too, and has what still passes.
 - **Test:** `TestEmptyCellsAtTheEndHideNoShiftedRow` in internal/tools/intake.
+- **Replaced:** this rule and its tests went when the import [stopped guessing](../strict-import.md). `layout_test.go` in internal/tools/intake has the present ones.

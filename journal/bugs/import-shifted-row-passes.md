@@ -7,3 +7,4 @@
 - **Cost:** rows fail in a table whose lines end in differing numbers of separators, and so does a table's only row if it is wider than the header.
 - **Later:** [import-refuses-uneven-empty-ends](import-refuses-uneven-empty-ends.md) narrowed the rule. [every-row-shifted-alike](every-row-shifted-alike.md) has the case in which every row has a cell too many.
 - **Test:** `TestEmptyCellsAtTheEndHideNoShiftedRow` in internal/tools/intake.
+- **Replaced:** this rule and its tests went when the import [stopped guessing](../strict-import.md). `layout_test.go` in internal/tools/intake has the present ones.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -38,9 +39,11 @@ With --key, each row is stored whole under a key built from its fields. Without 
 "key": a record as "recant scan" prints it, or a write with an "op", as in POST /v1/write.
 
 Records are only created, unless --overwrite is given, and deleted ones stay deleted. A row that
-"recant scan" printed replaces only the version that it was printed from. A row that fails is reported
-with its line, and the rest go on. A row that its record already matches is left alone, so after an
-interruption or a correction, run the same command again.`,
+"recant scan" printed replaces only the version that it was printed from.
+
+Nothing is written unless every row passes. Each row that fails is reported with its line, and what
+can be read in two ways is refused with the flag that settles it. A row that its record already
+matches is left alone, so after an interruption, run the same command again.`,
 		Example: `  recant import policies.csv --key 'policy/{id}' --type zip=text --dry-run
   recant import policies.jsonl --run load-2027-03
   recant rollback start --run load-2027-03 --reason "wrong file"`,
@@ -48,7 +51,11 @@ interruption or a correction, run the same command again.`,
 	flags := cmd.Flags()
 	flags.StringVar(&form.Key, "key", "", "build each key from a `template` such as 'policy/{id}'")
 	form.Types = typesFlag(flags)
-	flags.BoolVar(&form.AllRows, "all-rows", false, "take CSV rows that look like totals or footers for records")
+	flags.BoolVar(&form.Skipping, "skip-bad-rows", false, "write the rows that pass even if others fail")
+	flags.IntVar(&form.HeaderLine, "header-line", 0, "the `line` of a CSV's header (default the first with the key's columns)")
+	flags.IntVar(&form.FooterRows, "footer-rows", 0, "leave out the last `N` rows of a CSV, not counting blank ones")
+	flags.BoolVar(&form.AllRows, "all-rows", false, "take CSV rows that look like totals, footers or headers for records")
+	flags.BoolVar(&form.TrailingSeparators, "trailing-separators", false, "ignore spare separators at the ends of CSV rows")
 	flags.BoolVar(&form.DecimalComma, "decimal-comma", false, "read CSV numbers such as 1.234,5")
 	flags.StringVar(&form.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
 	flags.BoolVar(&form.Defaults.Overwrite, "overwrite", false, "let records replace those that exist")
@@ -61,6 +68,9 @@ interruption or a correction, run the same command again.`,
 		if form.IgnoreVersions && !form.Defaults.Overwrite {
 			return recantpb.Invalidf("--ignore-versions needs --overwrite")
 		}
+		if form.HeaderLine < 0 || form.FooterRows < 0 {
+			return recantpb.Invalidf("--header-line and --footer-rows cannot be negative")
+		}
 		input, err := a.open(cmp.Or(append(args, "-")...))
 		if err != nil {
 			return err
@@ -71,7 +81,13 @@ interruption or a correction, run the same command again.`,
 			run.size = file.opened.Size()
 		}
 		form.Note, form.Defaults.Actor = run.note, a.target.actor
-		return run.finish(how, importer.Run(ctx, c, intake.Records(run, form), how, run.count))
+		form.Stored = func(prefix string) iter.Seq2[client.Record, error] {
+			return c.Scan(ctx, client.ScanQuery{Prefix: prefix})
+		}
+		how.Checked = run.countChecked
+		file := intake.NewFile(run, form)
+		defer file.Close()
+		return run.finish(file, how, importer.Run(ctx, c, file, how, run.count))
 	})
 }
 
@@ -117,6 +133,7 @@ type importRun struct {
 	began, logged time.Time
 	report        importReport
 	lastLine      int
+	checked       int
 
 	// The file is read on another goroutine, so its notes wait here to be printed.
 	mu    sync.Mutex
@@ -129,7 +146,7 @@ func (r *importRun) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Seek lets a table in a regular file be read twice without a copy.
+// Seek lets a regular file be read again without a copy.
 func (r *importRun) Seek(offset int64, whence int) (int64, error) {
 	if r.size == 0 {
 		return 0, errors.ErrUnsupported
@@ -171,7 +188,16 @@ func (r *importRun) count(rows []importer.Outcome) {
 		}
 	}
 	done := r.report.Written + r.report.Unchanged + r.report.Failed
-	progress := fmt.Sprintf("%d rows, %d failed, %.0f a second", done, r.report.Failed, float64(done)/time.Since(r.began).Seconds())
+	r.showProgress(fmt.Sprintf("%d rows, %d failed, %.0f a second", done, r.report.Failed, float64(done)/time.Since(r.began).Seconds()))
+}
+
+func (r *importRun) countChecked(rows int) {
+	r.printNotes()
+	r.checked, r.began = rows, time.Now() // the rate is that of the writing
+	r.showProgress(fmt.Sprintf("%d rows checked, %d failed", rows, r.report.Failed))
+}
+
+func (r *importRun) showProgress(progress string) {
 	if r.size > 0 {
 		progress += fmt.Sprintf(", %d%% of the file read", 100*r.read.Load()/r.size)
 	}
@@ -199,13 +225,18 @@ func (r *importRun) explain(row importer.Outcome) *recantpb.Error {
 	return failure
 }
 
-func (r *importRun) finish(how importer.Options, err error) error {
+func (r *importRun) finish(file *intake.File, how importer.Options, err error) error {
 	r.printNotes()
 	tally := fmt.Sprintf("%s written, %d unchanged, %d failed", counted(r.report.Written, "row"), r.report.Unchanged, r.report.Failed)
-	if how.DryRun {
-		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(r.report.Written+r.report.Unchanged, "row"), r.report.Failed)
+	refused := errors.Is(err, importer.ErrRefused)
+	if how.DryRun || refused {
+		passed := max(r.report.Written+r.report.Unchanged, r.checked-r.report.Failed)
+		tally = fmt.Sprintf("%s readable, %d failed; nothing was written", counted(passed, "row"), r.report.Failed)
+		if (refused || err == nil) && passed > 0 && r.report.Failed > 0 && !file.Skipping() {
+			r.notef("Correct what failed, or to import only the other rows, add %s", file.SkipFlags(r.report.Failed))
+		}
 	}
-	if err != nil {
+	if err != nil && !refused {
 		if r.lastLine > 0 {
 			r.notef("Up to line %d: %s.", r.lastLine, tally)
 		}

@@ -40,7 +40,7 @@ func TestAFileThatChangesIsReadNoFurther(t *testing.T) {
 	const amount = "123456789"
 	gap := strings.Repeat(" ", 1<<16) // so that few rows fill more than one read
 	records := func(file io.Reader) error {
-		for row, err := range intake.Records(file, intake.Options{}) {
+		for row, err := range intake.NewFile(file, intake.Options{}).Rows {
 			if err != nil {
 				return err
 			}

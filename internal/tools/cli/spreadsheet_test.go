@@ -76,7 +76,7 @@ func TestOurCSVReadsBackExactlyAndIsSafeToOpen(t *testing.T) {
 		if got, err := intake.Keys(strings.NewReader(file), intake.KeyOptions{}); err != nil || !slices.Equal(got, keys) {
 			t.Fatalf("seed %d: as a list of keys, it gives %q (%v), want %q", seed, got, err, keys)
 		}
-		for row, err := range intake.Records(strings.NewReader(file), intake.Options{}) {
+		for row, err := range intake.NewFile(strings.NewReader(file), intake.Options{}).Rows {
 			if want := records[0]; err != nil || row.Err != nil || row.Write.Key != want.Key || !slices.Equal(row.Write.Value, want.Value) {
 				t.Fatalf("seed %d: %q with %q came back as %q with %q (%v, %v)", seed, want.Key, want.Value, row.Write.Key, row.Write.Value, err, row.Err)
 			}

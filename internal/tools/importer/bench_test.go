@@ -93,7 +93,7 @@ func writeInBulk(b *testing.B, c *client.Client, writes []client.Write) {
 }
 
 func importAll(b *testing.B, c *client.Client, file []byte, overwrite bool) {
-	rows := intake.Records(bytes.NewReader(file), intake.Options{Defaults: client.Write{Overwrite: overwrite}})
+	rows := intake.NewFile(bytes.NewReader(file), intake.Options{Defaults: client.Write{Overwrite: overwrite}})
 	err := importer.Run(b.Context(), c, rows, importer.Options{}, func(batch []importer.Outcome) {
 		for _, row := range batch {
 			if row.Err != nil || row.Unchanged {

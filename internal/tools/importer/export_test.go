@@ -59,7 +59,7 @@ func TestImportingAnExportLosesNoEditWhileANodeFails(t *testing.T) {
 	begun.Wait()
 	var outcomes []importer.Outcome
 	kill := sync.OnceFunc(func() { cluster.Kill(0) })
-	export := intake.Records(strings.NewReader(file.String()), intake.Options{Defaults: client.Write{Overwrite: true}})
+	export := intake.NewFile(strings.NewReader(file.String()), intake.Options{Skipping: true, Defaults: client.Write{Overwrite: true}})
 	err := importer.Run(t.Context(), c, export, importer.Options{}, func(batch []importer.Outcome) {
 		outcomes = append(outcomes, batch...)
 		kill()

@@ -1,4 +1,4 @@
-// Package importer writes a file's rows to a cluster so that running it again adds no versions.
+// Package importer writes a file's rows to a cluster, once they have all passed, so that running it again adds no versions.
 //
 // It keeps no record of its progress. A row is skipped if it would leave its key
 // as it is, so the cluster is the record, whenever and wherever the import is run again. That
@@ -6,10 +6,13 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"slices"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
@@ -31,6 +34,8 @@ type Options struct {
 	DryRun bool
 	// Recreate lets a row that only creates, or that a scan printed, bring back a record that was deleted.
 	Recreate bool
+	// Checked, if set, is told how many rows have been checked, before any is written.
+	Checked func(rows int)
 }
 
 // Outcome is what became of a row. If it has no Err and is not Unchanged, it was written.
@@ -43,9 +48,41 @@ type Outcome struct {
 	found client.Record
 }
 
-// Run writes the rows, and reports their outcomes in the file's order, a batch at a time. It stops at
-// a failure that the rows to come would share. Rows after the last that it reported may have been written.
-func Run(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], o Options, report func([]Outcome)) error {
+// ErrRefused says that nothing was written, because of the rows that were reported.
+var ErrRefused = errors.New("some rows failed, so nothing was written")
+
+// Run checks every row as a dry run does. If any fails, it reports just those and returns ErrRefused, unless the file
+// is read with Skipping. Then it writes the rows, and reports their outcomes in the file's order, a batch at a time.
+// It stops at a failure that the rows to come would share. Rows after the last that it reported may have been written.
+func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, report func([]Outcome)) error {
+	if !o.DryRun {
+		if err := o.check(ctx, c, file, report); err != nil {
+			return err
+		}
+	}
+	return o.pass(ctx, c, file.Rows, report)
+}
+
+func (o Options) check(ctx context.Context, c *client.Client, file *intake.File, report func([]Outcome)) error {
+	o.DryRun = true
+	o.Replay = o.Replay || file.Skipping() // all that matters then is that the file can be read to its end
+	var refused error
+	rows := 0
+	err := o.pass(ctx, c, file.Rows, func(batch []Outcome) {
+		rows += len(batch)
+		if failed := slices.DeleteFunc(batch, func(row Outcome) bool { return row.Err == nil }); len(failed) > 0 && !file.Skipping() {
+			refused = ErrRefused
+			report(failed)
+		}
+		if o.Checked != nil {
+			o.Checked(rows)
+		}
+	})
+	return cmp.Or(err, refused)
+}
+
+// pass goes through the file once.
+func (o Options) pass(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], report func([]Outcome)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	inFlight := batchesInFlight

@@ -36,7 +36,7 @@ func TestInterruptedImportsAddOneVersionForEachRow(t *testing.T) {
 			fmt.Fprintf(&file, format+"\n", n)
 		}
 		run := func(ctx context.Context, afterBatch func()) error {
-			return importer.Run(ctx, c, intake.Records(strings.NewReader(file.String()), intake.Options{}), importer.Options{},
+			return importer.Run(ctx, c, intake.NewFile(strings.NewReader(file.String()), intake.Options{}), importer.Options{},
 				func(batch []importer.Outcome) {
 					for _, row := range batch {
 						if row.Err != nil {
@@ -68,7 +68,7 @@ func TestABadKeyFailsAloneAmongOverwrites(t *testing.T) {
 	c := nodetest.Start(t, 1).Dial()
 	file := "key,n\na,1\n" + strings.Repeat("x", 2000) + ",2\n_system,3\nb,4\na,5\n"
 	var got []string
-	rows := intake.Records(strings.NewReader(file), intake.Options{Defaults: client.Write{Overwrite: true}})
+	rows := intake.NewFile(strings.NewReader(file), intake.Options{Skipping: true, Defaults: client.Write{Overwrite: true}})
 	err := importer.Run(t.Context(), c, rows, importer.Options{}, func(batch []importer.Outcome) {
 		for _, row := range batch {
 			got = append(got, fmt.Sprint(row.Line, row.Err == nil))

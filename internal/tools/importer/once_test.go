@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -76,7 +77,7 @@ func deliver(t *testing.T, c *client.Client, held *recantpb.WriteRequest) {
 // load imports a file, and returns each row's outcome in a word.
 func load(t *testing.T, c *client.Client, file string, form intake.Options, how importer.Options) (string, error) {
 	var words []string
-	err := importer.Run(t.Context(), c, intake.Records(strings.NewReader(file), form), how, func(batch []importer.Outcome) {
+	err := importer.Run(t.Context(), c, intake.NewFile(strings.NewReader(file), form), how, func(batch []importer.Outcome) {
 		for _, row := range batch {
 			switch {
 			case row.Deleted:
@@ -162,7 +163,9 @@ func undo(t *testing.T, c *client.Client, run string) {
 func TestARerunLeavesDeletedRecordsDeleted(t *testing.T) {
 	c := nodetest.Start(t, 1).Dial()
 	const file = rowA + `{"key":"b","value":2}` + "\n" + `{"op":"put","key":"c","value":3}`
-	inRun := func(n int) intake.Options { return intake.Options{Defaults: client.Write{Run: fmt.Sprint("load-", n)}} }
+	inRun := func(n int) intake.Options {
+		return intake.Options{Skipping: true, Defaults: client.Write{Run: fmt.Sprint("load-", n)}}
+	}
 	// An import that was undone can be loaded again, any number of times.
 	for n := range 2 {
 		wantLoad(t, c, file, inRun(n), importer.Options{}, "written written written")
@@ -234,5 +237,32 @@ func TestADryRunJudgesRowsAsTheImportDoes(t *testing.T) {
 	if n := versions(t, c); n != 3 {
 		t.Errorf("after a dry run, history has %d versions, want 3", n)
 	}
-	wantLoad(t, c, strings.Join(file, "\n"), intake.Options{}, importer.Options{}, strings.Join(want, " "))
+	got, err := load(t, c, strings.Join(file, "\n"), intake.Options{}, importer.Options{})
+	if n := versions(t, c); got != strings.Join(want[2:], " ") || !errors.Is(err, importer.ErrRefused) || n != 3 {
+		t.Errorf("the import reported %q (%v), and left %d versions", got, err, n)
+	}
+	wantLoad(t, c, strings.Join(file, "\n"), intake.Options{Skipping: true}, importer.Options{}, strings.Join(want, " "))
+}
+
+func TestNothingIsWrittenIfTheLastRowFails(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	var table, lines strings.Builder
+	for n := range 6000 { // several batches
+		fmt.Fprintf(&table, "k/%d,94110\n", n)
+		fmt.Fprintf(&lines, `{"key":"k/%d","value":1}`+"\n", n)
+	}
+	for name, test := range map[string]struct {
+		file string
+		form intake.Options
+		how  importer.Options
+	}{
+		"a short row":           {file: "key,zip\n" + table.String() + "k/x 01234"},
+		"a repeated key":        {file: "key,zip\n" + table.String() + "k/0,1"},
+		"a replay":              {file: lines.String() + `{"key":"_x","value":1}`, how: importer.Options{Replay: true}},
+		"no end, when skipping": {file: lines.String() + "{\"key\":\n{}", form: intake.Options{Skipping: true}},
+	} {
+		if got, err := load(t, c, test.file, test.form, test.how); err == nil || versions(t, c) != 0 {
+			t.Fatalf("%s: got %.40q (%v), and %d versions", name, got, err, versions(t, c))
+		}
+	}
 }

@@ -24,7 +24,7 @@ func BenchmarkRecords(b *testing.B) {
 	for _, form := range []string{"csv", "jsonl"} {
 		b.Run(form, func(b *testing.B) {
 			for b.Loop() {
-				for row, err := range Records(bytes.NewReader(files[form]), Options{}) {
+				for row, err := range NewFile(bytes.NewReader(files[form]), Options{}).Rows {
 					if err != nil || row.Err != nil {
 						b.Fatal(err, row.Err)
 					}

@@ -39,7 +39,6 @@ type column struct {
 	// currency is the sign that the column's amounts may have.
 	currency string
 	seen     tally
-	failed   failedTally
 }
 
 // tally is what a column's cells that are not blank have shown.

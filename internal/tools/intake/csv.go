@@ -24,8 +24,6 @@ var (
 type cell struct {
 	text   string
 	quoted bool
-	// spaced says that it began with a space.
-	spaced bool
 }
 
 func (c cell) blank() bool { return strings.TrimSpace(c.text) == "" }
@@ -35,8 +33,10 @@ type tableRow struct {
 	line  int
 	cells []cell
 	err   error
-	// last marks the end of a table of records.
-	last bool
+	// key is set in a table of records.
+	key string
+	// belowHeader marks the first row of the table, or of a later page or a joined file.
+	belowHeader bool
 	// joined says that a byte-order mark came before the row, so that it began a file.
 	joined bool
 }
@@ -71,7 +71,7 @@ func (r *csvReader) read() (row tableRow, err error) {
 		if len(row.cells) == maxCells {
 			return row, errWideRow
 		}
-		c := cell{spaced: strings.HasPrefix(rest, " ")}
+		var c cell
 		start := rest
 		c.text, rest, more = r.cut(rest)
 		switch quote := strings.IndexByte(c.text, '"'); {
@@ -135,4 +135,15 @@ func (row tableRow) blank() bool {
 
 func (row tableRow) decoded() bool {
 	return !slices.ContainsFunc(row.cells, func(c cell) bool { return !utf8.ValidString(c.text) })
+}
+
+// oneCell reports whether a row has nothing after its first cell.
+func (row tableRow) oneCell() bool { return tableRow{cells: row.cells[1:]}.blank() }
+
+// size is about how much memory the row takes.
+func (row tableRow) size() (bytes int) {
+	for _, c := range row.cells {
+		bytes += len(c.text) + 24
+	}
+	return bytes
 }

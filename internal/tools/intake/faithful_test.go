@@ -116,14 +116,13 @@ func TestAReportsHeadingsAndFootersAreNotRecords(t *testing.T) {
 	checkReadings(t, []reading{
 		{"Policies,,\nid,name,n\n1,Ann,5\nSubtotal,,5\nPage 1 of 2,,\nPolicies,,\nID,Name,N\n2,Bob,7\nTotal,All,12\n", byID,
 			[]string{`3 1 {"id":"1","name":"Ann","n":5}`, "4" + footer + `"Subtotal"`, "5" + footer + `"Page 1 of 2"`, "8 2 ", "9" + footer}},
-		{"key,name,n\np/1,Ann,5\nÜbertrag,,5\nPrinted on 1 March,,\np/2,,6\nother,Cy,\n", Options{}, []string{"2 p/1", "3 Übertrag", "4 Printed", "5 p/2", "6 other"}},
-		{"key,name,n\np/1,Ann,5\nÜbertrag,,5\nPrinted on 1 March,,\np/2,Bob,6\n", Options{}, []string{"2 p/1", "3" + footer, "4" + footer, "5 p/2"}},
+		{"key,name,n\np/1,Ann,5\nÜbertrag,,5\nPrinted on 1 March,,\np/2,,6\nother,Cy,\n", Options{}, []string{"2 p/1", "3" + footer, "4" + footer, "5 p/2", "6 other"}},
 		{"name,id,n\nAnn,7,5\nTotal,1,5\n", byID, []string{"2 7", "3" + footer + `"Total"`}},
 		{"id,n\nann,5\nSum,5\nTotal Energies,7\nPage 1,2\n", byID, []string{"2 ann", "3" + footer, "4 Total Energies", "5 Page 1"}},
 		{"id,city\nShell,London\nTotal,Paris\nEni,Rome\n", byID, []string{"2 Shell", "3 Total", "4 Eni"}},
 		{"id,city\nShell,London\nTotal,All\n", byID, []string{"2 Shell", "3" + footer}},
-		{"key,n\ncount,2\ntotal,5\n", Options{}, []string{"2 count", "3 total"}},
-		{"id,n\n1,5\nSubtotal,5\n", Options{Key: "id", AllRows: true}, []string{"2 1", "3 Subtotal"}},
+		{"key,n\ncount,2\ntotal,5\n", Options{}, []string{"2 count", "3" + footer}},
+		{"id,n\n1,5\nSubtotal,5\n", Options{Key: "id", Layout: Layout{AllRows: true}}, []string{"2 1", "3 Subtotal"}},
 		{"\uFEFF\"key\",version,value\nSubtotal,,1\n\uFEFF\"key\",version,value\nb,,2\n", Options{}, []string{"2 Subtotal 1", "4 b 2"}},
 	})
 }
@@ -140,7 +139,7 @@ func TestOrdinaryFilesAreRead(t *testing.T) {
 		{"{key: 1}\n", Options{}, []string{"1 invalid: malformed JSON"}},
 		{"{\"key\":\"a\",\n \"value\":1}", Options{}, []string{"1 a 1"}},
 		{"{\"key\":\"a\",\"value\":1}\r\n{\"key\":\"b\",\"value\":\r\n\r\n{\"n\":2}\r\n}\r\n{\"key\":\n{\"key\":\"c\",\"value\":3}\n", Options{},
-			[]string{"1 a 1", `2 b {"n":2}`, "6 invalid: malformed JSON", "7 invalid: this line may be part of the malformed JSON that begins on line 6"}},
+			[]string{"1 a 1", `2 b {"n":2}`, "stop: invalid: line 6: malformed JSON"}},
 		{"key,version,time,actor,value,note\n", Options{}, []string{`stop: invalid: line 1: the table has a scan's columns, and also "note"`}},
 		{"key,value\na,\"{\"\"n… (cut from 40000 bytes)\"\n", Options{}, []string{"2 invalid: the value was cut"}},
 	})

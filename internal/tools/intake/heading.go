@@ -1,20 +1,17 @@
 package intake
 
 import (
-	"iter"
-	"regexp"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // rowAbove returns a line above the header that fits it, and has a key like a row's. Sorting a file leaves those.
 func (h header) rowAbove(row tableRow) (tableRow, bool) {
 	for _, title := range h.titles {
 		differs := func(column int) bool { return !alike(title.cells[column], row.cells[column]) }
-		if !(tableRow{cells: title.cells[1:]}).blank() && h.fits(title.cells) == nil && h.fits(row.cells) == nil && !slices.ContainsFunc(h.keyColumns, differs) {
+		if !title.oneCell() && h.fits(title.cells) == nil && !slices.ContainsFunc(h.keyColumns, differs) {
 			return title, true
 		}
 	}
@@ -26,8 +23,9 @@ func alike(a, b cell) bool {
 	return !a.blank() && len(strings.Fields(a.text)) == len(strings.Fields(b.text)) && a.onlyWords() == b.onlyWords()
 }
 
-func errAboveHeader(title tableRow) error {
-	return recantpb.Invalidf("%.40q is above the header, and could be a title or a row; remove it, or put the header first", title.cells[0].text)
+func (h header) errAboveHeader(title tableRow) error {
+	return h.ambiguous("if it is a title", fmt.Sprint("--header-line ", h.line),
+		"%.40q is above the header, and could be a title or a row; put the header first", title.cells[0].text)
 }
 
 func (c cell) onlyWords() bool {
@@ -36,10 +34,6 @@ func (c cell) onlyWords() bool {
 
 // says reports whether a cell is a column's name, in any letter case and spacing.
 func (c cell) says(name string) bool {
-	// Files that were joined have a byte-order mark before each header, and so before its first quote.
-	if marked, ok := strings.CutPrefix(c.text, "\uFEFF"); ok {
-		c.text = strings.Trim(marked, `"`)
-	}
 	if strings.ContainsFunc(name, unicode.IsSpace) || c.quoted {
 		c.text, name = oneLine(c.text), oneLine(name)
 	}
@@ -52,105 +46,39 @@ func (h header) repeatedBy(row tableRow) bool {
 	isHeader := slices.EqualFunc(row.cells[:shared], h.names[:shared], cell.says) &&
 		tableRow{cells: row.cells[shared:]}.blank() && strings.Join(h.names[shared:], "") == ""
 	isTitle := func(title tableRow) bool {
-		return title.cells[0].text == row.cells[0].text && tableRow{cells: row.cells[1:]}.blank() && tableRow{cells: title.cells[1:]}.blank()
+		return title.cells[0].text == row.cells[0].text && row.oneCell() && title.oneCell()
 	}
-	return len(h.names) > 1 && (isHeader || slices.ContainsFunc(h.titles, isTitle))
+	return h.named() > 1 && (isHeader || slices.ContainsFunc(h.titles, isTitle))
 }
 
-// rivalledBy reports whether a row that does not repeat the header looks like one too: that of a file
-// which was joined on, or the true one below a title that has the key's name.
-func (h header) rivalledBy(row tableRow) bool {
-	cells := row.cells
+// rivalledBy reports whether a row could be another header: that of a file which was joined on, or the true one
+// below a title that has the key's name. It has most of the header's names, or the key's name in the key's column.
+// In another letter case, as Idaho's ID under id, the latter counts only below IDs with digits.
+func (h header) rivalledBy(row tableRow, belowID bool) bool {
+	cells, key := row.cells, h.keyColumns[0]
 	if len(h.names) == 1 && len(cells) == 1 && !cells[0].quoted {
 		cells = nil
 		for text := range strings.FieldsFuncSeq(row.cells[0].text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
 			cells = append(cells, cell{text: strings.Trim(text, `" `)})
 		}
 	}
-	inPlace := true
-	for _, column := range h.keyColumns {
-		at := slices.IndexFunc(cells, func(c cell) bool { return c.says(h.names[column]) })
-		if at < 0 {
-			return false
-		}
-		inPlace = inPlace && at == column
+	at := slices.IndexFunc(cells, func(c cell) bool { return c.says(h.names[key]) })
+	if at < 0 || slices.ContainsFunc(cells, func(c cell) bool { return printedVersion.MatchString(c.text) }) {
+		return false
 	}
-	onlyWords := !slices.ContainsFunc(cells, func(c cell) bool { return !c.onlyWords() })
-	inPlace = inPlace && (onlyWords || h.mayBeNames(cells) && !h.likeOtherRows(cells))
-	cells = slices.DeleteFunc(slices.Clone(cells), cell.blank)
-	columns, named := 0, 0
+	shared := 0
 	for _, name := range h.names {
-		if name != "" {
-			columns++
-		}
-		if slices.ContainsFunc(cells, func(c cell) bool { return c.says(name) }) {
-			named++
+		if name != "" && slices.ContainsFunc(cells, func(c cell) bool { return c.says(name) }) {
+			shared++
 		}
 	}
-	return len(cells) > 1 && (2*named > columns || inPlace)
+	return 2*shared > h.named() || at == key && (belowID || cells[at].text == h.names[key])
 }
 
-// nameStart is how a column's name begins, and an amount, a date or JSON does not.
-var nameStart = regexp.MustCompile(`^\s*(_*\pL|#|\d+(st|nd|rd|th|_))`)
-
-// mayBeNames reports whether each cell could name a column. Where the header has a name such as a year, any could.
-func (h header) mayBeNames(cells []cell) bool {
-	for i, c := range cells {
-		oddName := i < len(h.names) && h.names[i] != "" && !nameStart.MatchString(h.names[i])
-		if !c.blank() && !oddName && !nameStart.MatchString(c.text) && !slices.Contains(h.keyColumns, i) {
-			return false
-		}
+func (h header) errRival(row tableRow) error {
+	if h.named() == 1 && row.oneCell() && row.cells[0].says(h.names[0]) {
+		return h.ambiguous("if it is a key", "--all-rows", "%.40q could be a key, or the header again, as where two files were joined; remove the line", row.cells[0].text)
 	}
-	return true
-}
-
-// traits are what tell a column's name from the cells below it.
-var traits = [6]*regexp.Regexp{
-	regexp.MustCompile(`\p{Lu}`), regexp.MustCompile(`\p{Ll}`), regexp.MustCompile(`\d`), regexp.MustCompile(`_`),
-	regexp.MustCompile(`[^\pL\d\s_]`), regexp.MustCompile(`^(19|20)\d\d$`),
-}
-
-// shape returns one of 64 bits, which stands for the traits that a cell has.
-func (c cell) shape() uint64 {
-	has := 0
-	for i, trait := range traits {
-		if trait.MatchString(c.text) {
-			has |= 1 << i
-		}
-	}
-	return 1 << has
-}
-
-// sampleShapes leaves out the rows that could be headers.
-func (h header) sampleShapes(sample iter.Seq[tableRow]) []uint64 {
-	shapes, key := make([]uint64, len(h.names)), h.keyColumns[0]
-	for row := range sample {
-		if key >= len(row.cells) || row.cells[key].says(h.names[key]) {
-			continue
-		}
-		for i, c := range row.cells[:min(len(row.cells), len(shapes))] {
-			shapes[i] |= c.shape()
-		}
-	}
-	return shapes
-}
-
-// likeOtherRows reports whether each cell has the shape of another in its column, as ID has among the codes of states.
-func (h header) likeOtherRows(cells []cell) bool {
-	shapes := h.shapes()
-	for i, c := range cells {
-		if !c.blank() && (i >= len(shapes) || shapes[i]&c.shape() == 0) {
-			return false
-		}
-	}
-	return true
-}
-
-func (h header) errRival() error {
-	return recantpb.Invalidf("this row looks like a header, and differs from the one on line %d; if that is a title, remove it. "+
-		"Give each table its own file, and a record that looks like a header as JSON", h.line)
-}
-
-func errHeaderOrKey(text string) error {
-	return recantpb.Invalidf("%.40q could be a key, or the header again, as where two files were joined; remove the line, or if it is a key, give the file as JSON", text)
+	return h.ambiguous("if it is a record", fmt.Sprintf("--all-rows; or if all above it is a title, --header-line %d", row.line),
+		"this row looks like a header, and differs from the one on line %d; give each table its own file", h.line)
 }

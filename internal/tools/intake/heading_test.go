@@ -27,9 +27,9 @@ func TestALaterHeaderIsSkippedOrStopsTheImport(t *testing.T) {
 		// A record may hold a column's name.
 		{"id,name,zone\nID,Idaho,America/Boise\nIA,Iowa,America/Chicago\n", byID, []string{"2 ID ", "3 IA "}},
 		{"id,2024,2025\nIA,3241488,3250000\nID,2001619,2030000\n", byID, []string{"2 IA ", "3 ID "}},
-		{"name,type\ncity,varchar(40)\nname,varchar(80)\n", Options{Key: "name"}, []string{"2 city ", "3 name "}},
-		{first + "2,id,Fox\nid,Bob,7 heirs\n", byID, []string{"2 1 ", "3 2 ", "4 id "}},
-		{"key,value\nkey,\"\"\"value\"\"\"\n", Options{}, []string{`2 key "value"`}},
+		{"name,type\ncity,varchar(40)\nname,varchar(80)\n", Options{Key: "name"}, []string{secondHeader}},
+		{first + "2,id,Fox\n", byID, []string{"2 1 ", "3 2 "}},
+		{"key,value\nkey,\"\"\"value\"\"\"\n", Options{Layout: Layout{AllRows: true}}, []string{`2 key "value"`}},
 	})
 }
 

@@ -62,7 +62,7 @@ func TestKeys(t *testing.T) {
 // describe returns each row as "LINE KEY VALUE" or "LINE ERROR", and then the error that ended them.
 func describe(file io.Reader, o Options) string {
 	var out strings.Builder
-	for row, err := range Records(file, o) {
+	for row, err := range NewFile(file, o).Rows {
 		switch {
 		case err != nil:
 			fmt.Fprintf(&out, "stop: %v\n", err)
@@ -83,12 +83,13 @@ func TestRecords(t *testing.T) {
 		options Options
 		want    string
 	}{
-		{"{\"key\":\"a\",\"value\":1.50}\r\n\r\n{\"key\":\n{\"key\":\"b\",\"value\":2}", Options{}, "1 a 1.50\n3 invalid: malformed JSON"},
+		{"{\"key\":\"a\",\"value\":1.50}\r\n\r\n{\"key\":\n{\"key\":\"b\",\"value\":2}", Options{}, "1 a 1.50\nstop: invalid: line 3: malformed JSON"},
 		{"[\n {\"key\":\"a\",\n\"value\":1},\n {\"key\":\"b\",\"value\":2}\n]", Options{}, "2 a 1\n4 b 2\n"},
 		{"{\n\"key\":\"a\",\"value\":1\n}\n{\n\"key\":b}", Options{}, "1 a 1\nstop: invalid: line 5: malformed JSON"},
 		{"[{\"key\":\"a\",\"value\":1}", Options{}, "1 a 1\nstop: invalid: line 1: malformed JSON"},
 		{`{"id":7,"n":1}` + "\n" + `{"id":null}`, byID, `1 p/7 {"id":7,"n":1}` + "\n" + `2 invalid: the key needs text or a number in "id"`},
 		{`{"id":7}`, Options{}, "--key"},
+		{`{"key":"a","value":1,"actor":"ann","open_conflicts":["rb-1"]}`, Options{}, "1 a 1"},
 		{"key,n,ok,zip,t\na,1.50,TRUE,01234,x\nb,,false,90210, 7 \nc,2,,,y\n", Options{},
 			`2 a {"n":1.50,"ok":true,"zip":"01234","t":"x"}` + "\n" + `3 b {"ok":false,"zip":"90210","t":"7"}`},
 		{utf16("sep=;\r\nID;t;\r\n1;\"a\r\nb\";\r\n;;\r\n2;é;\r\n"), byID, `3 p/1 {"ID":"1","t":"a\r\nb"}` + "\n" + `6 p/2 {"ID":"2","t":"é"}`},
@@ -144,7 +145,7 @@ func FuzzEveryRowIsAWriteOrACodedError(f *testing.F) {
 			t.Fatalf("the keys are %q, with %v", keys, err)
 		}
 		line := 1
-		for row, err := range Records(strings.NewReader(file), Options{DecimalComma: comma}) {
+		for row, err := range NewFile(strings.NewReader(file), Options{DecimalComma: comma}).Rows {
 			switch value := jsontext.Value(row.Write.Value); {
 			case err != nil && recantpb.CodeOf(err) == 0:
 				t.Fatalf("no code in %v", err)
@@ -167,8 +168,10 @@ func FuzzNoLineOfJSONIsSkipped(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rest string) {
 		file := `{"key":"a","value":1}` + rest // this start makes it JSON Lines
 		var got, want []int
-		for row, err := range Records(strings.NewReader("\uFEFF"+file), Options{}) {
-			if err != nil {
+		for row, err := range NewFile(strings.NewReader("\uFEFF"+file), Options{}).Rows {
+			if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID {
+				return // nothing of this file is written
+			} else if err != nil {
 				t.Fatal(err)
 			}
 			got = append(got, row.Line)

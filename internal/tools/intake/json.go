@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"iter"
 	"regexp"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -18,8 +20,6 @@ import (
 type document struct {
 	line int
 	text []byte
-	// err is set for each line of a malformed value that has several. The first has all the text.
-	err error
 }
 
 var jsonStart = regexp.MustCompile(`^\s*(\{\s*("|\}|$)|\[\s*([{"\]]|$))`)
@@ -55,6 +55,44 @@ func (t text) lines(yield func(document, error) bool) {
 	if err := scanError(lines); !errors.Is(err, io.EOF) {
 		yield(document{}, atLine(line, err))
 	}
+}
+
+// jsonLines lets an object run over several lines. A malformed line fails alone, but a malformed object of several
+// stops the file, since one that is nested in it would pass for a row.
+func (t text) jsonLines(yield func(document, error) bool) {
+	var value document
+	flush := func() bool {
+		if bytes.IndexByte(value.text, '\n') >= 0 && !jsontext.Value(value.text).IsValid(lenient) {
+			yield(document{}, atLine(value.line, apijson.Decode(value.text, new(jsontext.Value))))
+			return false
+		}
+		return value.line == 0 || yield(value, nil)
+	}
+	for line, err := range t.lines {
+		switch {
+		case err != nil:
+			if !jsontext.Value(value.text).IsValid(lenient) || flush() { // an object that the error has cut is not malformed
+				yield(document{}, err)
+			}
+			return
+		case value.line == 0 || !mayFollow(value.text[len(value.text)-1], line.text[0]):
+			if !flush() {
+				return
+			}
+			value = document{line.line, append(value.text[:0], line.text...)}
+		case len(value.text) > maxRowBytes:
+			yield(document{}, atLine(value.line, errLongRow))
+			return
+		default:
+			value.text = append(append(value.text, '\n'), line.text...)
+		}
+	}
+	flush()
+}
+
+// mayFollow reports whether a line that begins with first belongs to the same object as the one above, which ends in last.
+func mayFollow(last, first byte) bool {
+	return strings.IndexByte("[:,", last) >= 0 || strings.IndexByte(`]}:,"`, first) >= 0
 }
 
 // lenient passes the faults that are found later, where they cost only their own row.

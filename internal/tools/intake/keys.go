@@ -71,7 +71,7 @@ func Keys(r io.Reader, o KeyOptions) ([]string, error) {
 		t.stop = o.Stop
 	}
 	list, needsHeader := t.keysByLine(key), o.Column != "" || len(key.fields) > 1
-	switch h, found := t.findHeader(key.fields...); {
+	switch h, found := t.findHeader(nil, key.fields); {
 	case t.isJSON():
 		list = t.keysInJSON(key)
 	// Far down a plain list, a line that says "key" is a key.
@@ -152,29 +152,24 @@ func errRunTogether(line string) error {
 
 // keysInTable reads a table. One whose keys are built is a report, and may have footers.
 func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, error] {
-	keys := h.keyReader(key)
+	keys, rows := h.keyReader(key), t.rows(h)
+	if built {
+		rows = h.doubtingFooters(rows)
+	}
 	return func(yield func(string, error) bool) {
-		footers, idsSoFar := footers{keyColumns: keys.columns}, true
-		for row, err := range t.rows(h) {
+		for row, err := range rows {
 			if err != nil {
 				yield("", err)
 				return
 			}
 			text := ""
-			if err = cmp.Or(row.err, h.fits(row.cells)); err == nil {
+			if err = row.err; err == nil {
 				text, err = keys.read(row)
 			}
 			if err == nil {
 				if title, found := h.titleLike(row); found {
-					row.line, err = title.line, errAboveHeader(title)
+					row.line, err = title.line, h.errAboveHeader(title)
 				}
-			}
-			if err == nil && built {
-				if label := footers.label(row); label != "" {
-					err = recantpb.Invalidf("the row %.40q looks like a total or a footer; remove it, or if it is an ID, give the list as JSON", label)
-				}
-				idsSoFar = idsSoFar && footers.hasID(row)
-				footers.ids = idsSoFar
 			}
 			if !yield(listed(row.line, text, err)) {
 				return
@@ -186,7 +181,7 @@ func (t text) keysInTable(h header, key template, built bool) iter.Seq2[string, 
 // titleLike returns a line of one cell, above the header, that could be a key like a row's.
 func (h header) titleLike(row tableRow) (tableRow, bool) {
 	for _, title := range h.titles {
-		if len(h.keyColumns) == 1 && (tableRow{cells: title.cells[1:]}).blank() && alike(title.cells[0], row.cells[h.keyColumns[0]]) {
+		if len(h.keyColumns) == 1 && title.oneCell() && alike(title.cells[0], row.cells[h.keyColumns[0]]) {
 			return title, true
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A file is decoded a chunk at a time. A table's first chunk is also the sample by which its footers are told.
+// A file is decoded a chunk at a time.
 const (
 	chunkRows  = 5000
 	chunkBytes = 8 << 20
@@ -32,14 +32,17 @@ type Options struct {
 	// Types gives a table's columns, by name, a type in place of the one that their cells suggest.
 	Types        map[string]string
 	DecimalComma bool
-	// AllRows takes a table's row for a record even if it looks like a total or a footer.
-	AllRows bool
+	Layout
 	// IgnoreVersions lets a row that a scan printed overwrite a record which has changed since.
 	IgnoreVersions bool
 	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
 	Encoding string
 	// Defaults gives each record its Overwrite, Actor, Run and Reason.
 	Defaults client.Write
+	// Skipping says that the rows which pass will be written even if others fail.
+	Skipping bool
+	// Stored, if set, yields the records that are under a prefix already. A table's types are held against theirs.
+	Stored func(prefix string) iter.Seq2[client.Record, error]
 	// Note is told what was made of a table, before its first row is yielded.
 	Note func(format string, args ...any)
 }
@@ -71,39 +74,69 @@ func (r *Row) copiedFrom(version string, o Options) {
 	}
 }
 
-// Records yields the rows of a JSON or CSV file. An error means that the rest cannot be read, and
-// is the last item.
-func Records(r io.Reader, o Options) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		rows, err := openRecords(r, o)
-		if err != nil {
-			yield(Row{}, err)
-			return
-		}
-		rows(yield)
-	}
+// File is a JSON or CSV file of records, which can be read any number of times.
+type File struct {
+	options Options
+	again   func() (io.Reader, error)
+	copied  spool
+	// sheet is set once a table has been surveyed.
+	sheet *sheet
 }
 
-func openRecords(r io.Reader, o Options) (iter.Seq2[Row, error], error) {
+// NewFile reads nothing yet.
+func NewFile(r io.Reader, o Options) *File {
+	o.Defaults.Op = client.OpPut
+	f := &File{options: o}
+	f.again = rereader(r, &f.copied)
+	return f
+}
+
+// Close frees the copy of a pipe.
+func (f *File) Close() { f.copied.close() }
+
+// Skipping returns the option of that name.
+func (f *File) Skipping() bool { return f.options.Skipping }
+
+// Rows yields the file's rows. An error means that the rest cannot be read, and is the last item.
+func (f *File) Rows(yield func(Row, error) bool) {
+	rows, err := f.open()
+	if err != nil {
+		yield(Row{}, err)
+		return
+	}
+	rows(yield)
+}
+
+func (f *File) open() (iter.Seq2[Row, error], error) {
+	o := f.options
 	key, err := parseTemplate(cmp.Or(o.Key, keyColumn))
 	if err != nil {
 		return nil, err
 	}
-	o.Defaults.Op = client.OpPut
+	r, err := f.again()
+	if err != nil {
+		return nil, err
+	}
 	t, err := openText(r, o.Encoding)
 	if err != nil {
 		return nil, err
 	}
-	switch h, found := t.findHeader(key.fields...); {
+	if f.sheet != nil {
+		return decoded(f.sheet.rows(t), tableRow.size, f.sheet.record), nil
+	}
+	switch h, found := t.findHeader(&o.Layout, key.fields); {
 	case len(t.head) < headBytes && len(t.firstLine()) == 0:
 		return nil, recantpb.Invalidf("the file is empty")
 	case found && !t.isJSON():
-		return t.tableRecords(h, key, o)
+		if f.sheet, err = t.survey(h, key, o); err != nil {
+			return nil, err
+		}
+		return f.open()
 	case !t.hasBracket() || !t.isJSON() && bytes.HasSuffix(bytes.TrimRight(t.firstLine(), separators), []byte("]")):
 		return nil, recantpb.Invalidf("it is not JSON, and no header has the columns %q; the first line is %.100q. "+
 			"Name a table's key with a flag such as --key 'policy/{id}'", key.fields, t.firstLine())
-	case len(o.Types) > 0 || o.DecimalComma:
-		return nil, recantpb.Invalidf("--type and --decimal-comma are for CSV, and this is JSON")
+	case len(o.Types) > 0 || o.DecimalComma || o.HeaderLine > 0 || o.FooterRows > 0:
+		return nil, recantpb.Invalidf("--type, --decimal-comma, --header-line and --footer-rows are for CSV, and this is JSON")
 	default:
 		return t.jsonRecords(key, o), nil
 	}
@@ -113,8 +146,6 @@ func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
 	decode := func(doc document) Row {
 		row := Row{Line: doc.line, Write: o.Defaults}
 		switch {
-		case doc.err != nil:
-			row.Err = doc.err
 		case !utf8.Valid(doc.text):
 			row.Err = t.badBytes
 		case o.Key == "":
@@ -125,23 +156,29 @@ func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
 		}
 		return row
 	}
+	kept := func(yield func(document, error) bool) {
+		t.documents()(func(doc document, err error) bool { return yield(document{doc.line, bytes.Clone(doc.text)}, err) })
+	}
+	return decoded(kept, func(doc document) int { return len(doc.text) }, decode)
+}
+
+// decoded turns a file's items into rows, a chunk at a time.
+func decoded[Raw any](items iter.Seq2[Raw, error], size func(Raw) int, decode func(Raw) Row) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		var held []document
-		size := 0
-		for doc, err := range t.documents() {
+		var held []Raw
+		bytes := 0
+		for item, err := range items {
 			if err != nil {
 				if yieldDecoded(held, decode, yield) {
 					yield(Row{}, err)
 				}
 				return
 			}
-			doc.text = bytes.Clone(doc.text)
-			held, size = append(held, doc), size+len(doc.text)
-			if len(held) == chunkRows || size > chunkBytes {
+			if held, bytes = append(held, item), bytes+size(item); len(held) == chunkRows || bytes > chunkBytes {
 				if !yieldDecoded(held, decode, yield) {
 					return
 				}
-				held, size = held[:0], 0
+				held, bytes = held[:0], 0
 			}
 		}
 		yieldDecoded(held, decode, yield)
@@ -170,9 +207,10 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		Value   jsontext.Value `json:"value"`
 		Version *string        `json:"version"`
 		// A scan or a get prints these. The import makes a change of its own, so they are dropped.
-		Time    string `json:"time"`
-		Actor   string `json:"actor"`
-		ReadSet string `json:"read_set"`
+		Time          string   `json:"time"`
+		Actor         string   `json:"actor"`
+		ReadSet       string   `json:"read_set"`
+		OpenConflicts []string `json:"open_conflicts"`
 	}
 	err := apijson.Decode(text, &record)
 	r.Write.Key = record.Key

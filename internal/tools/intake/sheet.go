@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"regexp"
@@ -32,79 +33,75 @@ type sheet struct {
 	// columns are those that make the value: an object, or with whole, the one cell itself.
 	columns []*column
 	whole   bool
-	// version is the place of a scan's column of that name, or -1.
-	version int
-	footers footers
+	// version is the place of a scan's column of that name, or -1. Beside columns that no scan prints, it is strayVersion.
+	version, strayVersion int
+	// unread counts the rows whose cells could not be placed, and unreadAtEnd those of them that no sound row follows.
+	unread, unreadAtEnd int
 }
 
-func (t text) tableRecords(h header, key template, o Options) (iter.Seq2[Row, error], error) {
+// survey reads a whole table, since a column's type rests on all its cells.
+func (t text) survey(h header, key template, o Options) (*sheet, error) {
 	if !utf8.ValidString(strings.Join(h.names, ",")) {
 		return nil, atLine(h.line, t.badBytes)
 	}
-	s := &sheet{header: h, options: o, key: h.keyReader(key), version: -1}
+	s := &sheet{header: h, options: o, key: h.keyReader(key), version: -1, strayVersion: -1}
 	if err := s.chooseColumns(); err != nil {
 		return nil, err
 	}
-	return func(yield func(Row, error) bool) {
-		// A column's type rests on all its cells, so no row is yielded until each has been seen.
-		first, again, done := t.twice()
-		defer done()
-		err := s.survey(first)
-		if err == nil {
-			t, err = again()
-		}
+	places := places{}
+	for row, err := range s.rows(t) {
 		if err != nil {
-			yield(Row{}, err)
-			return
+			return nil, err
 		}
-		for chunk, err := range s.chunks(t) {
-			if !yieldDecoded(chunk, s.record, yield) {
-				return
+		if row.err != nil {
+			if s.unread++; len(places) > 0 {
+				s.unreadAtEnd++
 			}
-			if err != nil {
-				yield(Row{}, err)
-			}
+			continue
 		}
-	}, nil
+		if s.isWidenedExport(row) {
+			return nil, s.errWidenedExport()
+		}
+		s.unreadAtEnd = 0
+		places.add(key.between[0], row.key)
+		for _, c := range s.columns {
+			c.observe(row)
+		}
+	}
+	if err := s.settleTypes(places); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
-// chunks yields the table's rows, each with its fault if it has one. A chunk is valid until the next, and an error follows its chunk's rows.
-func (s *sheet) chunks(t text) iter.Seq2[[]tableRow, error] {
-	return func(yield func([]tableRow, error) bool) {
-		var held []tableRow // the latest row is always held back, since it may be the last
-		size := 0
-		for row, err := range t.rows(s.header) {
-			if err != nil {
-				yield(held, err)
+// rows yields the table's rows, each with its key or its fault.
+func (s *sheet) rows(t text) iter.Seq2[tableRow, error] {
+	rows := withoutFooter(t.rows(s.header), s.options.FooterRows)
+	if s.version < 0 && !s.options.AllRows { // a scan prints only records
+		rows = s.doubtingFooters(rows)
+	}
+	return func(yield func(tableRow, error) bool) {
+		for row, err := range rows {
+			if err == nil && row.err == nil {
+				row.key, row.err = s.key.read(row)
+			}
+			if !yield(row, err) {
 				return
 			}
-			if row.err = cmp.Or(row.err, s.fits(row.cells)); row.err == nil {
-				_, row.err = s.key.read(row)
-			}
-			held = append(held, row)
-			for _, cell := range row.cells {
-				size += len(cell.text) + 24
-			}
-			if len(held) > chunkRows || size > chunkBytes && len(held) > 1 {
-				if !yield(held[:len(held)-1], nil) {
-					return
-				}
-				held, size = append(held[:0], row), 0
-			}
-		}
-		if len(held) > 0 {
-			held[len(held)-1].last = true
-			yield(held, nil)
 		}
 	}
 }
 
 func (s *sheet) chooseColumns() error {
 	s.whole = s.options.Key == "" && s.column("value") >= 0 && s.otherColumn() < 0
-	if s.whole {
+	switch {
+	case s.whole:
 		s.version = s.column("version")
-	} else if s.options.Key == "" && !slices.ContainsFunc(scanColumns, func(name string) bool { return name != "" && s.column(name) < 0 }) {
+	case s.options.Key != "" || s.column("value") < 0:
+	case !slices.ContainsFunc(scanColumns, func(name string) bool { return name != "" && s.column(name) < 0 }):
 		return s.errWidenedExport()
+	default:
+		s.strayVersion = s.column("version")
 	}
 	byIndex, seen := map[int]*column{}, map[string]bool{}
 	for i, name := range s.names {
@@ -143,19 +140,10 @@ func (s *sheet) otherColumn() int {
 	return slices.IndexFunc(s.names, func(name string) bool { return !slices.Contains(scanColumns, strings.ToLower(name)) })
 }
 
-// checkNotExported refuses rows that a scan printed, if they would be stored whole and with no condition.
-// Other tables have columns called "version" and "value" too, so it goes by the versions.
-func (s *sheet) checkNotExported(rows []tableRow) error {
-	version := s.column("version")
-	if s.whole || s.options.Key != "" || version < 0 || s.column("value") < 0 {
-		return nil
-	}
-	for _, row := range rows {
-		if row.err == nil && printedVersion.MatchString(row.cells[version].text) {
-			return s.errWidenedExport()
-		}
-	}
-	return nil
+// isWidenedExport reports whether a scan printed a row that would be stored whole, and with no condition.
+// Other tables have columns called "version" and "value" too, so it goes by the version.
+func (s *sheet) isWidenedExport(row tableRow) bool {
+	return s.strayVersion >= 0 && printedVersion.MatchString(row.cells[s.strayVersion].text)
 }
 
 func (s *sheet) errWidenedExport() error {
@@ -163,39 +151,20 @@ func (s *sheet) errWidenedExport() error {
 		"or add --key key to store whole rows", s.names[s.otherColumn()]))
 }
 
-// survey shows each column all its cells, and so settles its type. The first chunk also tells what a record looks like.
-func (s *sheet) survey(t text) error {
-	first := true
-	var begun tableRow
-	for chunk, err := range s.chunks(t) {
-		if err = cmp.Or(err, s.checkNotExported(chunk)); err != nil {
-			return err
-		}
-		if first {
-			s.footers, first = newFooters(chunk, s.header, s.key.columns, s.options.Key != ""), false
-		}
-		for _, row := range chunk {
-			if s.check(row) != nil {
-				continue
-			}
-			for _, c := range s.columns {
-				c.observe(row)
-			}
-		}
-		for _, row := range chunk {
-			begun = s.observeFailed(begun, row)
-		}
-	}
-	return s.settleTypes()
-}
-
-func (s *sheet) settleTypes() error {
+func (s *sheet) settleTypes(places places) error {
 	var chosen []string
 	for _, c := range s.columns {
-		if err := cmp.Or(c.infer(), c.checkFailed(), s.checkIDs(c)); err != nil {
+		if err := cmp.Or(c.infer(), s.checkIDs(c)); err != nil {
 			return err
 		}
 		chosen = append(chosen, oneLine(c.name)+"="+cmp.Or(c.kind, "empty"))
+	}
+	if err := s.checkStored(places); err != nil {
+		return err
+	}
+	if flags := s.unsureTypes(); s.options.Skipping && flags != "" {
+		return recantpb.Invalidf("a row that is skipped may hold text for a column that seems to have none, such as the code 01234; "+
+			"if these types are right, add%s", flags)
 	}
 	if note := s.options.Note; note != nil {
 		if s.line > 1 {
@@ -204,6 +173,28 @@ func (s *sheet) settleTypes() error {
 		note("Column types, which --type can change: %s", strings.Join(chosen, ", "))
 	}
 	return nil
+}
+
+// unsureTypes returns a flag, after a space, for each type that an unread row could overturn.
+func (s *sheet) unsureTypes() (flags string) {
+	for _, c := range s.columns {
+		if s.unread > 0 && !c.declared && (c.kind == typeNumber || c.kind == typeBoolean) {
+			flags += " " + c.typeFlag(c.kind)
+		}
+	}
+	return flags
+}
+
+// SkipFlags returns the flags that leave out the rows which failed in a whole reading, given their number.
+func (f *File) SkipFlags(failed int) string {
+	if f.sheet == nil {
+		return "--skip-bad-rows"
+	}
+	flags := "--skip-bad-rows" + f.sheet.unsureTypes()
+	if f.sheet.unreadAtEnd == failed {
+		return fmt.Sprintf("--footer-rows %d if that is a footer, or else %s", f.options.FooterRows+failed, flags)
+	}
+	return flags
 }
 
 // checkIDs refuses a key's column in which every ID is like 1001.0, as a tool leaves them that took them for amounts.
@@ -215,18 +206,10 @@ func (s *sheet) checkIDs(c *column) error {
 		"export the column as text, or keep them so with %s", c.name, c.seen.first.text, c.typeFlag(typeText)))
 }
 
-// check returns why a row is not a record. A scan prints nothing else.
-func (s *sheet) check(row tableRow) error {
-	if row.err != nil || s.version >= 0 || s.options.AllRows {
-		return row.err
-	}
-	return s.footers.check(row)
-}
-
 func (s *sheet) record(row tableRow) Row {
-	r := Row{Line: row.line, Write: s.options.Defaults, Err: s.check(row)}
+	r := Row{Line: row.line, Write: s.options.Defaults, Err: row.err}
 	if r.Err == nil {
-		r.Write.Key, _ = s.key.read(row) // checked when the row was read
+		r.Write.Key = row.key
 		r.Write.Value, r.Err = s.valueOf(row.cells)
 	}
 	if r.Err == nil && s.version >= 0 {

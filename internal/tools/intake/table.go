@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/harbor-mutual/recant/internal/readable"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -18,8 +18,6 @@ const (
 	separators = ",;\t|"
 	// maxTitleLines is how far down a header is looked for.
 	maxTitleLines = 30
-	// sampleRows is how many rows show what is usual in a table.
-	sampleRows = 1000
 )
 
 // header is the row that names a table's columns.
@@ -31,9 +29,28 @@ type header struct {
 	keyColumns []int
 	// titles are the rows above it.
 	titles []tableRow
-	widths widths
-	// shapes has the shapes that each column's first cells take, one bit for each.
-	shapes func() []uint64
+	// layout is what the user said of the table. It is nil for a list of keys, which has no such flags.
+	layout *Layout
+}
+
+// Layout settles what a table's own text leaves open.
+type Layout struct {
+	// HeaderLine is the header's line. With zero, it is the first that has the key's columns.
+	HeaderLine int
+	// FooterRows is how many rows at the end, not counting blank ones, are no records.
+	FooterRows int
+	// AllRows takes a row for a record even if it looks like a total, a footer or another header.
+	AllRows bool
+	// TrailingSeparators ignores empty cells beyond the header's names, however many each row has.
+	TrailingSeparators bool
+}
+
+// ambiguous refuses text that has two readings, and names the flag for the reading that when describes.
+func (h header) ambiguous(when, flag, format string, args ...any) error {
+	if h.layout == nil {
+		return recantpb.Invalidf("%s, or give the list as JSON", fmt.Sprintf(format, args...))
+	}
+	return recantpb.Invalidf("%s, or %s, add %s", fmt.Sprintf(format, args...), when, flag)
 }
 
 // column returns the place of a name, or -1. Failing the name itself, it takes any letter case and spacing.
@@ -58,15 +75,24 @@ func oneLine(name string) string { return strings.Join(strings.Fields(name), " "
 
 // findHeader returns the first row that has all the wanted columns. The separator is the one with
 // which it does, so that is never a guess.
-func (t text) findHeader(wanted ...string) (header, bool) {
-	titles := map[byte][]tableRow{}
-	for line, rest := 1, t.head; line <= maxTitleLines && len(rest) > 0; line++ {
+func (t text) findHeader(layout *Layout, wanted []string) (header, bool) {
+	titles, line, last, rest := map[byte][]tableRow{}, 1, maxTitleLines, t.head
+	skipLine := func() {
+		length, _, _ := splitLine(rest, true)
+		line, rest = line+1, rest[length:]
+	}
+	if layout != nil && layout.HeaderLine > 0 {
+		for last = layout.HeaderLine; line < last && len(rest) > 0; {
+			skipLine()
+		}
+	}
+	for ; line <= last && len(rest) > 0; skipLine() {
 		for _, separator := range []byte(separators) {
 			row, err := newCSVReader(bytes.NewReader(rest), separator).read()
 			if err != nil || row.err != nil {
 				continue
 			}
-			h := header{line: line, separator: separator, titles: titles[separator]}
+			h := header{line: line, separator: separator, titles: titles[separator], layout: layout}
 			for _, c := range row.cells {
 				h.names = append(h.names, c.text)
 			}
@@ -74,34 +100,13 @@ func (t text) findHeader(wanted ...string) (header, bool) {
 				h.keyColumns = append(h.keyColumns, h.column(name))
 			}
 			if !slices.Contains(h.keyColumns, -1) {
-				sample := h.sample(rest, len(t.head) == headBytes)
-				h.widths = h.sampleWidths(sample)
-				h.shapes = sync.OnceValue(func() []uint64 { return h.sampleShapes(sample) })
 				return h, true
 			}
 			row.line = line
 			titles[separator] = append(h.titles, row)
 		}
-		length, _, _ := splitLine(rest, true)
-		rest = rest[length:]
 	}
 	return header{}, false
-}
-
-// sample yields the first rows of a table, from its header on. With cut, the table's last line may not be whole.
-func (h header) sample(table []byte, cut bool) iter.Seq[tableRow] {
-	if cut {
-		table = table[:bytes.LastIndexAny(table, "\r\n")+1]
-	}
-	return func(yield func(tableRow) bool) {
-		reader := newCSVReader(bytes.NewReader(table), h.separator)
-		for range sampleRows {
-			row, err := reader.read()
-			if err != nil || row.err == nil && !yield(row) {
-				return
-			}
-		}
-	}
 }
 
 // rows yields the rows below a header, other than blank ones and the heading of each further page. It
@@ -112,47 +117,76 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 		for range h.line - 1 {
 			_, _ = reader.nextLine() // these lines are in head
 		}
-		headerCells, oneColumn := len(h.names), h.named() == 1
+		layout, oneColumn := *cmp.Or(h.layout, new(Layout)), h.named() == 1
+		page, belowID := page{headerCells: len(h.names)}, false
 		for first := true; ; first = false {
 			row, err := reader.read()
 			switch err = cmp.Or(err, t.stop()); {
 			case errors.Is(err, io.EOF):
 				return
 			case err != nil:
-				yield(row, atLine(row.line, err))
-				return
-			case first, row.blank():
+			case first, row.blank(), oneColumn && row.joined && row.oneCell() && row.cells[0].says(h.names[0]):
 				continue
-			case oneColumn && row.oneCell() && row.cells[0].says(h.names[0]):
-				if row.joined {
-					continue
-				}
-				yield(row, atLine(row.line, errHeaderOrKey(row.cells[0].text)))
-				return
 			case h.repeatedBy(row):
-				if !row.oneCell() { // which a title is
-					headerCells = len(row.cells)
-				}
+				page.turn(row)
 				continue
-			case h.rivalledBy(row):
-				yield(row, atLine(row.line, h.errRival()))
-				return
+			case !layout.AllRows && h.rivalledBy(row, belowID):
+				err = h.errRival(row)
 			case !row.decoded() || h.keyHasNUL(row):
 				row.err = t.badBytes
 			case oneColumn && !row.cells[0].quoted && strings.Contains(row.cells[0].text, mark):
 				row.err = errRunTogether(row.cells[0].text)
 			case row.err == nil:
-				row.err = h.checkWidth(row, headerCells)
+				row.err = h.fits(row.cells)
 			}
-			if title, found := h.rowAbove(row); found {
-				yield(title, atLine(title.line, errAboveHeader(title)))
+			if err == nil && row.err == nil {
+				belowID = row.cells[h.keyColumns[0]].isID()
+				if title, found := h.rowAbove(row); found {
+					row.line, err = title.line, h.errAboveHeader(title)
+				} else if !layout.TrailingSeparators && !row.oneCell() {
+					err = page.checkWidth(h, &row)
+				}
+				row.cells = row.cells[:h.named()]
+			}
+			if err != nil {
+				yield(row, atLine(row.line, err))
 				return
 			}
-			if !yield(row, nil) {
+			if row.belowHeader, page.begun = !page.begun, true; !yield(row, nil) {
 				return
 			}
 		}
 	}
+}
+
+// page is the part of a table that is below one copy of its header.
+type page struct {
+	headerCells, rowCells int
+	begun                 bool
+}
+
+// turn takes a row that repeats the header or a title.
+func (p *page) turn(heading tableRow) {
+	if !heading.oneCell() {
+		*p = page{headerCells: len(heading.cells)}
+	}
+}
+
+// checkWidth takes a row that fits its header. An empty cell at its end may be a spare separator, or a last column that
+// a split cell has pushed out. So a row that is wider than the header fails. Rows that are no wider, but differ, stop
+// the table, since either could be the faulty one.
+func (p *page) checkWidth(h header, row *tableRow) error {
+	differs := func(other string, cells int) error {
+		return h.ambiguous("if lines only end in spare separators", "--trailing-separators",
+			"the row has %d cells and %s %d, so some may be in the wrong columns; quote a cell that holds %q and make the rows even",
+			len(row.cells), other, cells, h.separator)
+	}
+	if len(row.cells) > p.headerCells {
+		row.err = differs("the header", p.headerCells)
+	} else if p.rowCells = cmp.Or(p.rowCells, len(row.cells)); p.rowCells != len(row.cells) {
+		return differs("those above it", p.rowCells)
+	}
+	return nil
 }
 
 // keyHasNUL reports whether a row's key has the zero bytes of UTF-16, as where such a file was joined on.

@@ -34,15 +34,13 @@ type text struct {
 	head []byte
 	// badBytes is the error for a row that is not valid UTF-8.
 	badBytes error
-	// rewind opens the file again, if it can be.
-	rewind func() (text, error)
 	// stop returns an error once no more rows should be read.
 	stop func() error
 }
 
 // openText decodes r as its byte-order mark says or, if it has none, as charset. The default is UTF-8.
 func openText(r io.Reader, charset string) (t text, err error) {
-	t.rewind, t.stop = rewinder(r, charset), func() error { return nil }
+	t.stop = func() error { return nil }
 	if r, t.badBytes, err = decode(r, cmp.Or(charset, defaultCharset)); err != nil {
 		return t, err
 	}

@@ -59,7 +59,7 @@ func TestAFailedReadGivesNoPartOfARow(t *testing.T) {
 		}
 		at := len(test.encode(text[:strings.LastIndex(text, "56789")]))
 		read, stop := 0, error(nil)
-		for row, err := range Records(&failing{strings.NewReader(test.encode(text + test.last)), int64(at), test.rewinds}, Options{}) {
+		for row, err := range NewFile(&failing{strings.NewReader(test.encode(text + test.last)), int64(at), test.rewinds}, Options{}).Rows {
 			if stop = err; err == nil {
 				if read++; row.Err != nil || !strings.Contains(string(row.Write.Value), "123456789") {
 					t.Errorf("%s: line %d ends in %q, with %v", test.name, row.Line, row.Write.Value[max(len(row.Write.Value)-20, 0):], row.Err)

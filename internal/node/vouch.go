@@ -68,10 +68,14 @@ func (o overseer) Vouch(ctx context.Context, order *wire.VouchOrder) (resp *reca
 
 // advise says what only an operator can mend. The reports also have the replicas that the layout no longer lists.
 func advise(status *recantpb.StatusResponse, reports []*wire.NodeReport) (advice []string) {
-	var waiting, empty, contradicted []string
+	var waiting, lost, empty, contradicted []string
 	for _, g := range append(slices.Clone(status.Groups), status.Control) {
 		for _, r := range g.GetReplicas() {
-			if r.NeedsVouch && g.Leader == "" {
+			switch {
+			case !r.NeedsVouch || g.Leader != "":
+			case r.State == "doubtful" && len(r.WaitingFor) == 0 && mostlyUp(status.Control): // nothing else is left to wait for
+				lost = append(lost, r.Node)
+			default:
 				waiting = append(waiting, r.Node)
 				if r.AppliedIndex == 0 {
 					empty = append(empty, r.Node)
@@ -87,6 +91,11 @@ func advise(status *recantpb.StatusResponse, reports []*wire.NodeReport) (advice
 		}
 	}
 	distinct := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	if len(lost) > 0 {
+		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, so their replicas on %s wait. Put the right disks back if you can. "+
+			`Otherwise read "Lose a majority" in the runbook. To go on without any acknowledged write or revocation that only the lost disks held, run: recant cluster vouch --all --reason TEXT`,
+			strings.Join(distinct(lost), ", ")))
+	}
 	if len(waiting) > 0 {
 		advice = append(advice, fmt.Sprintf("After a reboot of %s, some shards wait for a node that is down, or for a write that only a lost disk held. "+
 			"Bring back any node that is down. Or, if the rebooted disks are the same and intact, run: recant cluster vouch --all --reason TEXT",
@@ -101,4 +110,9 @@ func advise(status *recantpb.StatusResponse, reports []*wire.NodeReport) (advice
 			`Keep its folder, and follow "Contradicted history" in the runbook.`, name))
 	}
 	return advice
+}
+
+func mostlyUp(g *recantpb.GroupStatus) bool {
+	up := slices.DeleteFunc(slices.Clone(g.GetReplicas()), func(r *recantpb.ReplicaStatus) bool { return r.State == "down" })
+	return len(up) > len(g.GetReplicas())/2
 }

@@ -70,6 +70,7 @@ func (h *Host) answerCensus(from cluster.NodeID, questions *wire.Census) {
 		r.exchange()
 		a.Term, a.Index, a.Incarnations = r.log.end().term, r.log.end().index, []byte(r.voter.incarnations)
 		a.Known, a.Pending = r.voter.known.Membership, r.pendingMembers()
+		a.Lost = r.voter.lost && h.Layout().ActiveFormat() >= cluster.Format3
 	}
 	h.journal.queue.put(journalItem{then: func() { h.Peers.Send(from, peer.CensusAnswer, peer.Encode(answers)) }})
 }
@@ -92,15 +93,17 @@ func (h *Host) takeCensusAnswer(from cluster.NodeID, answers *wire.Census) {
 	}
 }
 
-// lowerFloorIfLost acts once every voter has answered, and knows the members, unless most of their disks are empty.
+// lowerFloorIfLost acts once every voter has answered, and knows the members, unless most of their disks have lost something.
 func (r *Replica) lowerFloorIfLost() {
 	c, voters := r.census, r.census.voters.voters()
 	missing := func(id cluster.NodeID) bool { return c.answers[id].GetKnown().GetVersion() != r.voter.known.Version }
 	if !r.leaderlessBelowFloor() || slices.ContainsFunc(voters, missing) {
 		return
 	}
-	empty := func(id cluster.NodeID) bool { return r.endOf(id).index == 0 }
-	if best := r.bestHeld(voters); best.before(r.voter.floor) && !c.voters.mostly(empty) {
+	lost := func(id cluster.NodeID) bool {
+		return r.endOf(id).index == 0 || c.answers[id].GetLost() || id == r.host.Self && r.voter.lost
+	}
+	if best := r.bestHeld(voters); best.before(r.voter.floor) && !c.voters.mostly(lost) {
 		r.host.Log.Warn("no replica's disk holds the entry that this one was waiting for, so it goes on without it", "shards", r, "index", r.voter.floor.index)
 		r.lowerFloor(best)
 	}
@@ -136,6 +139,7 @@ func (r *Replica) bestRunning() (best entryID, complete bool) {
 
 func (r *Replica) lowerFloor(to entryID) {
 	r.voter.floor = to
+	r.voter.lost = r.voter.lost && r.belowFloor()
 	r.persist(&wire.LogRecord{}, nil)
 	r.hurry()
 }

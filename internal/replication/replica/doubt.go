@@ -44,7 +44,7 @@ const leaderPolls = 2
 // voter is what a replica must remember about elections.
 type voter struct {
 	term, vote uint64
-	// lost says that it is doubtful, and that its disk is known to have lost something.
+	// lost says that its disk is known to have lost something, and that it has yet to reach its floor.
 	doubtful, lost bool
 	floor          entryID
 	// known is the newest membership that is known to be committed. It may be ahead of the store's.
@@ -93,6 +93,8 @@ type doubt struct {
 	// Until patientUntil, a tick, a newer layout may yet come. An operator's vouch ends that, and the need for sound disks.
 	patientUntil int
 	vouched      bool
+	// survivorVouched says that an answer came from a replica that an operator has chosen to go on from.
+	survivorVouched bool
 }
 
 func (r *Replica) belowFloor() bool { return r.log.end().before(r.voter.floor) }
@@ -258,6 +260,7 @@ func (h *Host) answerPoll(from cluster.NodeID, poll *wire.Poll) {
 			Group: q.Group, Nonce: q.Nonce, Known: r.voter.known.Membership, Pending: r.pendingMembers(),
 			Term: r.voter.term, EndTerm: end.term, EndIndex: end.index, Matched: matched,
 			Incarnations: []byte(r.voter.incarnations), Doubtful: r.voter.doubtful || r.voter.contradicted, Lost: r.voter.lost,
+			Vouched: r.vouched && h.Layout().ActiveFormat() >= cluster.Format3,
 		})
 	}
 	h.journal.queue.put(journalItem{then: func() { h.Peers.Send(from, peer.PollAnswer, peer.Encode(answer)) }})
@@ -291,10 +294,11 @@ func (h *Host) takePollAnswer(from cluster.NodeID, answer *wire.Poll) {
 		current := r.hear(from, incarnations(a.Incarnations))
 		r.learn(members{a.Known})
 		d := r.doubt
-		if d == nil || !current || a.Dropped || a.Nonce != d.nonce || a.Known.GetVersion() != r.voter.known.GetVersion() || !d.tally.wants(from, a.Doubtful) {
+		if d == nil || !current || a.Dropped || a.Nonce != d.nonce || a.Known.GetVersion() != r.voter.known.GetVersion() || !d.tally.wants(from, a.Doubtful) && !d.asksAgain(from) {
 			continue
 		}
 		d.tally.answers[from], d.lost[from] = a.Doubtful, a.EndIndex == 0 || a.Lost
+		d.survivorVouched = d.survivorVouched || a.Vouched
 		d.tally.requireOf(a.Pending...)
 		d.term, d.end = max(d.term, a.Term), laterOf(d.end, entryID{a.EndTerm, a.EndIndex})
 		if m := a.Matched; m != nil && a.Term == d.term && (m.Index == 0 || r.log.holds(entryID{m.Term, m.Index})) {
@@ -302,6 +306,11 @@ func (h *Host) takePollAnswer(from cluster.NodeID, answer *wire.Poll) {
 		}
 		r.settleDoubt()
 	}
+}
+
+// asksAgain reports whether a voter's later answer could end the wait for a lost majority, as it does once that voter has caught up.
+func (d *doubt) asksAgain(from cluster.NodeID) bool {
+	return d.mostlyLost() && slices.Contains(d.tally.voters(), from)
 }
 
 // learn takes another replica's word that a membership is committed.
@@ -353,11 +362,13 @@ func (r *Replica) settleDoubt() {
 	if r.voter.contradicted { // see setContradicted
 		r.voter.floor = entryID{}
 	}
+	r.vouched = r.vouched || d.vouched
+	r.voter.lost = (r.voter.lost || r.log.end().index == 0) && known.isVoter(self) && !d.vouched && !d.survivorVouched
 	r.endDoubt(&wire.LogRecord{})
 }
 
 func (r *Replica) endDoubt(record *wire.LogRecord) {
-	r.doubt, r.census, r.voter.doubtful, r.voter.lost = nil, nil, false, false
+	r.doubt, r.census, r.voter.doubtful, r.voter.lost = nil, nil, false, r.voter.lost && r.belowFloor()
 	r.polled = true
 	r.persist(record, nil)
 	r.start()

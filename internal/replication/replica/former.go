@@ -9,15 +9,14 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
-// A replica can learn of a newer membership only from a member whose disk is sound. So voters that are all doubtful,
-// or whose disks have mostly lost something, may be the former members of a group that has moved. They wait for the cluster to
-// bring them a newer layout. If both are true, they also need a vouch.
+// A replica can learn of a newer membership only from a member whose disk is sound. So voters that are all doubtful
+// may be the former members of a group that has moved. They wait for the cluster to bring them a newer layout.
 //
 // No group moves without the control group. So voters that are all doubtful also wait until most of that group's nodes
 // have said that they know of no newer layout. Only if those are old copies too is it the same as after a power cut.
 //
-// A stand-in needs a vouch whenever most disks have lost something. It replaces a disk that is gone, so the survivors may lack
-// acknowledged writes. The vouch puts that on record, and skips the terms that the lost disks may have used.
+// If the disks that are known to have lost something are a majority, the rest may lack acknowledged writes, and only an
+// operator may give those up. A stand-in needs a vouch of its own, which skips the terms that the lost disks may have used.
 
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on elsewhere.
 func (r *Replica) mayBeFormer() bool {
@@ -28,7 +27,7 @@ func (r *Replica) mayBeFormer() bool {
 	case d.vouched:
 		return false
 	case d.tally.anySound():
-		return d.mostlyLost() && (h.ticks < d.patientUntil || h.Peers.Identity.StandIn)
+		return d.mostlyLost() && (!d.survivorVouched || h.ticks < d.patientUntil || h.Peers.Identity.StandIn)
 	}
 	return d.mostlyLost() || !d.justMade && (!h.layoutConfirmed() || h.ticks < d.patientUntil)
 }

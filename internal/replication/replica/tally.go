@@ -47,11 +47,9 @@ func (t *tally) wants(from cluster.NodeID, doubtful bool) bool {
 	return slices.Contains(t.voters(), from) && (!answered || wasDoubtful && !doubtful)
 }
 
-// mostly reports whether something is true of half the voters, or more, in any of the memberships.
+// mostly reports whether something is true of enough voters to commit, in any of the memberships.
 func (t *tally) mostly(is func(cluster.NodeID) bool) bool {
-	return slices.ContainsFunc(t.memberships, func(voters []cluster.NodeID) bool {
-		return len(voters) > 0 && !isMajority(voters, func(id cluster.NodeID) bool { return !is(id) })
-	})
+	return slices.ContainsFunc(t.memberships, func(voters []cluster.NodeID) bool { return isMajority(voters, is) })
 }
 
 // anySound reports whether some node that is not doubtful has answered.

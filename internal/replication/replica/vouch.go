@@ -20,6 +20,7 @@ const (
 func (r *Replica) NeedsVouch() bool { return r.needsVouch.Load() }
 
 func (r *Replica) noteWait() {
+	r.vouched = r.vouched && !r.Following()
 	if !r.blocked() {
 		r.unblockedTick = r.host.ticks
 	}
@@ -76,9 +77,10 @@ func (h *Host) vouchFor(ctx context.Context, chosen func(*Replica) bool) ([]clus
 }
 
 // Reinstate has contradicted replicas take part again, and returns their groups. They stop again if they are still contradicted.
-// It also vouches for them, as one that has rebooted would wait for ever beside emptied disks.
+// It also vouches for them, as one that has rebooted would wait for ever beside emptied disks. Those may then refill from any leaderless replica here.
 func (h *Host) Reinstate(ctx context.Context) ([]cluster.GroupID, error) {
 	groups, err := h.override(ctx, func(r *Replica) bool {
+		r.vouched = r.log.end().index > 0 && !r.Following()
 		if !r.voter.contradicted {
 			return false
 		}

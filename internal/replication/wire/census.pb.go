@@ -78,8 +78,10 @@ type LogEnd struct {
 	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Index  uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// As in a Standing.
-	Known         *Membership   `protobuf:"bytes,7,opt,name=known,proto3" json:"known,omitempty"`
-	Pending       []*Membership `protobuf:"bytes,8,rep,name=pending,proto3" json:"pending,omitempty"`
+	Known   *Membership   `protobuf:"bytes,7,opt,name=known,proto3" json:"known,omitempty"`
+	Pending []*Membership `protobuf:"bytes,8,rep,name=pending,proto3" json:"pending,omitempty"`
+	// Since format 3. As in VoterState.
+	Lost          bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,13 +172,20 @@ func (x *LogEnd) GetPending() []*Membership {
 	return nil
 }
 
+func (x *LogEnd) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_internal_replication_wire_census_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_census_proto_rawDesc = "" +
 	"\n" +
 	"&internal/replication/wire/census.proto\x12\vrecant.wire\x1a#internal/replication/wire/log.proto\"5\n" +
 	"\x06Census\x12+\n" +
-	"\x06groups\x18\x01 \x03(\v2\x13.recant.wire.LogEndR\x06groups\"\xfc\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x13.recant.wire.LogEndR\x06groups\"\x90\x02\n" +
 	"\x06LogEnd\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\"\n" +
@@ -185,7 +194,8 @@ const file_internal_replication_wire_census_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12-\n" +
 	"\x05known\x18\a \x01(\v2\x17.recant.wire.MembershipR\x05known\x121\n" +
-	"\apending\x18\b \x03(\v2\x17.recant.wire.MembershipR\apendingB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\apending\x18\b \x03(\v2\x17.recant.wire.MembershipR\apending\x12\x12\n" +
+	"\x04lost\x18\t \x01(\bR\x04lostB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_census_proto_rawDescOnce sync.Once

@@ -244,7 +244,7 @@ type VoterState struct {
 	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	// The group has committed other entries in the place of some that this replica holds as committed.
 	Contradicted bool `protobuf:"varint,12,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
-	// It is doubtful, and not merely after a reboot: its disk is known to have lost something.
+	// Its disk is known to have lost something, and it has yet to end its doubt and reach its floor.
 	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

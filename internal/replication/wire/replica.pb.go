@@ -229,7 +229,9 @@ type Standing struct {
 	// Set if the sender leads in term: the last entry that it counts the asker as holding, which is zero for none.
 	Matched *EntryID `protobuf:"bytes,12,opt,name=matched,proto3" json:"matched,omitempty"`
 	// As in VoterState. A question may have it too, to say that the asker is a stand-in with no log.
-	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Since format 3. An operator has said that the group is to go on from the sender's disk, and it has had no leader since.
+	Vouched       bool `protobuf:"varint,14,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *Standing) GetMatched() *EntryID {
 func (x *Standing) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *Standing) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
 	}
 	return false
 }
@@ -820,7 +829,7 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\"\n" +
 	"\fincarnations\x18\x03 \x01(\fR\fincarnations\"5\n" +
 	"\x04Poll\x12-\n" +
-	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\x88\x03\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\xa2\x03\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12-\n" +
@@ -834,7 +843,8 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	" \x03(\v2\x17.recant.wire.MembershipR\apending\x12\x1a\n" +
 	"\bdoubtful\x18\v \x01(\bR\bdoubtful\x12.\n" +
 	"\amatched\x18\f \x01(\v2\x14.recant.wire.EntryIDR\amatched\x12\x12\n" +
-	"\x04lost\x18\r \x01(\bR\x04lostJ\x04\b\b\x10\t\"3\n" +
+	"\x04lost\x18\r \x01(\bR\x04lost\x12\x18\n" +
+	"\avouched\x18\x0e \x01(\bR\avouchedJ\x04\b\b\x10\t\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x01\n" +

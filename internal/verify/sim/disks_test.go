@@ -127,6 +127,8 @@ func TestDamageIsFoundAndRepaired(t *testing.T) {
 				for _, m := range others {
 					m.start()
 				}
+				s.requireWaitForLostMajority()
+				s.acceptLostMajority(leader) // so all that is served from here on is the repaired replica's
 			})
 		})
 	}

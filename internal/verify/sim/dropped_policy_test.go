@@ -42,6 +42,7 @@ func TestTheRevocationsOfAKeptHistoryHoldBeforeItHasALeader(t *testing.T) {
 		}
 		knownbug.Shows(s.t, "keepers-confirm-dropped-policy", broken)
 		s.awaitVouch(holder, holder)
+		s.acceptLostMajority(holder) // of a group that the holder is not in
 		s.awaitRest()
 		time.Sleep(2 * time.Second)
 		s.requireShutOut(ann, s.machines...)

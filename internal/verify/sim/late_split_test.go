@@ -144,6 +144,7 @@ func TestARevivedParentThatCannotBeSealedStopsItsShards(t *testing.T) {
 			t.Errorf("a read gave %v, %v", record, err)
 		}
 		giveUpHistoryOf(r.vouched...)
+		s.acceptLostMajority(s.machines[0])
 		s.awaitRest()
 	})
 }
@@ -176,7 +177,9 @@ func TestAVouchByNameForARevivedParentLeavesAnAlert(t *testing.T) {
 			losers = set(r.third)
 		}
 		s.awaitNamedAsContradicted(losers...)
-		giveUpHistoryOf(losers...)
+		if giveUpHistoryOf(losers...); len(losers) > 1 {
+			s.acceptLostMajority(s.machines[0])
+		}
 		s.awaitRest()
 	})
 }

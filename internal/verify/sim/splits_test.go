@@ -212,6 +212,8 @@ func TestDisksFromBeforeASplitDoNotReviveTheParent(t *testing.T) {
 		n3.restore(images[1])
 		s.requireNoService(n2, n3)
 		heal()
+		s.requireWaitForLostMajority()
+		s.acceptLostMajority(n1)
 		s.awaitGroups(4)
 		s.requireAudit(n2)
 	})

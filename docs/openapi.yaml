@@ -1243,6 +1243,7 @@ components:
         from: {$ref: "#/components/schemas/Bound"}
         to: {$ref: "#/components/schemas/Bound"}
         all_time: {type: boolean}
+        reverts: {type: string, enum: [include, skip], description: "A filter with no actor, via or run needs it if a revert passes."}
         changes: {type: array, items: {$ref: "#/components/schemas/Ref"}}
     NewRollback:
       type: object
@@ -1262,6 +1263,7 @@ components:
         reverted: {type: integer, format: int64}
         conflict: {type: integer, format: int64}
         already_undone: {type: integer, format: int64}
+        deleted: {type: integer, format: int64, description: "The reverted keys that lose their record. Absent if the pass began before format 3."}
         derived: {type: integer, format: int64}
         open: {type: integer, format: int64}
         resolved: {type: integer, format: int64}
@@ -1288,7 +1290,8 @@ components:
         keys: {type: integer, format: int64}
     Rollback:
       type: object
-      required: [id, state, counts, shards_done, shards]
+      description: It has no reason and no counts for a token whose prefixes do not cover the selector.
+      required: [id, state, shards_done, shards]
       properties:
         id: {type: string}
         state: {type: string, enum: [planning, planned, running, paused, cancelled, complete]}
@@ -1786,6 +1789,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         actor: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
+        deleted: {type: boolean}
         differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
     NameCount:
       type: object
@@ -1800,6 +1804,7 @@ components:
         rollback: {$ref: "#/components/schemas/Rollback"}
         as_of: {$ref: "#/components/schemas/Version"}
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+        deleted_keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         sampled: {type: integer, format: int64}
         target_fields: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
         later_actors: {type: array, items: {$ref: "#/components/schemas/NameCount"}}

@@ -67,7 +67,7 @@ func (h *harness) check(d *badDay, id string) {
 		h.t.Errorf("the list of %d conflicts is not the one of %d that history calls for", len(got), len(want))
 	}
 	n, edited := uint64(d.n), uint64(len(want)-d.n/10)
-	wantCounts := &recantpb.RollbackCounts{Targets: n, Keys: n, Reverted: n - edited, Conflict: edited, Derived: n / 10, Open: uint64(len(want))}
+	wantCounts := &recantpb.RollbackCounts{Targets: n, Keys: n, Reverted: n - edited, Deleted: new(uint64(0)), Conflict: edited, Derived: n / 10, Open: uint64(len(want))}
 	if counts.String() != wantCounts.String() {
 		h.t.Errorf("got the counts %v, want %v", counts, wantCounts)
 	}

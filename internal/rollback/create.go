@@ -36,7 +36,8 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 	if req.GetDryRun() {
 		rec.PlannedBy = rec.StartedBy
 	}
-	err = s.checkAllowed(ctx, by, req, rec)
+	rec.CountsDeleted = s.inFormat3()
+	err = s.checkAllowed(ctx, by, req, &rec)
 	if by.IdempotencyKey != "" && (err != nil || req.GetSuspendActor()) { // nobody is suspended for a request that has been refused
 		err = s.system.Refuse(ctx, rec.Key(), err)
 	}
@@ -52,7 +53,7 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 }
 
 // checkAllowed has the refusals that depend on the state of the cluster.
-func (s *Rollbacks) checkAllowed(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest, rec record.Record) error {
+func (s *Rollbacks) checkAllowed(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest, rec *record.Record) error {
 	if !req.GetDryRun() {
 		if err := s.checkSecondOperator(ctx, by, nil); err != nil {
 			return err
@@ -61,7 +62,7 @@ func (s *Rollbacks) checkAllowed(ctx context.Context, by records.Author, req *re
 	if err := s.checkNamed(ctx, rec.Selector); err != nil {
 		return err
 	}
-	return s.planner.CheckNotOnlyReverts(ctx, rec.Selector)
+	return s.checkReverts(ctx, by, rec)
 }
 
 // suspendAndCreate never says "not applied" once it has suspended an actor.
@@ -134,9 +135,11 @@ func (s *Rollbacks) checkNamed(ctx context.Context, sel *recantpb.Selector) erro
 }
 
 func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Record, dryRun bool) (*recantpb.Rollback, error) {
-	var err error
-	if rec.Cut, err = s.system.Now(ctx, by.After); err != nil {
-		return nil, err
+	if rec.Cut == 0 {
+		var err error
+		if rec.Cut, err = s.system.Now(ctx, by.After); err != nil {
+			return nil, err
+		}
 	}
 	state := record.Running
 	if dryRun {

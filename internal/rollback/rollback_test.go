@@ -55,7 +55,7 @@ func TestKeyWithTargetsFarApart(t *testing.T) {
 		})
 	}
 	id := h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}})
-	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys)}
+	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys), Deleted: new(uint64(0))}
 	if reverts := h.audit(&recantpb.AuditRequest{Rollback: id}); got.String() != want.String() || len(reverts) != keys {
 		t.Errorf("got %v and %d reverts, want %v", got, len(reverts), want)
 	}
@@ -197,7 +197,7 @@ func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
 	plan := d.request()
 	plan.DryRun = true
 	id := h.create(plan)
-	want := &recantpb.RollbackCounts{Targets: 2 * n, Keys: n, Reverted: n - n/5, Conflict: n / 5, Derived: n / 10, Open: n/5 + n/10}
+	want := &recantpb.RollbackCounts{Targets: 2 * n, Keys: n, Reverted: n - n/5, Deleted: new(uint64(0)), Conflict: n / 5, Derived: n / 10, Open: n/5 + n/10}
 	check := func(status *recantpb.Rollback) {
 		t.Helper()
 		outcomes := h.outcomes(id)

@@ -108,8 +108,8 @@ func (s *Splitter) splitDecisions(row store.Row, sum *decided) error {
 	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
-	listsOf := func(d *pb.Decisions) [4]*[]string {
-		return [...]*[]string{&d.Edited, &d.Overtaken, &d.Reverted, &d.AlreadyUndone}
+	listsOf := func(d *pb.Decisions) [5]*[]string {
+		return [...]*[]string{&d.Edited, &d.Overtaken, &d.Reverted, &d.AlreadyUndone, &d.Deleted}
 	}
 	for i, keys := range listsOf(whole) {
 		for _, key := range *keys {
@@ -121,6 +121,7 @@ func (s *Splitter) splitDecisions(row store.Row, sum *decided) error {
 		tally := partOf(sum.byHeir, heir)
 		tally.Conflict += uint64(len(part.Edited) + len(part.Overtaken))
 		tally.Reverted += uint64(len(part.Reverted))
+		tally.Deleted += uint64(len(part.Deleted))
 		tally.AlreadyUndone += uint64(len(part.AlreadyUndone))
 		s.giveMessage(heir, row.Key, part)
 	}

@@ -31,7 +31,7 @@ func TestRowsSplitInTwoGoesComeOutAsInOne(t *testing.T) {
 		return store.Row{Key: key, Value: value}
 	}
 	running, old := &pb.Pass{Id: "rb-a"}, &pb.Pass{Id: "rb-b"}
-	first := rowOf(table.DecisionRows(running)+"1", &pb.Decisions{Reverted: []string{"a", "bb", "c"}})
+	first := rowOf(table.DecisionRows(running)+"1", &pb.Decisions{Reverted: []string{"a", "bb", "c"}, Deleted: []string{"bb"}})
 	second := rowOf(table.DecisionRows(running)+"2", &pb.Decisions{Edited: []string{"dd"}})
 	early := rowOf(table.TallyRow(running), &pb.Tally{Cursor: 1, Targets: 9, Reverted: 3})
 	late := rowOf(table.TallyRow(running), &pb.Tally{Cursor: 2, Targets: 10, Reverted: 3, Conflict: 1})
@@ -39,6 +39,12 @@ func TestRowsSplitInTwoGoesComeOutAsInOne(t *testing.T) {
 	otherTally := rowOf(table.TallyRow(old), &pb.Tally{Cursor: 1, Targets: 1, Reverted: 1, Done: true})
 
 	want := split(first, second, late, other, otherTally)
+	for heir, deleted := range []uint64{1, 0} {
+		var tally pb.Tally
+		if err := tally.UnmarshalVT([]byte(want[place{heir, late.Key}])); err != nil || tally.Deleted != deleted {
+			t.Errorf("heir %d counts %d deleted records, want %d (%v)", heir, tally.Deleted, deleted, err)
+		}
+	}
 	for _, again := range [][]store.Row{{second, late}, {first, second, late}} {
 		if got := split(append([]store.Row{first, early, other, otherTally}, again...)...); len(want) != 8 || !maps.Equal(got, want) {
 			t.Errorf("the heirs got\n%#v, want\n%#v", got, want)

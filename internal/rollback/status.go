@@ -136,6 +136,10 @@ func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone u
 		// The groups are ahead of the trace, so a key that it takes for undecided may be in Conflict already.
 		derived -= traced.GetUndecided()
 	}
+	var deleted *uint64
+	if rec.CountsDeleted {
+		deleted = &sum.Deleted
+	}
 	return &recantpb.Rollback{
 		Id: rec.ID, State: rec.State, Select: rec.Selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.Cut), Reason: rec.Reason,
 		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(), Tracing: traced.GetTracing(),
@@ -147,7 +151,7 @@ func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone u
 			Targets:  max(sum.Targets, met.GetTargets(), rec.Totals.Targets),
 			AfterCut: met.GetAfterCut(),
 			Keys:     sum.Reverted + sum.Conflict + sum.AlreadyUndone,
-			Reverted: sum.Reverted, Conflict: sum.Conflict, AlreadyUndone: sum.AlreadyUndone,
+			Reverted: sum.Reverted, Deleted: deleted, Conflict: sum.Conflict, AlreadyUndone: sum.AlreadyUndone,
 			Derived: derived, Open: met.GetOpen(), Resolved: met.GetResolved(),
 		},
 	}

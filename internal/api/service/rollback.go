@@ -77,8 +77,7 @@ func (s *Service) GetRollback(ctx context.Context, c Caller, req *recantpb.GetRo
 		if err != nil {
 			return nil, err
 		}
-		c.hideInStatus(resp)
-		return resp, nil
+		return s.visibleStatus(ctx, c, resp)
 	})
 }
 
@@ -92,8 +91,10 @@ func (s *Service) ListRollbacks(ctx context.Context, c Caller, req *recantpb.Lis
 		if err != nil {
 			return nil, err
 		}
-		for _, rollback := range resp.Rollbacks {
-			c.hideInStatus(rollback)
+		for i, rollback := range resp.Rollbacks {
+			if resp.Rollbacks[i], err = s.visibleStatus(ctx, c, rollback); err != nil {
+				return nil, err
+			}
 		}
 		s.seal(&resp.Cursor)
 		return resp, nil

@@ -125,14 +125,16 @@ func (c Caller) hideCause(conflict *recantpb.Conflict) {
 	}
 }
 
-// hideInStatus drops the whole selector, since a part of one would misstate what is undone. It drops the actors' names
-// unless the selector itself shows that they wrote inside, as they are not counted by key.
-func (c Caller) hideInStatus(r *recantpb.Rollback) {
-	covered, listsKeys := c.coversNamed(r.Select), len(r.Select.GetKeys())+len(r.Select.GetChanges()) > 0
-	if !covered || !listsKeys && !c.claims.Covers(r.Select.GetPrefix()) {
-		warnings.HideActors(r)
+// visibleStatus hides the reason and the counts of a rollback that could reach outside the caller's prefixes.
+// If its selector names something there, all of that goes, since a part of one would misstate what is undone.
+func (s *Service) visibleStatus(ctx context.Context, c Caller, r *recantpb.Rollback) (*recantpb.Rollback, error) {
+	if err := s.checkSelectorReach(ctx, c, r.Select); err == nil {
+		return r, nil
+	} else if recantpb.CodeOf(err) != recantpb.Code_CODE_FORBIDDEN {
+		return nil, err
 	}
-	if !covered {
+	if r = warnings.Hide(r); !c.coversNamed(r.Select) {
 		r.Select = nil
 	}
+	return r, nil
 }

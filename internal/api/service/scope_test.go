@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/api/service/servicetest"
+	"github.com/harbor-mutual/recant/internal/rollback/warnings"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -91,36 +92,38 @@ func TestRepliesNameNoKeyOutsideThePrefixes(t *testing.T) {
 	wantEqual(t, reply(s.GetConflict(ctx, c, &pb.GetConflictRequest{Id: "r", Key: "p/1"})),
 		&pb.ConflictDetail{Conflict: &pb.Conflict{Key: "p/1"}, Changes: changes(in)})
 	wantEqual(t, reply(s.ListRollbacks(ctx, c, &pb.ListRollbacksRequest{})),
-		&pb.ListRollbacksResponse{Rollbacks: []*pb.Rollback{{}, {}, {Select: &pb.Selector{Run: "7"}}}})
-	wantEqual(t, reply(s.GetRollback(ctx, c, &pb.GetRollbackRequest{Id: "r"})), &pb.Rollback{Id: "r"})
+		&pb.ListRollbacksResponse{Rollbacks: []*pb.Rollback{{Warnings: hidden}, {Warnings: hidden}, {Select: &pb.Selector{Run: "7"}, Warnings: hidden}}})
+	wantEqual(t, reply(s.GetRollback(ctx, c, &pb.GetRollbackRequest{Id: "r"})), &pb.Rollback{Id: "r", Warnings: hidden})
 }
 
-func TestAStatusNamesNoWriterOutsideThePrefixes(t *testing.T) {
+var hidden = []string{warnings.Hidden}
+
+func TestAStatusTellsNothingOfKeysOutsideThePrefixes(t *testing.T) {
 	selectors := map[string]*pb.Selector{
-		"everywhere": {Run: "7"}, "outside": {Prefix: "q/"}, "undo": {Rollback: "everywhere"}, "inside": {Prefix: "p/"}, "keys": {Keys: []string{"p/1"}},
+		"everywhere": {Run: "7"}, "outside": {Prefix: "q/"}, "undo": {Rollback: "everywhere"},
+		"inside": {Prefix: "p/"}, "inside by keys": {Keys: []string{"p/1"}}, "inside by undo": {Rollback: "inside"},
 	}
 	b := servicetest.New(func(_ context.Context, req proto.Message) (proto.Message, error) {
+		id, some := req.(*pb.GetRollbackRequest).Id, []*pb.NameCount{{Name: "ann", Count: 2}}
 		return &pb.Rollback{
-			Select:              selectors[req.(*pb.GetRollbackRequest).Id],
-			UnconditionalActors: []*pb.NameCount{{Name: "ann", Count: 2}, {Name: "bob", Count: 1}},
-			BeforeFrom:          []*pb.Count{{Name: "(archived)"}, {Name: "ann", Changes: 2, First: 5, Last: 6}, {Name: "bob", Changes: 1, First: 4, Last: 4}},
-			Warnings:            []string{"ann, bob"},
+			Id: id, State: pb.RollbackState_ROLLBACK_STATE_RUNNING, Select: selectors[id], Reason: "salaries", Counts: &pb.RollbackCounts{Targets: 9},
+			Groups: []*pb.GroupProgress{{LastShard: 3, Done: true, Targets: 9, Keys: 9}}, Deciding: &pb.DecidingProgress{TargetsLeft: 1}, Tracing: &pb.TraceProgress{ChangesFound: 1},
+			UnconditionalActors: some, BringsBack: some, UndoneBy: some, ResolvesLeft: 1, MatchedNothing: true,
+			BeforeFrom: []*pb.Count{{Name: "bob", Changes: 1, First: 4, Last: 4}}, Warnings: []string{"ann, bob"},
 		}, nil
 	})
-	for id := range selectors {
+	for id, sel := range selectors {
 		get := func(c service.Caller) *pb.Rollback {
 			return must[*pb.Rollback](t)(b.Service.GetRollback(t.Context(), c, &pb.GetRollbackRequest{Id: id}))
 		}
-		whole, limited := get(admin(t, b)), get(admin(t, b, "p/"))
-		wantEqual(t, whole.Warnings, []string{"ann, bob"})
-		if id == "inside" || id == "keys" {
-			wantEqual(t, limited, whole)
-			continue
+		want := get(admin(t, b))
+		wantEqual(t, want.Warnings, []string{"ann, bob"})
+		if id == "outside" {
+			sel = nil
 		}
-		wantEqual(t, limited.UnconditionalActors, []*pb.NameCount{{Name: "(more)", Count: 3}})
-		wantEqual(t, limited.BeforeFrom, []*pb.Count{{Name: "(archived)"}, {Name: "(more)", Changes: 3, First: 4, Last: 6}})
-		if said := strings.Join(limited.Warnings, " "); len(limited.Warnings) != 3 || strings.Contains(said, "bob") {
-			t.Errorf("%s: the warnings are %q", id, limited.Warnings)
+		if !strings.HasPrefix(id, "inside") {
+			want = &pb.Rollback{Id: id, State: want.State, Select: sel, Groups: []*pb.GroupProgress{{LastShard: 3, Done: true}}, Warnings: hidden}
 		}
+		wantEqual(t, get(admin(t, b, "p/")), want)
 	}
 }

@@ -181,8 +181,9 @@ func sampleForm(s *recantpb.Sample) any {
 	return struct {
 		Change      authored               `json:",embed"`
 		Outcome     string                 `json:"outcome"`
+		Deleted     bool                   `json:"deleted,omitzero"`
 		Differences []*recantpb.Difference `json:"differences"`
-	}{authored{s.Key, version(s.Version), instant(s.Version), s.Actor}, Name(s.Outcome), s.Differences}
+	}{authored{s.Key, version(s.Version), instant(s.Version), s.Actor}, Name(s.Outcome), s.Deleted, s.Differences}
 }
 
 func nameCountForm(n *recantpb.NameCount) any {
@@ -197,12 +198,13 @@ func previewForm(p *recantpb.Preview) any {
 		Rollback     *recantpb.Rollback    `json:"rollback"`
 		AsOf         version               `json:"as_of"`
 		Samples      []*recantpb.Sample    `json:"samples"`
+		DeletedKeys  []string              `json:"deleted_keys,omitempty"`
 		Sampled      uint64                `json:"sampled"`
 		TargetFields []*recantpb.NameCount `json:"target_fields"`
 		LaterActors  []*recantpb.NameCount `json:"later_actors"`
 		LaterFields  []*recantpb.NameCount `json:"later_fields"`
 		Mergeable    uint64                `json:"mergeable"`
-	}{p.Rollback, version(p.AsOf), p.Samples, p.Sampled, p.TargetFields, p.LaterActors, p.LaterFields, p.Mergeable}
+	}{p.Rollback, version(p.AsOf), p.Samples, p.DeletedKeys, p.Sampled, p.TargetFields, p.LaterActors, p.LaterFields, p.Mergeable}
 }
 
 func resolutionForm(r *recantpb.Resolution) any {

@@ -12,27 +12,28 @@ func selectorForm(s *recantpb.Selector) selector {
 			Actor: s.Actors, Via: name(s.Via), Run: name(s.Run), Rollback: name(s.Rollback),
 			Keys: s.Keys, Prefix: name(s.Prefix), From: instant(s.From), To: instant(s.To),
 		},
-		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm),
+		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm), Reverts: choice[recantpb.Reverts]{s.Reverts},
 	}
 }
 
 type counts struct {
-	Targets       uint64 `json:"targets"`
-	AfterCut      uint64 `json:"after_cut"`
-	Keys          uint64 `json:"keys"`
-	Reverted      uint64 `json:"reverted"`
-	Conflict      uint64 `json:"conflict"`
-	AlreadyUndone uint64 `json:"already_undone"`
-	Derived       uint64 `json:"derived"`
-	Open          uint64 `json:"open"`
-	Resolved      uint64 `json:"resolved"`
+	Targets       uint64  `json:"targets"`
+	AfterCut      uint64  `json:"after_cut"`
+	Keys          uint64  `json:"keys"`
+	Reverted      uint64  `json:"reverted"`
+	Conflict      uint64  `json:"conflict"`
+	AlreadyUndone uint64  `json:"already_undone"`
+	Derived       uint64  `json:"derived"`
+	Open          uint64  `json:"open"`
+	Resolved      uint64  `json:"resolved"`
+	Deleted       *uint64 `json:"deleted,omitzero"`
 }
 
-func countsForm(c *recantpb.RollbackCounts) counts {
+func countsForm(c *recantpb.RollbackCounts) *counts {
 	if c == nil {
-		return counts{}
+		return nil
 	}
-	return counts{c.Targets, c.AfterCut, c.Keys, c.Reverted, c.Conflict, c.AlreadyUndone, c.Derived, c.Open, c.Resolved}
+	return &counts{c.Targets, c.AfterCut, c.Keys, c.Reverted, c.Conflict, c.AlreadyUndone, c.Derived, c.Open, c.Resolved, c.Deleted}
 }
 
 func rollbackForm(r *recantpb.Rollback) any {
@@ -44,7 +45,7 @@ func rollbackForm(r *recantpb.Rollback) any {
 		PlannedBy  string             `json:"planned_by,omitzero"`
 		Reason     string             `json:"reason,omitzero"`
 		Cut        version            `json:"cut,omitzero"`
-		Counts     counts             `json:"counts"`
+		Counts     *counts            `json:"counts,omitzero"`
 		ShardsDone uint32             `json:"shards_done"`
 		Shards     uint32             `json:"shards"`
 		Groups     []any              `json:"groups,omitempty"`

@@ -50,7 +50,7 @@ func (s *Decider) IdleFor() time.Duration { return time.Since(time.Unix(0, s.dec
 
 // DecideAll keeps the groups deciding until all are done or ctx ends, and returns their tallies.
 func (s *Decider) DecideAll(ctx context.Context, rec *record.Record) []*pb.Tally {
-	req := &pb.DecideRequest{Pass: rec.Pass(), Targets: rec.Targets(), Order: uint64(rec.Version), Author: rec.Starter(), Reason: rec.Reason}
+	req := &pb.DecideRequest{Pass: rec.Pass(), Targets: rec.Targets(), Order: uint64(rec.Version), Author: rec.Starter(), Reason: rec.Reason, CountDeleted: rec.CountsDeleted}
 	return fanout.UntilDone(ctx, s.terms, rec.Key(), s.rollbacks.TargetGroups(req.GetTargets()), s.decide, req)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/names"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -44,9 +46,10 @@ func (s *Planner) Inspect(ctx context.Context, rec *record.Record) (record.Findi
 	switch {
 	case sel.GetRollback() != "":
 		err = s.askGroups(ctx, s.standingResolves, req, countingIn(&resolves))
-	case len(sel.GetChanges()) > 0 && rec.Started():
+	case (len(sel.GetChanges()) > 0 || target.IncludesReverts(sel)) && rec.Started():
 		err = s.askGroups(ctx, s.undid, req, countingIn(&f.Undid))
-	case sel.GetFrom() != 0 && (len(sel.GetActors()) > 0 || sel.GetVia() != "" || sel.GetRun() != ""):
+	}
+	if err == nil && sel.GetFrom() != 0 && target.NamesWriter(sel) {
 		f.BeforeFrom, f.BeforeFromArchived, err = s.findEarlier(ctx, req)
 	}
 	if err == nil && !rec.Started() && rec.Totals.Reverted > 0 {
@@ -75,24 +78,35 @@ func (s *Planner) findEarlier(ctx context.Context, req *pb.InspectRequest) (_ ma
 	return found, archived, err
 }
 
+// Started yields the records of all the rollbacks that have been started, a page at a time.
+func (s *Planner) Started(ctx context.Context, caller string) iter.Seq2[[]*record.Record, error] {
+	return func(yield func([]*record.Record, error) bool) {
+		for scan := (&recantpb.ScanRequest{Prefix: record.Prefix, Limit: recantpb.MaxPageRows}); ; {
+			page, err := s.records.Scan(ctx, records.Author{Subject: caller}, scan)
+			var started []*record.Record
+			for _, stored := range page.GetRecords() {
+				rec, parseErr := record.Parse(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
+				if err = cmp.Or(err, parseErr); err == nil && rec.Started() {
+					started = append(started, rec)
+				}
+			}
+			if scan.Cursor = page.GetCursor(); !yield(started, err) || scan.Cursor == "" {
+				return
+			}
+		}
+	}
+}
+
 // findBroughtBack compares what a plan would restore with the targets of every rollback that has
 // been started. A page of their records goes to the groups at a time.
-func (s *Planner) findBroughtBack(ctx context.Context, req *pb.InspectRequest) (sum names.Counts, err error) {
-	scan := &recantpb.ScanRequest{Prefix: record.Prefix, Limit: recantpb.MaxPageRows}
-	for more := true; more; more = scan.Cursor != "" {
-		page, err := s.records.Scan(ctx, records.Author{Subject: req.GetPass().GetId()}, scan)
+func (s *Planner) findBroughtBack(ctx context.Context, req *pb.InspectRequest) (sum names.Counts, _ error) {
+	for page, err := range s.Started(ctx, req.GetPass().GetId()) {
 		if err != nil {
 			return nil, err
 		}
-		req.Others, scan.Cursor = map[string]*pb.Targets{}, page.GetCursor()
-		for _, stored := range page.GetRecords() {
-			other, err := record.Parse(stored.GetValue(), hlc.Timestamp(stored.GetVersion()))
-			if err != nil {
-				return nil, err
-			}
-			if other.Started() {
-				req.Others[other.ID] = other.Targets()
-			}
+		req.Others = map[string]*pb.Targets{}
+		for _, other := range page {
+			req.Others[other.ID] = other.Targets()
 		}
 		if len(req.Others) == 0 {
 			continue
@@ -122,8 +136,8 @@ const probePatience = 10 * time.Second
 
 var errTargeted = errors.New("the selector has a target")
 
-// CheckNotOnlyReverts refuses to select an actor who has done nothing but run rollbacks. No filter
-// selects a revert, so it would report success and undo nothing.
+// CheckNotOnlyReverts refuses to select an actor who has done nothing but run rollbacks. A filter
+// skips reverts by default, so it would report success and undo nothing.
 func (s *Planner) CheckNotOnlyReverts(ctx context.Context, sel *recantpb.Selector) error {
 	if len(sel.GetActors()) == 0 && sel.GetVia() == "" || sel.GetRun() != "" {
 		return nil
@@ -141,6 +155,6 @@ func (s *Planner) CheckNotOnlyReverts(ctx context.Context, sel *recantpb.Selecto
 	if !onlyReverts {
 		return nil
 	}
-	return recantpb.Invalidf("the selector matches only reverts, and no filter selects those. They belong to %s. To undo a rollback, select it by its ID: --rollback %s",
+	return recantpb.Invalidf("the selector matches only reverts, which a filter skips by default. They belong to %s. To undo a rollback, select it by its ID: --rollback %s",
 		names.Listed(reverts.Sorted(), "revert"), reverts.Sorted()[0].GetName())
 }

@@ -231,18 +231,28 @@ func (in inspector) eachRevert(floor hlc.Timestamp, visit func(undone, restored 
 		}
 		return c, err
 	}
+	return in.eachRevertedKey(func(key string, decided hlc.Timestamp) error {
+		undone, restored, err := in.revertOf(key, decided, floor, read)
+		if floor == 0 && errors.Is(err, errArchived) {
+			in.count(names.Archived)
+		} else if err != nil {
+			return err
+		}
+		visit(undone, restored)
+		return nil
+	})
+}
+
+// eachRevertedKey goes through the pass's decisions until the call stops.
+func (in inspector) eachRevertedKey(visit func(key string, decided hlc.Timestamp) error) error {
 	for d, err := range decide.DecisionsAfter(in.Group, in.req.GetPass(), in.after) {
 		if err != nil {
 			return err
 		}
 		for _, key := range d.Keys.GetReverted() {
-			undone, restored, err := in.revertOf(key, d.Stamp, floor, read)
-			if floor == 0 && errors.Is(err, errArchived) {
-				in.count(names.Archived)
-			} else if err != nil {
+			if err := visit(key, d.Stamp); err != nil {
 				return err
 			}
-			visit(undone, restored)
 		}
 		if in.stopsAt(d.Stamp) {
 			break
@@ -290,8 +300,11 @@ func (in inspector) broughtBack() error {
 	})
 }
 
-// eachUndone calls visit for each revert among the listed targets that was undone.
+// eachUndone calls visit for each revert among the targets that was undone.
 func (in inspector) eachUndone(visit func(*change.Change)) error {
+	if target.IncludesReverts(in.req.GetTargets().GetSelect()) {
+		return in.eachRevertedKey(func(key string, decided hlc.Timestamp) error { return in.visitOverturned(key, decided, visit) })
+	}
 	first := hlc.Max
 	for _, ref := range in.req.GetTargets().GetSelect().GetChanges() {
 		first = min(first, hlc.Timestamp(ref.GetVersion()))
@@ -301,6 +314,29 @@ func (in inspector) eachUndone(visit func(*change.Change)) error {
 			visit(c)
 		}
 	})
+}
+
+// visitOverturned finds the targeted revert, if any, that had undone the version which this one restores.
+// A revert whose own targets are undone along with it still has its effect.
+func (in inspector) visitOverturned(key string, decided hlc.Timestamp, visit func(*change.Change)) error {
+	version, err := in.Group.VersionAt(key, decided)
+	if err != nil {
+		return err
+	}
+	own, err := in.lookup(version)
+	if err != nil {
+		return err
+	}
+	for version = own.Prev; version > own.Restores; {
+		c, err := in.lookup(version)
+		if err != nil {
+			return err
+		}
+		if version = below(c); version < own.Restores && in.Targets.Contains(c) {
+			visit(c)
+		}
+	}
+	return nil
 }
 
 // undid counts those by rollback.

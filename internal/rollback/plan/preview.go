@@ -103,6 +103,9 @@ func (s *Planner) sampleTargets(ctx context.Context, l *list.Position, caller st
 		},
 		func(resp *pb.SampleResponse) error {
 			samples, p.Sampled = append(samples, resp.GetSamples()...), p.Sampled+resp.GetSampled()
+			for _, key := range resp.GetDeleted() {
+				p.DeletedKeys = amongFirst(p.DeletedKeys, key)
+			}
 			for field, count := range resp.GetFields() {
 				fields.add(field, count)
 			}
@@ -114,11 +117,20 @@ func (s *Planner) sampleTargets(ctx context.Context, l *list.Position, caller st
 	shown := map[recantpb.Outcome]int{}
 	for _, sample := range samples {
 		if shown[sample.GetOutcome()]++; shown[sample.GetOutcome()] <= samplesPerOutcome {
+			sample.Deleted = slices.Contains(p.DeletedKeys, sample.GetKey()) // it is no later among those than among the reverted
 			p.Samples = append(p.Samples, sample)
 		}
 	}
 	p.TargetFields = fields.commonest()
 	return err
+}
+
+// amongFirst keeps the lowest few of some sorted keys and one more.
+func amongFirst(keys []string, key string) []string {
+	if i, _ := slices.BinarySearch(keys, key); i < samplesPerOutcome {
+		return slices.Insert(keys[:min(len(keys), samplesPerOutcome-1)], i, key)
+	}
+	return keys
 }
 
 var outcomeOf = map[trace.Kind]recantpb.Outcome{
@@ -149,11 +161,11 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 		if err := cmp.Or(err, e.Job.Step(ctx)); err != nil {
 			return nil, err
 		}
+		for _, key := range d.Keys.GetDeleted() {
+			resp.Deleted = amongFirst(resp.Deleted, key)
+		}
 		for kind, key := range d.All() {
-			keys := firstKeys[outcomeOf[kind]]
-			if i, _ := slices.BinarySearch(keys, key); i < samplesPerOutcome {
-				firstKeys[outcomeOf[kind]] = slices.Insert(keys[:min(len(keys), samplesPerOutcome-1)], i, key)
-			}
+			firstKeys[outcomeOf[kind]] = amongFirst(firstKeys[outcomeOf[kind]], key)
 			// The prefix keeps this hash apart from the one that chose the key's group.
 			if xxhash.Sum64String("#"+key)%req.GetStride() == 0 {
 				if err := targets.countFields(key, &fields); err != nil {

@@ -41,6 +41,8 @@ type Document struct {
 	SuspendActor bool           `json:"suspend_actor,omitzero"`
 	// Abandoned is set in a plan that was cancelled before it started. It has no outcomes, and is never traced.
 	Abandoned bool `json:"abandoned,omitzero"`
+	// CountsDeleted says that the pass began in format 3 or later, whose groups note the records that they delete.
+	CountsDeleted bool `json:"counts_deleted,omitzero"`
 	// Request is a digest of the request that created it, to tell a retry from a reused key.
 	Request string `json:"request"`
 	// Totals are those of the last pass that finished.
@@ -54,12 +56,14 @@ type Totals struct {
 	Reverted      uint64 `json:"reverted"`
 	Conflict      uint64 `json:"conflict"`
 	AlreadyUndone uint64 `json:"already_undone"`
+	Deleted       uint64 `json:"deleted,omitzero"`
 }
 
 // Add counts one group's tally.
 func (t *Totals) Add(tally *pb.Tally) {
 	t.Targets += tally.GetTargets()
 	t.Reverted += tally.GetReverted()
+	t.Deleted += tally.GetDeleted()
 	t.Conflict += tally.GetConflict()
 	t.AlreadyUndone += tally.GetAlreadyUndone()
 }

@@ -1236,11 +1236,13 @@ func (x *SampleRequest) GetCaller() string {
 }
 
 type SampleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Samples       []*recantpb.Sample     `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
-	Sampled       uint64                 `protobuf:"varint,2,opt,name=sampled,proto3" json:"sampled,omitempty"`
-	Fields        map[string]uint64      `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Next          string                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Samples []*recantpb.Sample     `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	Sampled uint64                 `protobuf:"varint,2,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Fields  map[string]uint64      `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Next    string                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// The first of the keys that lose their record.
+	Deleted       []string `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1303,13 @@ func (x *SampleResponse) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *SampleResponse) GetDeleted() []string {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 var File_internal_rollback_rollbackpb_resolve_proto protoreflect.FileDescriptor
@@ -1403,12 +1412,13 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x16\n" +
 	"\x06stride\x18\x03 \x01(\x04R\x06stride\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\tR\x06caller\"\xeb\x01\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\"\x85\x02\n" +
 	"\x0eSampleResponse\x12+\n" +
 	"\asamples\x18\x01 \x03(\v2\x11.recant.v1.SampleR\asamples\x12\x18\n" +
 	"\asampled\x18\x02 \x01(\x04R\asampled\x12C\n" +
 	"\x06fields\x18\x03 \x03(\v2+.recant.rollback.SampleResponse.FieldsEntryR\x06fields\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\tR\x04next\x1a9\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12\x18\n" +
+	"\adeleted\x18\x05 \x03(\tR\adeleted\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"

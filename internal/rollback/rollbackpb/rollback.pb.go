@@ -271,6 +271,7 @@ type Tally struct {
 	// The version of the record that ordered the last chunk, and how many of the targets it has been behind.
 	Order          uint64 `protobuf:"fixed64,10,opt,name=order,proto3" json:"order,omitempty"`
 	TargetsOfOrder uint64 `protobuf:"varint,11,opt,name=targets_of_order,json=targetsOfOrder,proto3" json:"targets_of_order,omitempty"`
+	Deleted        uint64 `protobuf:"varint,12,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -382,6 +383,13 @@ func (x *Tally) GetTargetsOfOrder() uint64 {
 	return 0
 }
 
+func (x *Tally) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
 // Decisions are the keys that got their outcomes at one stamp. The first two lists are the conflicts.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,6 +397,8 @@ type Decisions struct {
 	Overtaken     []string               `protobuf:"bytes,2,rep,name=overtaken,proto3" json:"overtaken,omitempty"`
 	Reverted      []string               `protobuf:"bytes,3,rep,name=reverted,proto3" json:"reverted,omitempty"`
 	AlreadyUndone []string               `protobuf:"bytes,4,rep,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
+	// Those of the reverted keys that lose their record.
+	Deleted       []string `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,14 +461,23 @@ func (x *Decisions) GetAlreadyUndone() []string {
 	return nil
 }
 
+func (x *Decisions) GetDeleted() []string {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
 type DecideRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Pass    *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	Targets *Targets               `protobuf:"bytes,2,opt,name=targets,proto3" json:"targets,omitempty"`
 	// The version of the rollback's record that ordered this work.
-	Order         uint64  `protobuf:"fixed64,3,opt,name=order,proto3" json:"order,omitempty"`
-	Author        *Author `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	Reason        string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Order  uint64  `protobuf:"fixed64,3,opt,name=order,proto3" json:"order,omitempty"`
+	Author *Author `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Reason string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Asks for `deleted` in the tally and the decisions.
+	CountDeleted  bool `protobuf:"varint,6,opt,name=count_deleted,json=countDeleted,proto3" json:"count_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +545,13 @@ func (x *DecideRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *DecideRequest) GetCountDeleted() bool {
+	if x != nil {
+		return x.CountDeleted
+	}
+	return false
 }
 
 type TallyRequest struct {
@@ -2321,7 +2347,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xb9\x02\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xd3\x02\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -2335,18 +2361,21 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06listed\x18\t \x01(\bR\x06listed\x12\x14\n" +
 	"\x05order\x18\n" +
 	" \x01(\x06R\x05order\x12(\n" +
-	"\x10targets_of_order\x18\v \x01(\x04R\x0etargetsOfOrder\"\x84\x01\n" +
+	"\x10targets_of_order\x18\v \x01(\x04R\x0etargetsOfOrder\x12\x18\n" +
+	"\adeleted\x18\f \x01(\x04R\adeleted\"\x9e\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
 	"\breverted\x18\x03 \x03(\tR\breverted\x12%\n" +
-	"\x0ealready_undone\x18\x04 \x03(\tR\ralreadyUndone\"\xcd\x01\n" +
+	"\x0ealready_undone\x18\x04 \x03(\tR\ralreadyUndone\x12\x18\n" +
+	"\adeleted\x18\x05 \x03(\tR\adeleted\"\xf2\x01\n" +
 	"\rDecideRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x06R\x05order\x12/\n" +
 	"\x06author\x18\x04 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"O\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12#\n" +
+	"\rcount_deleted\x18\x06 \x01(\bR\fcountDeleted\"O\n" +
 	"\fTallyRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\"\xc1\x01\n" +

@@ -30,6 +30,8 @@ type Case struct {
 	first hlc.Timestamp // the oldest target
 	// replaced has the version that each targeted revert replaced, ascending.
 	replaced []hlc.Timestamp
+	// unsought says that it may still lack those after the first target.
+	unsought bool
 
 	head hlc.Timestamp
 	line summary // of the line from head
@@ -57,8 +59,8 @@ func (s *Set) Open(first *change.Change, lookup Lookup) (*Case, error) {
 	c := &Case{
 		Key: first.Key, set: s, first: first.Version,
 		head: first.Version, line: summary{target: true, restores: first.Prev},
+		unsought: s.takesAll(), // a single rollback makes only one revert to a key
 	}
-	// A filter selects no revert, and a rollback makes only one to a key.
 	c.noteTarget(first)
 	for _, version := range s.listed[first.Key] {
 		if version != first.Version {
@@ -76,6 +78,23 @@ func (c *Case) noteTarget(target *change.Change) {
 	if target.Op == change.Revert {
 		c.replaced = append(c.replaced, target.Prev)
 	}
+}
+
+// seekReverts finds a filter's targeted reverts, which may be anywhere in the key's history since its first target.
+func (c *Case) seekReverts(head hlc.Timestamp, lookup Lookup) error {
+	var replaced []hlc.Timestamp
+	for version := head; version >= c.first; {
+		at, err := lookup(version)
+		if err != nil {
+			return err
+		}
+		if version = at.Prev; at.Op == change.Revert && c.set.Contains(at) {
+			replaced = append(replaced, at.Prev)
+		}
+	}
+	slices.Reverse(replaced)
+	c.replaced, c.unsought = replaced, false
+	return nil
 }
 
 var errLoop = errors.New("a version leads back to one that is not older")
@@ -144,6 +163,11 @@ func (c *Case) step(version hlc.Timestamp, lookup Lookup) (at *change.Change, ne
 // lacksUndone reports whether a line with no target lacks the top of a line that a targeted revert undid. It always
 // steps down from the newest version of all, and stops where two lines meet, as what lies below may be in the archive.
 func (c *Case) lacksUndone(version hlc.Timestamp, lookup Lookup) (bool, error) {
+	if c.unsought {
+		if err := c.seekReverts(version, lookup); err != nil {
+			return false, err
+		}
+	}
 	for sought := slices.Clone(c.replaced); len(sought) > 0; {
 		rest, newest := sought[:len(sought)-1], sought[len(sought)-1]
 		if newest == version || newest == 0 {
@@ -156,7 +180,7 @@ func (c *Case) lacksUndone(version hlc.Timestamp, lookup Lookup) (bool, error) {
 			return false, err
 		case version > newest:
 			version = next
-		case at.Op != change.Revert || c.set.Contains(at):
+		case c.owes(at):
 			return true, nil
 		default:
 			i, _ := slices.BinarySearch(rest, next)
@@ -164,4 +188,13 @@ func (c *Case) lacksUndone(version hlc.Timestamp, lookup Lookup) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// owes reports whether undoing a targeted revert is meant to bring back one of the changes that it had undone.
+// A filter that takes both a job and its rollback asks for neither.
+func (c *Case) owes(undone *change.Change) bool {
+	if c.set.Contains(undone) {
+		return !c.set.takesAll()
+	}
+	return undone.Op != change.Revert
 }

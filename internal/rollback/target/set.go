@@ -25,15 +25,27 @@ type Set struct {
 	// Either the targets are listed, by key, or they match.
 	listed  map[string][]hlc.Timestamp
 	matcher *audit.Matcher
-	reverts bool // the matcher picks reverts and nothing else; otherwise it picks none
+	// reverts and others say which of the matches are picked.
+	reverts, others bool
 }
 
 // None selects nothing.
 var None = &Set{listed: map[string][]hlc.Timestamp{}}
 
+// IncludesReverts reports whether a selector is a filter that takes reverts like any other change.
+func IncludesReverts(sel *recantpb.Selector) bool {
+	return sel.GetReverts() == recantpb.Reverts_REVERTS_INCLUDE
+}
+
+// NamesWriter reports whether a selector asks who or what made a change.
+func NamesWriter(sel *recantpb.Selector) bool {
+	return len(sel.GetActors()) > 0 || sel.GetVia() != "" || sel.GetRun() != ""
+}
+
 // NewSet returns the targets of a selector that has passed Validate.
 func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
-	s := &Set{cut: cut, window: store.Range{UpTo: hlc.Max}, reverts: sel.GetRollback() != ""}
+	s := &Set{cut: cut, window: store.Range{UpTo: hlc.Max}, others: sel.GetRollback() == ""}
+	s.reverts = !s.others || IncludesReverts(sel)
 	if from := sel.GetFrom(); from != 0 {
 		s.window.After = hlc.Timestamp(from - 1)
 	}
@@ -72,8 +84,13 @@ func (s *Set) Selects(c *change.Change) bool {
 		_, found := slices.BinarySearch(s.listed[c.Key], c.Version)
 		return found
 	}
-	return (c.Op == change.Revert) == s.reverts && s.Passes(c)
+	if c.Op == change.Revert {
+		return s.reverts && s.Passes(c)
+	}
+	return s.others && s.Passes(c)
 }
+
+func (s *Set) takesAll() bool { return s.reverts && s.others }
 
 // Passes reports whether c passes the selector's filter, whatever its operation. A list has no filter.
 func (s *Set) Passes(c *change.Change) bool {

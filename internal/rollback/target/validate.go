@@ -19,6 +19,10 @@ func Validate(sel *recantpb.Selector) error {
 		return recantpb.Invalidf("the selector is empty: give actor, via, run, keys, prefix, from or to; or changes; or rollback")
 	case lists && undoes, filters && (lists || undoes):
 		return recantpb.Invalidf("select by a filter, by changes or by rollback, but by only one of the three")
+	case recantpb.Reverts_name[int32(sel.GetReverts())] == "":
+		return recantpb.Invalidf("reverts must be include or skip")
+	case !filters && sel.GetReverts() != 0:
+		return recantpb.Invalidf("reverts is only for a filter; changes and rollback already say which reverts they mean")
 	case filters && !bounded:
 		return recantpb.Invalidf("the selector reaches back through all of history: add a run or a from time after 1970, or say all_time (--all-time) if you mean that")
 	case max(sel.GetFrom(), sel.GetTo()) > uint64(hlc.Max):

@@ -41,7 +41,7 @@ func New(rt *route.Router, rollbacks *record.Store, decider *decide.Decider, pla
 }
 
 // Announce tells the drivers of the rollbacks whose reverts rec aims at. One that selects by
-// rollback does so before its first revert, and one with a list before it is complete.
+// rollback does so before its first revert, and any other before it is complete.
 func (s *Registry) Announce(ctx context.Context, rec *record.Record) error {
 	if !rec.Started() {
 		return nil
@@ -210,7 +210,7 @@ func (w *walk) countLost(ctx context.Context, id string, deadline time.Time) (lo
 }
 
 // keys returns those on which the earlier rollback's revert is undone by u, and not put back. It begins only at a
-// list of changes, so no set that it holds is longer than a list.
+// list of changes or a filter that includes reverts, and holds no more keys than keysPatience lets it read.
 func (w *walk) keys(ctx context.Context, u undoer) (map[string]bool, error) {
 	keys, err := w.planner.UndoneKeys(ctx, u.Record, u.earlier)
 	if err != nil {

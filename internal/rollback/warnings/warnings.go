@@ -3,7 +3,6 @@ package warnings
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/names"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// Hidden is for a status that Hide has been through.
+const Hidden = "This rollback may reach keys outside your token's prefixes, so its reason, counts and other warnings are hidden. Its conflict list has the keys that you may see."
 
 // Of puts in words what a status's counts would let an operator overlook.
 func Of(r *recantpb.Rollback) (warnings []string) {
@@ -49,34 +51,26 @@ func Of(r *recantpb.Rollback) (warnings []string) {
 		warnf("Reverts of this rollback have since been undone on %s. A shard or the archive did not answer in time, so it is not known which of those have been put back.", names.Counted(unchecked, "key"))
 	}
 	if len(undoers) > 0 {
-		warnf("Reverts of this rollback have since been undone by %s, which brought its targets back. The counts do not allow for that.", names.Listed(undoers, "key"))
+		var advice string
+		if r.GetCounts().GetOpen() > 0 {
+			advice = " Its conflicts stay open, and mark their records. If the targets were good after all, close those with the action keep."
+		}
+		warnf("Reverts of this rollback have since been undone by %s, which brought its targets back. The counts do not allow for that.%s", names.Listed(undoers, "key"), advice)
 	}
 	return warnings
 }
 
-// HideActors sums a status's counts by actor under names.More, in its warnings too.
-func HideActors(r *recantpb.Rollback) {
-	if len(r.UnconditionalActors)+len(r.BeforeFrom) == 0 {
-		return
+// Hide returns the parts of a status that tell nothing of any key: what it selects, who runs it, and how far it has come.
+func Hide(r *recantpb.Rollback) *recantpb.Rollback {
+	bare := &recantpb.Rollback{
+		Id: r.Id, State: r.State, Select: r.Select, StartedBy: r.StartedBy, PlannedBy: r.PlannedBy, Cut: r.Cut, SuspendActor: r.SuspendActor,
+		ShardsDone: r.ShardsDone, Shards: r.Shards, TracedTo: r.TracedTo, Behind: r.Behind,
 	}
-	var unconditional names.Counts
-	for _, actor := range r.UnconditionalActors {
-		unconditional.Add(names.More, actor.GetCount())
+	for _, g := range r.Groups {
+		bare.Groups = append(bare.Groups, &recantpb.GroupProgress{FirstShard: g.FirstShard, LastShard: g.LastShard, Done: g.Done})
 	}
-	var earlier []*recantpb.Count
-	sum := &recantpb.Count{Name: names.More, First: math.MaxUint64}
-	for _, n := range r.BeforeFrom {
-		if n.GetChanges() == 0 { // it stands for the archive
-			earlier = append(earlier, n)
-			continue
-		}
-		sum.Changes, sum.First, sum.Last = sum.Changes+n.Changes, min(sum.First, n.First), max(sum.Last, n.Last)
-	}
-	if sum.Changes > 0 {
-		earlier = append(earlier, sum)
-	}
-	r.UnconditionalActors, r.BeforeFrom = unconditional.Sorted(), earlier
-	r.Warnings = Of(r)
+	bare.Warnings = append(Of(bare), Hidden)
+	return bare
 }
 
 // without takes a name out of a list, and returns its count.

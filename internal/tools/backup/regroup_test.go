@@ -104,7 +104,7 @@ func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
 		}
 	}
 	must(wider.ControlRollback(ctx, id, recantpb.RollbackAction_ROLLBACK_ACTION_RESUME))
-	want := &recantpb.RollbackCounts{Targets: policies + 7000, Keys: policies, Reverted: policies - edited, Conflict: edited, Open: edited}
+	want := &recantpb.RollbackCounts{Targets: policies + 7000, Keys: policies, Reverted: policies - edited, Deleted: new(uint64(0)), Conflict: edited, Open: edited}
 	if diff := cmp.Diff(want, must(wider.WaitRollback(ctx, id, nil)).Counts, protocmp.Transform()); diff != "" {
 		t.Fatalf("the resumed rollback (-want +got):\n%s", diff)
 	}

@@ -170,7 +170,7 @@ func refOf(key string, version uint64) client.Ref {
 // else reverted, once, and each note that the job's values reached must be listed.
 func (s *site) wantRollback(status *recantpb.Rollback, history []*recantpb.Change) {
 	tainted, conflicts, outcomes := map[client.Ref]bool{}, map[string]recantpb.ConflictKind{}, map[string]recantpb.Outcome{}
-	want := recantpb.RollbackCounts{Targets: policies, Keys: policies}
+	want := recantpb.RollbackCounts{Targets: policies, Keys: policies, Deleted: new(uint64(0))}
 	for _, c := range history {
 		self := refOf(c.Key, c.Version)
 		switch {

@@ -120,7 +120,7 @@ func TestPagesAndAPausedRollbackAndABulkMergeCarryOnAcrossSplits(t *testing.T) {
 		}
 	}
 	must(s.ControlRollback(ctx, id, recantpb.RollbackAction_ROLLBACK_ACTION_RESUME))
-	want := &recantpb.RollbackCounts{Targets: policies + 7000, Keys: policies, Reverted: policies - edited, Conflict: edited, Open: edited}
+	want := &recantpb.RollbackCounts{Targets: policies + 7000, Keys: policies, Reverted: policies - edited, Deleted: new(uint64(0)), Conflict: edited, Open: edited}
 	if diff := cmp.Diff(want, must(s.WaitRollback(ctx, id, nil)).Counts, protocmp.Transform()); diff != "" {
 		t.Fatalf("the resumed rollback (-want +got):\n%s", diff)
 	}

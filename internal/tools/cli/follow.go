@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -39,6 +40,10 @@ func (a *app) followWith(ctx context.Context, c *client.Client, status *recantpb
 		return fmt.Errorf("rollback %s was %s before it was complete", status.Id, apijson.Name(status.State))
 	case status.State == recantpb.RollbackState_ROLLBACK_STATE_COMPLETE && status.Counts.GetOpen() > 0:
 		return exitStatus(exitConflicts)
+	case status.State == recantpb.RollbackState_ROLLBACK_STATE_COMPLETE && status.Counts == nil: // the token sees only its part of the list
+		for _, err := range c.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: status.Id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
+			return cmp.Or[error](err, exitStatus(exitConflicts))
+		}
 	}
 	return nil
 }
@@ -50,14 +55,16 @@ func shardsBar(done, shards uint32) string {
 
 func (a *app) showProgress(r *recantpb.Rollback) {
 	var left string
+	if n := r.Counts; n != nil {
+		left = fmt.Sprintf(", %d reverted, %d conflicts", n.Reverted, n.Conflict+n.Derived)
+	}
 	if r.Deciding != nil {
-		left = "; deciding: " + decidingText(r.Deciding)
+		left += "; deciding: " + decidingText(r.Deciding)
 	}
 	if r.Tracing != nil {
 		left += "; tracing: " + tracingText(r.Tracing)
 	}
-	a.progressf("%s %s %s, %d reverted, %d conflicts%s", r.Id, apijson.Name(r.State), shardsBar(r.ShardsDone, r.Shards),
-		r.Counts.GetReverted(), r.Counts.GetConflict()+r.Counts.GetDerived(), left)
+	a.progressf("%s %s %s%s", r.Id, apijson.Name(r.State), shardsBar(r.ShardsDone, r.Shards), left)
 }
 
 func decidingText(p *recantpb.DecidingProgress) string {
@@ -103,7 +110,7 @@ func undoneKeys(r *recantpb.Rollback) (keys uint64) {
 }
 
 func (a *app) printStatus(r *recantpb.Rollback) {
-	counts, state, reverted, undone := r.Counts, apijson.Name(r.State), "Reverted", ""
+	counts, state, reverted, deleted, undone := r.Counts, apijson.Name(r.State), "Reverted", "Deleted", ""
 	switch {
 	case isAbandonedPlan(r):
 		state += " before it started"
@@ -111,7 +118,7 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 		state += fmt.Sprintf(" (%d of %d shards done)", r.ShardsDone, r.Shards)
 	}
 	if isPlan(r) {
-		reverted = "Would revert"
+		reverted, deleted = "Would revert", "Would delete"
 	}
 	if keys := undoneKeys(r); keys > 0 {
 		undone = fmt.Sprintf(", %d of them undone since", keys)
@@ -128,10 +135,12 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 	add(r.Tracing != nil, "Tracing", "%s", tracingText(r.Tracing))
 	add(r.Reason != "", "Reason", "%s", r.Reason)
 	add(r.SuspendActor, "Suspension", "made when this was created; \"recant actor list\" shows whether it still holds")
-	if !isAbandonedPlan(r) {
+	if !isAbandonedPlan(r) && counts != nil {
 		add(true, "Targets", "%s to %s, up to %s", counted(counts.GetTargets(), "change"), counted(counts.GetKeys(), "key"), timeText(r.Cut))
 		add(counts.GetAfterCut() > 0, "After that", "%s, not undone by this rollback", counted(counts.GetAfterCut(), "matching change"))
 		add(true, reverted, "%s%s", counted(counts.GetReverted(), "key"), undone)
+		add(counts.GetDeleted() > 0, deleted, "%s among those, which did not exist before the targets", counted(counts.GetDeleted(), "record"))
+		add(counts.Deleted == nil && isPlan(r), deleted, "any record that the targets created; plans count those once the upgrade is finalized")
 		add(counts.GetAlreadyUndone() > 0, "Already undone", "%s", counted(counts.GetAlreadyUndone(), "key"))
 		add(true, "Conflicts", "%d edited since, %d derived from bad values; %d open", counts.GetConflict(), counts.GetDerived(), counts.GetOpen())
 	}
@@ -145,6 +154,9 @@ func (a *app) noteNextSteps(r *recantpb.Rollback) {
 	id := []string{r.Id}
 	if r.Counts.GetOpen() > 0 {
 		a.notef("Review the conflicts with: %s", a.nextCommand("conflicts groups", id))
+		if undoneKeys(r) > 0 {
+			a.notef("This rollback was undone. To close its conflicts, begin with: %s", a.nextCommand("conflicts resolve", id, "--action", "keep", "--all", "--dry-run"))
+		}
 	}
 	switch r.State {
 	case recantpb.RollbackState_ROLLBACK_STATE_PLANNED:

@@ -70,10 +70,14 @@ func (a *app) printPreview(p *recantpb.Preview) {
 		fields += ", in a sample of " + counted(p.Sampled, "key")
 	}
 	a.printf("\n")
-	a.printTable([][]string{
+	facts := [][]string{
 		{"Fields changed", fields}, {"Later actors", countsText(p.LaterActors)}, {"Later fields", countsText(p.LaterFields)},
 		{"Can be merged", counted(p.Mergeable, "conflict")},
-	})
+	}
+	if len(p.DeletedKeys) > 0 {
+		facts = append(facts, []string{"Deletes, for example", strings.Join(p.DeletedKeys, ", ")})
+	}
+	a.printTable(facts)
 	a.printf("\nSamples:\n")
 	rows := [][]string{heading("key", "outcome", "actor", "change")}
 	for _, s := range p.Samples {
@@ -85,7 +89,11 @@ func (a *app) printPreview(p *recantpb.Preview) {
 			}
 			parts = append(parts, part)
 		}
-		rows = append(rows, []string{s.Key, apijson.Name(s.Outcome), s.Actor, namesText(parts)})
+		outcome := apijson.Name(s.Outcome)
+		if s.Deleted {
+			outcome = "deleted"
+		}
+		rows = append(rows, []string{s.Key, outcome, s.Actor, namesText(parts)})
 	}
 	a.printTable(rows)
 }

@@ -21,8 +21,10 @@ import (
 const lastID = "last"
 
 const selectorHelp = `A change is a target if it matches every filter given, or is listed with --change. A filter must be
-bounded by --run or --from, or say --all-time. No filter selects a rollback's own reverts: undo
-those with --rollback ID.`
+bounded by --run or --from, or say --all-time. To undo a rollback, use --rollback ID.
+
+To put records back as they were at a time, use --from with --reverts include, which undoes the
+rollbacks since then too. A filter with no --actor, --via or --run needs --reverts if there are any.`
 
 func (a *app) rollbackCommand() *cobra.Command {
 	return parent("rollback", "Undo a chosen set of changes",
@@ -40,6 +42,7 @@ func creationFlags(cmd *cobra.Command) *recantpb.CreateRollbackRequest {
 	req := &recantpb.CreateRollbackRequest{Select: s}
 	filterFlags(flags, s)
 	flags.BoolVar(&s.AllTime, "all-time", false, "select from the whole of history")
+	enumFlag(flags, &s.Reverts, "reverts", "the filter's `choice` for other rollbacks' reverts: include or skip")
 	refsFlag(flags, &s.Changes, "change", "exactly this change, as `KEY@VERSION` (repeatable)")
 	reasonFlag(flags, &req.Reason)
 	flags.BoolVar(&req.SuspendActor, "suspend-actor", false, "first make every shard refuse the actor's writes")
@@ -179,10 +182,11 @@ func (a *app) rollbackListCommand() *cobra.Command {
 				if keys := undoneKeys(r); keys > 0 {
 					state += map[bool]string{true: ", undone", false: ", partly undone"}[keys >= r.Counts.GetReverted()]
 				}
-				return []string{
-					r.Id, state, timeText(r.Cut), starter(r), strconv.FormatUint(r.Counts.GetReverted(), 10),
-					strconv.FormatUint(r.Counts.GetOpen(), 10), selectorText(r.Select), r.Reason,
+				var reverted, open string
+				if r.Counts != nil {
+					reverted, open = strconv.FormatUint(r.Counts.Reverted, 10), strconv.FormatUint(r.Counts.Open, 10)
 				}
+				return []string{r.Id, state, timeText(r.Cut), starter(r), reverted, open, selectorText(r.Select), r.Reason}
 			},
 		})
 	})
@@ -226,6 +230,7 @@ func selectorText(s *recantpb.Selector) string {
 	add(s.GetFrom() != 0, "from %s", timeText(s.GetFrom()))
 	add(s.GetTo() != 0, "to %s", timeText(s.GetTo()))
 	add(s.GetAllTime(), "all time")
+	add(s.GetReverts() != 0, "%s reverts", apijson.Name(s.GetReverts()))
 	add(len(s.GetChanges()) > 0, "%s", counted(len(s.GetChanges()), "listed change"))
 	add(s.GetRollback() != "", "the reverts of %s", s.GetRollback())
 	return strings.Join(parts, ", ")

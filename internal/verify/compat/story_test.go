@@ -85,7 +85,13 @@ func (s *site) undo(actor string, dryRun bool) string {
 func (s *site) wantCounts(rollback string, want *pb.RollbackCounts) {
 	s.t.Helper()
 	must(s.WaitRollback(s.t.Context(), rollback, nil))
-	if got := must(s.Rollback(s.t.Context(), rollback)).Counts; !proto.Equal(got, want) {
+	got := must(s.Rollback(s.t.Context(), rollback)).Counts
+	if want = proto.CloneOf(want); got.Deleted == nil { // the pass began before format 3
+		want.Deleted = nil
+	} else {
+		want.Deleted = new(want.GetDeleted())
+	}
+	if !proto.Equal(got, want) {
 		s.t.Errorf("the rollback's counts are {%v}, want {%v}", got, want)
 	}
 }
@@ -157,7 +163,7 @@ func (s *site) haveBadDay(n *notes) {
 	one := &pb.Selector{Changes: []*pb.Ref{{Key: policy(29), Version: uint64(bad[29])}}}
 	s.wantCounts(must(s.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: one})).Id, &pb.RollbackCounts{Targets: 1, Keys: 1, Reverted: 1})
 	n.Undone = s.undo("rate-fix-7", false)
-	s.wantCounts(n.Undone, &pb.RollbackCounts{Targets: 32, Keys: 32, Reverted: 15, Conflict: 16, AlreadyUndone: 1, Derived: 3, Open: 19})
+	s.wantCounts(n.Undone, &pb.RollbackCounts{Targets: 32, Keys: 32, Reverted: 15, Conflict: 16, AlreadyUndone: 1, Derived: 3, Open: 19, Deleted: new(uint64(1))})
 
 	s.resolve(n.Undone, policy(0), pb.ResolveAction_RESOLVE_ACTION_KEEP, nil)
 	s.resolve(n.Undone, policy(1), pb.ResolveAction_RESOLVE_ACTION_RESTORE, nil)
@@ -208,7 +214,7 @@ func (s *site) carryOn(n *notes) {
 	// The old trace follows a new reader of a bad version, and an old conflict can be merged.
 	s.write(put("billing", "invoice/3", `{"due":9999}`, n.Tainted))
 	s.resolve(n.Undone, policy(5), pb.ResolveAction_RESOLVE_ACTION_MERGE, nil)
-	s.wantCounts(n.Undone, &pb.RollbackCounts{Targets: 32, Keys: 32, Reverted: 15, Conflict: 16, AlreadyUndone: 1, Derived: 4, Open: 9, Resolved: 11})
+	s.wantCounts(n.Undone, &pb.RollbackCounts{Targets: 32, Keys: 32, Reverted: 15, Conflict: 16, AlreadyUndone: 1, Derived: 4, Open: 9, Resolved: 11, Deleted: new(uint64(1))})
 	s.wantFields(policy(5), `"premium":1200,"tax":7`)
 
 	must(s.ControlRollback(ctx, n.Plan, pb.RollbackAction_ROLLBACK_ACTION_START))

@@ -68,6 +68,7 @@ type filter struct {
 	To       string   `json:"to,omitzero"`
 	AllTime  bool     `json:"all_time,omitzero"`
 	Changes  []ref    `json:"changes,omitzero"`
+	Reverts  string   `json:"reverts,omitzero"`
 	Limit    int      `json:"limit,omitzero"`
 	Cursor   string   `json:"cursor,omitzero"`
 }

@@ -79,7 +79,7 @@ func (f filter) selects(c change) bool {
 	case f.Rollback != "":
 		return c.Op == "revert" && c.Rollback == f.Rollback
 	}
-	return c.Op != "revert" && f.matches(c)
+	return (c.Op != "revert" || f.Reverts == "include") && f.matches(c)
 }
 
 // A model is one rollback over a history that may go on growing.
@@ -89,11 +89,12 @@ type model struct {
 	selector filter
 	outcomes map[string]string // by key, as they were decided
 	onlyLost map[string]bool   // conflicts that had no target on their line
+	deletes  map[string]bool   // reverted keys that lose their record
 	taint    map[ref]bool      // a cache
 }
 
 func newModel(h history, s status, selector filter) *model {
-	return &model{h, s.ID, s.Cut, selector, map[string]string{}, map[string]bool{}, map[ref]bool{}}
+	return &model{h, s.ID, s.Cut, selector, map[string]string{}, map[string]bool{}, map[string]bool{}, map[ref]bool{}}
 }
 
 func (m *model) isTarget(c change) bool { return c.Version <= m.cut && m.selector.selects(c) }
@@ -142,6 +143,7 @@ func (c change) drawn() (versions []string) {
 type verdict struct {
 	outcome  string
 	restores string // with "reverted"; empty if the key did not exist
+	deletes  bool   // with "reverted": there is a record, and there will be none
 	lost     bool   // the conflict is that a later rollback went further back than a targeted revert
 }
 
@@ -150,7 +152,9 @@ func (m *model) judge(key, newest string) verdict {
 	line := m.line(key, newest)
 	if oldest := slices.IndexFunc(line, m.isTarget); oldest >= 0 {
 		if len(m.targets(line)) == len(line)-oldest {
-			return verdict{outcome: "reverted", restores: line[oldest].Prev}
+			present, _ := m.history.find(ref{key, newest})
+			restored, _ := m.history.find(ref{key, line[oldest].Prev})
+			return verdict{outcome: "reverted", restores: restored.Version, deletes: present.Value != nil && restored.Value == nil}
 		}
 		return verdict{outcome: "conflict"}
 	}
@@ -159,6 +163,9 @@ func (m *model) judge(key, newest string) verdict {
 			continue
 		}
 		for _, undone := range m.line(key, target.Prev) {
+			if m.selector.Reverts == "include" && m.isTarget(undone) {
+				continue
+			}
 			if !slices.ContainsFunc(line, func(c change) bool { return c.Version == undone.Version }) {
 				return verdict{outcome: "conflict", lost: true}
 			}
@@ -167,7 +174,9 @@ func (m *model) judge(key, newest string) verdict {
 	return verdict{outcome: "already_undone"}
 }
 
-func (m *model) decide(key string, v verdict) { m.outcomes[key], m.onlyLost[key] = v.outcome, v.lost }
+func (m *model) decide(key string, v verdict) {
+	m.outcomes[key], m.onlyLost[key], m.deletes[key] = v.outcome, v.lost, v.deletes
+}
 
 func (m *model) resolves(c change) bool { return c.Op == "resolve" && c.Rollback == m.id }
 
@@ -270,16 +279,18 @@ func (m *model) hasReturned(key string, target change, skipped []change) bool {
 func (m *model) counts() map[string]int {
 	counts := map[string]int{
 		"targets": 0, "after_cut": 0, "keys": len(m.outcomes), "reverted": 0, "conflict": 0, "already_undone": 0,
-		"derived": 0, "open": 0, "resolved": 0,
+		"derived": 0, "open": 0, "resolved": 0, "deleted": 0,
 	}
-	for _, outcome := range m.outcomes {
-		counts[outcome]++
+	for key, outcome := range m.outcomes {
+		if counts[outcome]++; m.deletes[key] {
+			counts["deleted"]++
+		}
 	}
 	for key, changes := range m.history {
 		for _, c := range changes {
 			if m.isTarget(c) {
 				counts["targets"]++
-			} else if m.selector.selects(c) {
+			} else if m.selector.selects(c) && (c.Op != "revert" || c.Rollback != m.id) {
 				counts["after_cut"]++
 			}
 		}

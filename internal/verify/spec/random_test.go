@@ -46,6 +46,7 @@ type story struct {
 	keys          []string
 	rollbackOdds  int
 	scanning      bool // half the writes declare a scan
+	including     bool // most selectors are filters that include reverts
 	steps         int
 	planned, done []*model
 }
@@ -73,13 +74,13 @@ func (s *story) play(steps int) {
 		}
 		switch kind := s.rng.IntN(8); {
 		case kind == 0:
-			s.planned = append(s.planned, s.create(s.randomSelector(s.rng, s.log.all()), true))
+			s.planned = append(s.planned, s.create(s.selector(), true))
 			s.checkOne(s.planned[len(s.planned)-1])
 		case kind <= 2 && len(s.planned) > 0:
 			s.start(s.planned[0])
 			s.planned, s.done = s.planned[1:], append(s.done, s.planned[0])
 		default:
-			s.done = append(s.done, s.create(s.randomSelector(s.rng, s.log.all()), false))
+			s.done = append(s.done, s.create(s.selector(), false))
 		}
 		if len(s.done) > 0 {
 			s.checkOne(recent(s.rng, s.done))
@@ -147,6 +148,20 @@ func (c caller) randomSelector(rng *rand.Rand, past []change) (f filter) {
 		f.To = c.tick(max(f.From, recent(rng, past).Version), 1)
 	default:
 		f.From = recent(rng, past).Version
+	}
+	if f.Actor == nil && f.Via == "" && f.Run == "" {
+		f.Reverts = "skip"
+	}
+	return f
+}
+
+func (s *story) selector() filter {
+	f := s.randomSelector(s.rng, s.log.all())
+	for s.including && f.Changes != nil {
+		f = s.randomSelector(s.rng, s.log.all())
+	}
+	if s.including && f.Rollback == "" && s.rng.IntN(4) > 0 {
+		f.Reverts = "include"
 	}
 	return f
 }

@@ -166,6 +166,8 @@ func (s scenario) parseSelector(words []string) (f filter) {
 			f.From = s.parseRef(value).Version
 		case "to":
 			f.To = s.parseRef(value).Version
+		case "reverts":
+			f.Reverts = value
 		case "rollback":
 			f.Rollback = s.rollbacks[value].id
 		default:

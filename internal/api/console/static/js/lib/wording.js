@@ -15,6 +15,7 @@ const TERMS = [
   [/(say |give |add )?(all_time( \(--all-time\))?|--all-time)/g, 'tick “Go back through all time”'],
   [/ with --keys-column( NAME)?/g, ' in Key template, as {name}'],
   [/--keys-(template|column)/g, 'Key template'],
+  [/reverts \(--reverts\)/, 'Reverts'],
   [/select it by its ID: --rollback/g, 'fill in only Rollback, with'],
   [/, or name its --encoding/g, ''],
   [/`recant actor resume`/g, 'Lift, on the Rollbacks page'],

@@ -9,7 +9,7 @@ import { dialog } from '../ui/dialog.js';
 import { load, paged } from '../ui/load.js';
 import { actions, actor, badge, button, card, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
 import { sideBySide } from '../ui/values.js';
-import { rollbackHeading, stateBadge, statusOf, whyNoResolve } from './rollback.js';
+import { rollbackHeading, stateBadge, statusOf, undoneNotice, whyNoResolve } from './rollback.js';
 
 const KINDS = {
   edited: 'Someone changed this record after the bad change, so the rollback left it alone.',
@@ -54,6 +54,7 @@ export function conflictDetail(id, key, status, onResolved) {
     const [conflict, rollback] = await Promise.all([fetchPage(), status]);
     state = conflict.state;
     return [
+      state === 'open' && undoneNotice(rollback),
       card([recordLink(key), badge(conflict.kind), badge(state)],
         [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
       card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),

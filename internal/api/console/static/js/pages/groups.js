@@ -7,7 +7,7 @@ import { go, href } from '../lib/route.js';
 import { load } from '../ui/load.js';
 import { badge, bar, card, choice, empty, field, form, submitButton, table, time } from '../ui/parts.js';
 import { jobList } from './resolution.js';
-import { rollbackHeading } from './rollback.js';
+import { rollbackHeading, stateBadge, statusOf, undoneNotice } from './rollback.js';
 
 const GROUPS_SHOWN = 50;
 
@@ -32,8 +32,10 @@ export function groupsPage({ id = '', state = 'open', kind, mergeable, prefix, a
   const [facets] = GROUPINGS.find(([names]) => names === by) ?? GROUPINGS[0];
   const filter = { state: state === 'any' ? undefined : state, kind, mergeable, prefix, actor, field: fieldName };
   const fetchGroups = () => api.get(api.path`/v1/rollbacks/${id}/groups`, { ...filter, by: withFiltered(facets, filter), limit: GROUPS_SHOWN });
+  const status = statusOf(id);
   return [
-    rollbackHeading(id, 'conflicts'),
+    rollbackHeading(id, 'conflicts', { beside: stateBadge(status) }),
+    load(async () => undoneNotice(await status), null),
     form('card filters', (fields) => go('conflicts', { id, ...fields }),
       field('Key prefix', 'prefix', prefix), field('Later actor', 'actor', actor), field('Later field', 'field', fieldName),
       choice('State', 'state', state, [['open', 'Open'], ['resolved', 'Resolved'], ['any', 'Any']]),

@@ -7,7 +7,13 @@ import { go, href } from '../lib/route.js';
 import { whyNotOperator } from '../lib/session.js';
 import { filterFields } from '../ui/filter.js';
 import { problem } from '../ui/load.js';
-import { card, checkbox, field, form, heading, submitButton } from '../ui/parts.js';
+import { card, checkbox, choice, field, form, heading, submitButton } from '../ui/parts.js';
+
+const REVERTS = [
+  ['', 'Ask me, unless an actor, via or run is given'],
+  ['include', 'Include them, so that records go back to how they were'],
+  ['skip', 'Skip them, so that what they undid stays undone'],
+];
 
 export function planPage(params, all) {
   const send = api.sender();
@@ -17,7 +23,7 @@ export function planPage(params, all) {
     fill(trouble, h('div.loading', 'Creating the plan…'));
     try {
       const { id } = await send('POST', '/v1/rollbacks', {
-        select: { ...filterBody(await inputs.read()), all_time: fields.all_time && true },
+        select: { ...filterBody(await inputs.read()), all_time: fields.all_time && true, reverts: fields.reverts || undefined },
         reason: fields.reason, dry_run: true, suspend_actor: fields.suspend && true,
       });
       go('rollback', { id });
@@ -31,6 +37,7 @@ export function planPage(params, all) {
       card('Changes to undo', h('div.stack.padded',
         h('p.muted', 'A change is undone if it matches every filled field. To undo an earlier rollback, fill in only its ID.'),
         h('div.pairs', inputs.elements),
+        choice('Reverts that other rollbacks made', 'reverts', '', REVERTS),
         checkbox('Go back through all time. Without this, a plan needs a run or a From time, unless it names only a rollback.', 'all_time'))),
       card('The plan', h('div.stack.padded',
         field('Reason, which is recorded with every revert', 'reason', '', { required: true }),

@@ -1,7 +1,7 @@
 // Finds a record, and shows its timeline.
 
 import * as api from '../lib/api.js';
-import { h } from '../lib/dom.js';
+import { fill, h } from '../lib/dom.js';
 import { clip } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
@@ -9,7 +9,7 @@ import { age } from '../ui/age.js';
 import { load, paged } from '../ui/load.js';
 import { actor, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
 import { wholeValue } from '../ui/values.js';
-import { neverStarted } from './rollback.js';
+import { neverStarted, statusOf } from './rollback.js';
 import { timeline } from './timeline.js';
 
 /** Calls read(), or read(asOf) if that is forbidden: an auditor who is not also a reader may read only as of a time. */
@@ -74,9 +74,18 @@ async function listedConflicts(key) {
   return found;
 }
 
+/** The warning shows at once, as a status can take seconds, and needs a role. */
+function conflictWarning(id, key) {
+  const where = () => h('p', 'It has an ', h('a', { href: href('conflict', { id, key }), 'data-id': id }, 'open conflict'), ' in rollback ', rollbackLink(id), '.');
+  const region = h('div.region', notice('warn', 'This value may be wrong', where()));
+  const soften = (rollback) => rollback?.undone_by && fill(region, notice('warn', 'This record awaits a review',
+    [where(), h('p', 'That rollback was itself undone, in whole or in part. If its targets were good after all, so is this value.')]));
+  if (hasRole('auditor', 'operator', 'resolver')) statusOf(id).then(soften);
+  return region;
+}
+
 function currentValue(key, record) {
-  const warnings = (ids) => ids.map((id) => notice('warn', 'This value may be wrong',
-    h('p', 'It has an ', h('a', { href: href('conflict', { id, key }) }, 'open conflict'), ' in rollback ', rollbackLink(id), '.')));
+  const warnings = (ids) => ids.map((id) => conflictWarning(id, key));
   return [
     record.open_conflicts ? warnings(record.open_conflicts)
       : hasRole('auditor', 'operator', 'resolver') && load(async () => warnings(await listedConflicts(key)), 'Looking for open conflicts…'),

@@ -11,6 +11,7 @@ import { live, load, paged, problem } from '../ui/load.js';
 import { actions, badge, button, card, choice, empty, facts, figures, form, heading, notice, recordLink, rollbackLink, table, tabs, terms, time } from '../ui/parts.js';
 import { legend, shardGrid, shardRange } from '../ui/shards.js';
 import { preview } from './preview.js';
+import { bulkDialog } from './resolution.js';
 import { suspensionNotices } from './suspensions.js';
 
 /** How long to wait before asking again for a rollback in this state. */
@@ -53,7 +54,7 @@ export function rollbackPage({ id = '' }) {
       fill(state, badge(rollback.state));
       fill(buttons, load(async () => actions(await controls(() => latest, status.update)), null));
       fill(suspended, suspensionNotices(actorsOf(rollback)));
-      fill(review, !rollback.matched_nothing && (rollback.state === 'planned' ? preview(id, true) : rollback.state === 'complete' &&
+      fill(review, rollback.counts && !rollback.matched_nothing && (rollback.state === 'planned' ? preview(id, true) : rollback.state === 'complete' &&
         h('div', button('Show samples and fields', () => fill(review, preview(id))))));
     }
     return overview(rollback);
@@ -71,7 +72,8 @@ async function whyNoStart({ planned_by: planner }) {
 /** The buttons for a rollback's state. latest() is its status when one is pressed. */
 async function controls(latest, update) {
   const rollback = latest();
-  const { id, state } = rollback;
+  const { id, state, counts } = rollback;
+  if (!counts) return undefined; // it reaches outside the token's prefixes
   const act = (action) => (_, send) => send('POST', api.path`/v1/rollbacks/${id}/${action}`).then(update);
   const confirmed = (label, action, body, options) => button(`${label}…`, () =>
     dialog({ title: `${label} rollback ${id}?`, body: body(latest()), verb: `${label} the rollback`, act: act(action) }), { role: 'operator', ...options });
@@ -90,6 +92,7 @@ async function controls(latest, update) {
     case 'planned':
       return [cancel, confirmed('Start', 'start', (now) => [
         h('p', `This writes a revert to about ${plural(now.counts.reverted, 'record')}. A record that someone edits first is left alone and becomes a conflict.`),
+        now.counts.deleted > 0 && notice('warn', `It deletes about ${count(now.counts.deleted)} of them`, h('p', DELETED)),
         warnings(now),
       ], { style: 'primary', disabled: await whyNoStart(rollback) })];
     case 'running':
@@ -104,6 +107,24 @@ async function controls(latest, update) {
 /** What the nodes think that the operator should know. */
 const warnings = (rollback) => rollback.warnings?.length > 0 &&
   notice('warn', rollback.matched_nothing ? 'Nothing to undo' : 'Take note', rollback.warnings.map((sentence) => h('p', rewordWarning(sentence))));
+
+const DELETED = 'Those did not exist before the targets. History keeps their values, and a rollback of this one brings them back.';
+
+function deletions({ deleted }, plan) {
+  if (deleted === undefined) {
+    return plan && notice(undefined, 'Deletions are not counted', h('p', 'This would delete any record that the targets created. Plans count those once the upgrade is finalized.'));
+  }
+  return deleted > 0 && notice('warn', `This ${plan ? 'would delete' : 'deleted'} ${plural(deleted, 'record')}`, h('p', DELETED));
+}
+
+/** Offers to close the open conflicts of a rollback that was itself undone. */
+export function undoneNotice(rollback) {
+  if (!rollback?.undone_by || !rollback.counts.open) return undefined;
+  const close = () => bulkDialog(rollback.id, { state: 'open' }, rollback.traced_to);
+  return notice('warn', 'This rollback was itself undone',
+    [h('p', `That does not close its ${plural(rollback.counts.open, 'open conflict')}. If its targets were good after all, keep those records as they are.`), rollbackLinks(rollback.undone_by)],
+    actions(button('Close its conflicts…', close, { role: 'resolver', disabled: whyNoResolve(rollback) })));
+}
 
 const rollbackLinks = (list) => list?.map(({ name, count: keys }) => h('div', rollbackLink(name), h('span.muted', ` on ${plural(keys, 'key')}`)));
 
@@ -125,11 +146,13 @@ function overview(rollback) {
   if (plan && state === 'cancelled') {
     return [notice(undefined, 'This plan was cancelled before it started', h('p', 'It wrote to no record, and opened no conflict.')), details];
   }
+  if (!counts) return [warnings(rollback), details];
   return [
     warnings(rollback),
+    deletions(counts, plan),
     counts.after_cut > 0 && notice('warn', `${plural(counts.after_cut, 'matching change')} came after the cut`,
       h('p', 'This rollback does not undo them. Stop the job or suspend its actor, then plan another.')),
-    state === 'complete' && counts.open > 0 && notice('warn', `${plural(counts.open, 'conflict')} still open`,
+    undoneNotice(rollback) || state === 'complete' && counts.open > 0 && notice('warn', `${plural(counts.open, 'conflict')} still open`,
       h('p', 'Someone built on a bad value, so the rollback left these records for a person to settle.'), button('Review conflicts', () => go('conflicts', { id }))),
     state === 'complete' && counts.open === 0 && counts.resolved > 0 && !undoneBy &&
       notice('good', 'Every conflict is settled', h('p', 'A later write that is built on a bad value would open a new one.')),
@@ -137,7 +160,7 @@ function overview(rollback) {
       { name: 'Targets', value: counts.targets, note: midway ? `${plural(counts.keys, 'key')} decided` : `changes to ${plural(counts.keys, 'key')}` },
       {
         name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, tone: undoneBy ? 'warn' : 'good',
-        note: undoneBy ? `keys, ${count(undoneBy.reduce((sum, by) => sum + by.count, 0))} since undone` : plan ? 'keys to put back' : 'keys put back',
+        note: revertedNote(rollback, plan),
       },
       { name: 'Edited since', value: counts.conflict, note: 'keys left untouched' },
       { name: 'Derived', value: midway ? '–' : counts.derived, note: midway ? 'known at the end' : 'other keys built on them' },
@@ -149,6 +172,12 @@ function overview(rollback) {
         card(plan ? 'Shards examined' : 'Shards', progress(rollback), h('span.muted', `${count(rollback.shards_done)} of ${count(rollback.shards)} done`)),
       details),
   ];
+}
+
+function revertedNote({ counts, undone_by: undoneBy }, plan) {
+  if (undoneBy) return `keys, ${count(undoneBy.reduce((sum, by) => sum + by.count, 0))} since undone`;
+  if (counts.deleted > 0) return `keys, ${count(counts.deleted)} of them by deleting the record`;
+  return plan ? 'keys to put back' : 'keys put back';
 }
 
 const aboutPlans = () => card('No record has been written yet', h('div.stack.padded',

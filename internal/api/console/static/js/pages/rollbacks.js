@@ -20,9 +20,9 @@ export function rollbacksPage() {
     { title: 'Cut (UTC)', cell: ({ cut }) => cut && time(cut), style: 'tight' },
     { title: 'Undoes', cell: ({ select, reason }) => [terms(select), reason && h('div.muted', clip(reason, 120))] },
     { title: 'By', cell: (rollback) => rollback.started_by ?? rollback.planned_by, style: 'name' },
-    { title: 'Targets', cell: ({ counts }) => count(counts.targets), style: 'number' },
-    { title: 'Reverted', cell: (rollback) => (neverStarted(rollback) ? '–' : count(rollback.counts.reverted)), style: 'number' },
-    { title: 'Open conflicts', cell: ({ id, counts }) => (counts.open ? h('a', { href: href('conflicts', { id }) }, count(counts.open)) : '0'), style: 'number' },
+    { title: 'Targets', cell: ({ counts }) => (counts ? count(counts.targets) : 'Hidden'), style: 'number' },
+    { title: 'Reverted', cell: (rollback) => (neverStarted(rollback) || !rollback.counts ? '–' : count(rollback.counts.reverted)), style: 'number' },
+    { title: 'Open conflicts', cell: ({ id, counts }) => (counts?.open === 0 ? '0' : h('a', { href: href('conflicts', { id }) }, counts ? count(counts.open) : 'See yours')), style: 'number' },
   ], rollbacks), age()];
   const whenEmpty = empty('No rollbacks yet', 'Find the bad changes in ', h('a', { href: href('audit') }, 'Audit'), ', then plan a rollback from that search. A plan changes nothing.');
   return [

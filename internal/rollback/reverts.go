@@ -1,0 +1,84 @@
+package rollback
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// namedReverters keeps a refusal readable.
+const namedReverters = 20
+
+func (s *Rollbacks) inFormat3() bool { return s.rt.Layout().ActiveFormat() >= cluster.Format3 }
+
+// checkReverts refuses a new rollback that would pass over reverts which its operator may have meant.
+// Where the answer depends on the cut, it fixes that in rec.
+func (s *Rollbacks) checkReverts(ctx context.Context, by records.Author, rec *record.Record) (err error) {
+	switch sel := rec.Selector; {
+	case sel.GetRollback() != "" || len(sel.GetChanges()) > 0:
+		return nil
+	case sel.GetReverts() != 0:
+		return s.fitReverts(rec)
+	case target.NamesWriter(sel):
+		return s.planner.CheckNotOnlyReverts(ctx, sel)
+	}
+	if rec.Cut, err = s.system.Now(ctx, by.After); err != nil {
+		return err
+	}
+	ids, err := s.revertersWithin(ctx, rec)
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	return recantpb.Invalidf("the range holds reverts made by %s. Set reverts (--reverts) to include, to undo those too and so leave the records as they were before the range, "+
+		"or to skip, to keep what they undid undone", strings.Join(ids, ", "))
+}
+
+// fitReverts keeps the choice out of format 2, whose nodes refuse it, and always skip.
+func (s *Rollbacks) fitReverts(rec *record.Record) (err error) {
+	switch {
+	case s.inFormat3():
+		return nil
+	case target.IncludesReverts(rec.Selector):
+		return recantpb.Invalidf("a filter can include reverts only once the upgrade is over; run: recant cluster finalize")
+	}
+	rec.Selector = proto.CloneOf(rec.Selector)
+	rec.Selector.Reverts = 0
+	rec.Select, err = apijson.Marshal(rec.Selector)
+	return err
+}
+
+// revertersWithin names the rollbacks that have a revert which passes rec's filter, up to its cut.
+func (s *Rollbacks) revertersWithin(ctx context.Context, rec *record.Record) (ids []string, _ error) {
+	from, to := hlc.Timestamp(rec.Selector.GetFrom()), hlc.Timestamp(rec.Selector.GetTo())
+	for page, err := range s.planner.Started(ctx, rec.ID) {
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range page {
+			if other.State == record.Complete && (other.Version < from || other.Totals.Reverted == 0) || to != 0 && to <= other.Cut {
+				continue
+			}
+			reverts := proto.CloneOf(rec.Targets())
+			reverts.Select.Rollback = other.ID // so that the index finds them
+			switch first, err := s.lookup.FirstTarget(ctx, reverts); {
+			case err != nil:
+				return nil, err
+			case first == hlc.Max:
+			case len(ids) == namedReverters:
+				return append(ids, "and others"), nil
+			default:
+				ids = append(ids, other.ID)
+			}
+		}
+	}
+	return ids, nil
+}

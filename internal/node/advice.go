@@ -11,17 +11,25 @@ import (
 
 // adviseOnRecovery says what only an operator can mend.
 func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
-	var waiting, frozen []string
+	var rebooted, lost, frozen []string
 	for _, g := range append(slices.Clone(status.Groups), status.Control) {
 		for _, r := range g.GetReplicas() {
-			if r.NeedsVouch && g.Leader == "" {
-				waiting = append(waiting, r.Node)
+			switch {
+			case !r.NeedsVouch || g.Leader != "":
+			case r.State == "doubtful" && len(r.WaitingFor) == 0 && mostlyUp(status.Control): // nothing else is left to wait for
+				lost = append(lost, r.Node)
+			default:
+				rebooted = append(rebooted, r.Node)
 			}
 		}
 	}
-	if len(waiting) > 0 {
-		advice = append(advice, fmt.Sprintf("After a reboot or a lost disk on %s, some shards wait for a node that is down, or for writes that only lost disks held. "+
-			"Bring back any node that is down, with its disk. Or see what a recovery would keep: recant cluster recover", listOf(waiting)))
+	if len(lost) > 0 {
+		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, so their replicas on %s wait. Put the right disks back if you can. "+
+			"Otherwise, to see what a recovery would give up, run: recant cluster recover", listOf(lost)))
+	}
+	if len(rebooted) > 0 {
+		advice = append(advice, fmt.Sprintf("After a reboot of %s, some shards wait for a node that is down, or for a write that only a lost disk held. Bring back any node that is down. "+
+			`Or read the plan that "recant cluster recover" prints. If the rebooted disks are the same and intact, it is enough to run: recant cluster vouch --all --reason TEXT`, listOf(rebooted)))
 	}
 	for _, n := range status.Nodes {
 		if n.Frozen {
@@ -49,4 +57,9 @@ func adviseOnParting(layout *cluster.Layout, parted []cluster.NodeID) (advice []
 
 func listOf(names []string) string {
 	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ")
+}
+
+func mostlyUp(g *recantpb.GroupStatus) bool {
+	up := slices.DeleteFunc(slices.Clone(g.GetReplicas()), func(r *recantpb.ReplicaStatus) bool { return r.State == "down" || r.State == "fenced" })
+	return len(up) > len(g.GetReplicas())/2
 }

@@ -31,10 +31,12 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		}
 		// Each of the two may wait out a silent node.
 		driver := s.driver(c, req.Reason, request)
-		plan := sync.OnceValues(func() (drive.Draft, error) { return s.planRecovery(ctx, driver, nil) })
-		go func() { _, _ = plan() }()
+		var draft drive.Draft
+		var refusal error
+		var planning sync.WaitGroup
+		planning.Go(func() { draft, refusal = s.planRecovery(ctx, driver, nil) })
 		status, err := s.deps.Cluster.Status(ctx)
-		draft, refusal := plan()
+		planning.Wait()
 		if err != nil {
 			return nil, err
 		}

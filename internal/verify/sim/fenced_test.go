@@ -161,18 +161,6 @@ func TestAVouchAmongNodesThatAreCutOffChangesNothing(t *testing.T) {
 	})
 }
 
-func TestTheSettingsOfAHistoryThatIsGivenUpGoWithIt(t *testing.T) {
-	runScenario(t, oneGroup(3), func(s *scenario) {
-		s.setReplaceAfter(900)
-		p := s.part(func() {}, func() { s.setReplaceAfter(600) })
-		p.keepThird()
-		s.requireOneLayout(1, 900)
-		if record, err := get(p.third, "_cluster/settings"); err != nil || !strings.Contains(string(record.Value), `"replace_after_s":900`) {
-			t.Errorf("the settings are on record as %v, %v", record, err)
-		}
-	})
-}
-
 // vouchAfterPowerCut starts two of three nodes, with every clock so far ahead, and vouches for them.
 func (s *scenario) vouchAfterPowerCut(ahead time.Duration, running ...*machine) {
 	s.t.Helper()

@@ -60,6 +60,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [provider-tokens](provider-tokens.md) | Which of a provider's tokens and keys count |
 | [client](client.md) | Sharing requests, keeping order and noticing silence |
 | [imports](imports.md) | Running an import again, and choosing column types |
+| [fixed-user-names](fixed-user-names.md) | Why a provider's users cannot be renamed |
 | [strict-import](strict-import.md) | Checking a whole file first, and refusing in place of guessing |
 | [faithful-files](faithful-files.md) | CSV that reads back, an export's versions, fields by value, and commands to paste |
 | [console-answers](console-answers.md) | Lists of keys, retries and time limits in the console |

@@ -6,3 +6,4 @@
 - **Fix:** It is also compared with the names that earlier settings give the caller's token, as revocations are.
 - **Cost:** A user whose former name is now the planner's is refused too. No format changes.
 - **Test:** `TestARenamedPlannerIsNoSecondOperator`, in internal/api/service.
+- **Later:** users [can no longer be renamed](../fixed-user-names.md). `rename_test.go` in internal/api/service tests the refusal, and `former_names_test.go` the names that are already stored.

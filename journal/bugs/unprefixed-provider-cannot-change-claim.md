@@ -6,3 +6,4 @@
 - **Fix:** That of [the first prefix](first-prefix-lifts-suspension.md): a name is new if it was suspended with the reason `new-name`. A user whom the provider itself calls `sso:E123` still holds the change up.
 - **Cost:** None beyond that fix's.
 - **Test:** `TestAnUnprefixedProviderCanChangeItsClaim`, in internal/api/service.
+- **Later:** users [can no longer be renamed](../fixed-user-names.md). `rename_test.go` in internal/api/service tests the refusal, and `former_names_test.go` the names that are already stored.

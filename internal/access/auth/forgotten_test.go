@@ -59,18 +59,14 @@ func TestAnEditOfEarlierRulesKeepsNoOperatorsTokens(t *testing.T) {
 	}
 }
 
-// The service looks for such tokens first, but one may be issued as it does.
+// Release 0.2.0 let the claim change, and stored this recall.
 func TestANewSubjectClaimEndsWhatTheUsersHandedOut(t *testing.T) {
 	s, idp := trusting(t, time.Now)
 	_, first, _ := issuedBy(s, nil, "admin")
 	own, _, _ := issuedBy(s, first, "own")
 	theirs, _, _ := issuedBy(s, wantCode(t, s, "ann", idp.Token(staff), accepted), "job")
 	wantCode(t, s, "before", theirs, accepted)
-	edit(t, s, func(p *Policy) {
-		byMail := *p.Provider
-		byMail.SubjectClaim = "email"
-		p.SetProvider(&byMail, first)
-	})
+	edit(t, s, func(p *Policy) { p.Recall(anyProvider, nil, first) })
 	wantCode(t, s, "a user's", theirs, unauthenticated)
 	wantCode(t, s, "an operator's", own, accepted)
 }

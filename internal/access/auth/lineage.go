@@ -170,7 +170,7 @@ func (p *Policy) SetProvider(provider *Provider, caller *Claims) {
 			origin.ID, origin.FromUntraced = cmp.Or(p.ProviderOrigin.ID, origin.ID), p.continuesUntracedProvider()
 		}
 	}
-	p.rememberNaming(provider, caller)
+	p.rememberNaming(provider)
 	p.ReplacedUntraced = p.hadUntracedProvider()
 	p.Provider, p.ProviderOrigin = provider, origin
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Naming is how a provider's settings make a subject of a token. Revocations go by subject, so the
-// policy remembers each naming that it has had.
+// Naming is how a provider's settings make a subject of a token. It is fixed once set, but settings of release 0.1.0
+// get a prefix later, and 0.2.0 let it change. Revocations go by subject, so the policy remembers each that it has had.
 type Naming struct {
 	Claim  string `json:"claim"`
 	Prefix string `json:"prefix"`
@@ -26,32 +26,21 @@ func (p *Policy) namings() []Naming {
 	return append(slices.Clip(p.FormerNamings), p.Provider.Naming())
 }
 
-// Renames returns the naming that new settings would replace, if theirs is another. provider may be nil.
-func (p *Policy) Renames(provider *Provider) (old Naming, renames bool) {
-	all := p.namings()
-	if provider == nil || len(all) == 0 {
-		return old, false
+// Naming returns that of the provider, or of the last one that there was.
+func (p *Policy) Naming() (_ Naming, set bool) {
+	if all := p.namings(); len(all) > 0 {
+		return all[len(all)-1], true
 	}
-	old = all[len(all)-1]
-	return old, old != provider.Naming()
+	return Naming{}, false
 }
 
 // rememberNaming comes before the provider is replaced.
-func (p *Policy) rememberNaming(next *Provider, caller *Claims) {
-	// Nothing says which new name belongs to an old one, so no revocation could find what was handed out under that.
-	if old, renames := p.Renames(next); renames && old.Claim != next.Naming().Claim {
-		p.Recall(anyProvider, nil, caller)
-	}
+func (p *Policy) rememberNaming(next *Provider) {
 	p.FormerNamings = slices.DeleteFunc(slices.Clone(p.namings()), func(n Naming) bool { return next != nil && n == next.Naming() })
 }
 
-// anyProvider, in a recall, names all of the provider's settings that there have been.
+// anyProvider, in a recall, names all of the provider's settings that there have been. Only release 0.2.0 made those.
 var anyProvider Issuer
-
-// FromProvidersUser reports whether a token goes back to one of the provider's.
-func (l Lineage) FromProvidersUser() bool {
-	return slices.ContainsFunc(l.IssuedBy, (&Recall{Issuer: anyProvider}).names)
-}
 
 // Accepts judges one of the cluster's own tokens by its record, expiry aside.
 func (p *Policy) Accepts(id, subject string, issued time.Time, generation uint32, l Lineage) bool {

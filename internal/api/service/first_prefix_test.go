@@ -29,7 +29,7 @@ func (s suspendedActors) ListSuspensions(context.Context, records.Author, *recan
 func wantRename(t *testing.T, old, next *auth.Provider, refusal string, suspended ...string) {
 	t.Helper()
 	s := &Service{deps: Deps{Rollbacks: suspendedActors{actors: suspended}}}
-	err := s.checkSuspensionsHold(t.Context(), Caller{claims: &auth.Claims{}}, old.Naming(), next.Naming())
+	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, &auth.Policy{Provider: old}, next.Naming())
 	if refusal == "" && err != nil || refusal != "" && (recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID || !strings.Contains(err.Error(), refusal)) {
 		t.Errorf("with %q suspended, the change gave %v; want %q", suspended, err, refusal)
 	}
@@ -48,14 +48,9 @@ func TestAFirstPrefixLiftsNoSuspension(t *testing.T) {
 
 	// The reason excuses only a name under the first prefix.
 	wantRename(t, bare, prefixed, `suspend "oidc:eve" first`, "eve new-name")
-	wantRename(t, prefixed, &auth.Provider{SubjectPrefix: "o"}, `suspend "oeve" first`, "oidc:eve new-name")
 }
 
-func TestAnUnprefixedProviderCanChangeItsClaim(t *testing.T) {
-	bare, prefixed := &auth.Provider{}, &auth.Provider{SubjectPrefix: "oidc:"}
-	byEmployee := &auth.Provider{SubjectPrefix: "sso:", SubjectClaim: "employee"}
-	wantRename(t, bare, byEmployee, "", "sso:E123 new-name")
-	wantRename(t, bare, byEmployee, `with the reason "new-name"`, "sso:E123")
-	wantRename(t, bare, byEmployee, `"eve" is suspended`, "eve", "sso:E123 new-name")
-	wantRename(t, prefixed, byEmployee, "", "eve", "sso:E123")
+func TestAFirstPrefixIsTheOnlyRename(t *testing.T) {
+	wantRename(t, &auth.Provider{}, &auth.Provider{SubjectPrefix: "sso:", SubjectClaim: "employee"}, "subject_claim cannot change")
+	wantRename(t, &auth.Provider{SubjectPrefix: "oidc:"}, &auth.Provider{SubjectPrefix: "o"}, "subject_prefix cannot change")
 }

@@ -35,17 +35,18 @@ func (s *Service) RetireKeys(ctx context.Context, c Caller, req *recantpb.Retire
 
 // SetProvider sets the identity provider, once this node has reached it, or removes it.
 func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetProviderRequest) (*recantpb.SignInChange, error) {
-	return s.changePolicy(ctx, c, "set_provider", req.Reason, req.Provider, func(p *auth.Policy) (err error) {
-		if old := p.Provider; old != nil && old.SubjectPrefix == "" && req.Provider != nil && req.Provider.SubjectPrefix == "" {
+	return s.changePolicy(ctx, c, "set_provider", req.Reason, req.Provider, func(p *auth.Policy) error {
+		if req.Provider == nil {
+			p.SetProvider(nil, c.claims)
+			return nil
+		}
+		if old := p.Provider; old != nil && old.SubjectPrefix == "" && req.Provider.SubjectPrefix == "" {
 			return recantpb.Invalidf("the provider's users have no prefix, so they can be taken for the cluster's own subjects. Set subject_prefix, for example to %q. "+
 				"That gives them new names in history", auth.DefaultSubjectPrefix)
 		}
-		var provider *auth.Provider
-		if req.Provider != nil {
-			provider, err = c.providerOf(req.Provider)
-		}
+		provider, err := c.providerOf(req.Provider)
 		if err == nil {
-			err = s.checkRename(ctx, c, p, provider)
+			err = s.checkNaming(ctx, c, p, provider.Naming())
 		}
 		if err == nil {
 			err = s.checkPrefixIsFree(ctx, p, provider)

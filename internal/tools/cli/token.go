@@ -106,6 +106,9 @@ func (a *app) retireCommand() *cobra.Command {
 func (a *app) providerCommand() *cobra.Command {
 	set := a.changingSignIn(&cobra.Command{
 		Use: "set FILE", Short: "Accept a provider's tokens, with the settings in a JSON file", Args: takes(1, 1),
+		Long: `Accept a provider's tokens, with the settings in a JSON file.
+
+The first subject_claim and subject_prefix are the cluster's for good, so try them on a local cluster first.`,
 		Example: `  cat > provider.json <<'END'
   {"issuer": "https://login.example.com", "audience": "recant", "subject_claim": "email",
    "rules": [{"claim": "groups", "value": "underwriting", "roles": ["writer"], "prefixes": ["policy/"]}]}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth/authtest"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -74,7 +75,17 @@ func editedProvider(s site, first, this build) {
 		s.t.Errorf("a prefix that would lift a suspension: %v", err)
 	}
 	s.run(this, "actor", "suspend", "sso:sso:eve", "--reason", "new-name")
+	ctx, admin, uma := s.t.Context(), s.dial(s.Token), s.dial(user.Token)
+	s.run(this, "rollback", "second-operator", "on")
+	plan := must(uma.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "7"}, DryRun: true}))
+	must(admin.WaitRollback(ctx, plan.Id, nil))
 	s.run(this, "token", "provider", "set", providerFile(s, idp, "sso:"))
+	start := &recantpb.ControlRollbackRequest{Id: plan.Id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_START}
+	time.Sleep(2 * time.Second) // as promised, by then no node goes by the old policy
+	if _, err := uma.Service().ControlRollback(ctx, start); recantpb.CodeOf(err) != recantpb.Code_CODE_FORBIDDEN {
+		s.t.Errorf("a renamed user starts her own plan: %v", err)
+	}
+	must(admin.Service().ControlRollback(ctx, start))
 
 	s.run(this, "token", "revoke", "--subject", "sam", "--keep", "provider")
 	s.wantGood(false, sam)

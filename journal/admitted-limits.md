@@ -20,7 +20,7 @@ The journal and the manual of release 0.1.0 admitted 43 limits. This page says w
 | 12 | Callers' limits ignore the node's memory | Fixed | They follow the heap's limit, and [reads reserve memory](memory-limits.md) | `TestASmallHeapStillTakesTheLargestCalls` |
 | 13 | An HTTP library's own repeat hides an applied write | Open in part | [library-resend-hides-applied-write](bugs/library-resend-hides-applied-write.md) is fixed; [repeat-meets-lasting-refusal](bugs/repeat-meets-lasting-refusal.md) is left | `TestARepeatThatMeetsALastingRefusal` |
 | 14 | Reads lack `open_conflicts` after a day, a cancel or a failover | Fixed | [late-taint-never-marked](bugs/late-taint-never-marked.md), [marks-missing-under-new-leader](bugs/marks-missing-under-new-leader.md) | `TestWritesOnABadValueAreMarkedDaysLater` |
-| 15 | The key that signs evidence cannot be replaced | Open | [old-folder-signs-evidence](bugs/old-folder-signs-evidence.md) | `TestARemovedNodesFolderCannotSignEvidence` |
+| 15 | The key that signs evidence cannot be replaced | Fixed | [old-folder-signs-evidence](bugs/old-folder-signs-evidence.md) | `TestARemovedNodesFolderCannotSignEvidence` |
 | 16 | A move by restore loses late writes and revocations | Fixed | [regroup-loses-late-writes](bugs/regroup-loses-late-writes.md), [restore-undoes-later-revocations](bugs/restore-undoes-later-revocations.md) | `TestAPlannedMoveLosesNoAcknowledgedWrite` |
 | 17 | A node that starts beside a wrong clock calls good tokens `invalid` | Fixed | [node-in-doubt-calls-token-invalid](bugs/node-in-doubt-calls-token-invalid.md). Its time can still be off by a round trip, which is as well as it can be measured | `TestANodeInDoubtCallsNoTokenInvalidThatAPeerMayHaveIssued` |
 | 18 | An edit starves behind other clients' | Fixed | [slow-edit-starved-despite-turns](bugs/slow-edit-starved-despite-turns.md) | `TestAQuickEditorDoesNotStarveASlowOneThatScans` |

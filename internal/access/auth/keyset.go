@@ -27,6 +27,8 @@ const (
 	// pause of rediscoverEvery, the next caller does wait. So that bounds how long a withdrawn key works.
 	renewEvery      = time.Minute
 	rediscoverEvery = 5 * time.Minute
+	// While the keys cannot be fetched, maxKeyAge is that bound.
+	maxKeyAge = time.Hour
 )
 
 // algorithms are those with a public key.
@@ -49,8 +51,8 @@ type keySet struct {
 type published struct {
 	discovery
 	keys []providerKey
-	// triedAt is when the keys were last asked for, whatever came of it.
-	triedAt moment
+	// triedAt is when the keys were last asked for, and fetchedAt when they last came.
+	triedAt, fetchedAt moment
 }
 
 type discovery struct {
@@ -95,9 +97,18 @@ func (s *keySet) current() *published {
 	return known
 }
 
-// has reports whether the provider still publishes a key.
-func (s *keySet) has(key thumbprint) bool {
-	return slices.ContainsFunc(s.current().keys, func(k providerKey) bool { return k.thumbprint == key })
+func (s *keySet) tooOld(p *published) bool { return s.since(p.fetchedAt) >= maxKeyAge }
+
+// check returns an error unless the provider has lately published a key.
+func (s *keySet) check(key thumbprint) error {
+	switch known := s.current(); {
+	case !slices.ContainsFunc(known.keys, func(k providerKey) bool { return k.thumbprint == key }):
+		return unauthenticatedf("the identity provider has withdrawn the key that signed the token")
+	case s.tooOld(known):
+		s.renew()
+		return errProviderDown
+	}
+	return nil
 }
 
 func (s *keySet) renew() <-chan singleflight.Result {
@@ -113,7 +124,7 @@ func (s *keySet) renew() <-chan singleflight.Result {
 		}
 		keys, err := s.fetch(next.KeysURL)
 		if err == nil {
-			next.keys = keys
+			next.keys, next.fetchedAt = keys, s.moment()
 		}
 		return nil, err
 	})
@@ -164,7 +175,8 @@ func (s *keySet) signerOf(token string) (key thumbprint, payload []byte, err err
 	if err != nil {
 		return "", nil, err
 	}
-	if key, payload = s.current().signerOf(signed); key != "" {
+	known := s.current()
+	if key, payload = known.signerOf(signed); key != "" && !s.tooOld(known) {
 		return key, payload, nil
 	}
 	if (<-s.renew()).Err != nil {

@@ -96,6 +96,31 @@ func TestKeysOutlastAnOutageOfTheirEndpoint(t *testing.T) {
 	}
 }
 
+func TestAWithdrawnKeyEndsThoughItsEndpointIsDown(t *testing.T) {
+	var clock movableClock
+	s, idp := trusting(t, clock.now)
+	forADay := said{"groups": "staff", "exp": time.Now().Add(24 * time.Hour).Unix()}
+	cached, unused := idp.Token(forADay), idp.Token(said{"sub": "bob", "groups": "staff", "exp": forADay["exp"]})
+	onStream := wantCode(t, s, "at first", cached, accepted)
+	down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+	idp.KeysReply.Store(&down)
+	for range 5 { // a failed attempt renews nothing
+		clock.skip(11 * time.Minute)
+		wantCode(t, s, "within the hour", cached, accepted)
+	}
+	clock.skip(6 * time.Minute)
+	wantCode(t, s, "a cached token", cached, unavailable)
+	wantCode(t, s, "a new token", unused, unavailable)
+	if err := s.Check(onStream); recantpb.CodeOf(err) != unavailable {
+		t.Errorf("an open stream got %v", err)
+	}
+
+	idp.KeysReply.Store(nil)
+	<-onStream.providerKeys.renew() // an attempt from the outage may still be under way
+	wantCode(t, s, "a new token, after the outage", unused, accepted)
+	wantCode(t, s, "a cached token, after the outage", cached, accepted)
+}
+
 func TestAnAddressIsVerifiedOrInTheProvidersOwnDomain(t *testing.T) {
 	s, idp := trusting(t, time.Now)
 	edit(t, s, func(p *Policy) { p.Provider.SubjectClaim, p.Provider.EmailDomains = "email", []string{"park.example"} })

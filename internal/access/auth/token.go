@@ -240,8 +240,8 @@ func (s *Signer) Check(claims *Claims) error {
 		}
 		claims.acceptedAt.Store(p.serial)
 	}
-	if claims.provider != nil && !claims.providerKeys.has(claims.providerKey) {
-		return unauthenticatedf("the identity provider has withdrawn the key that signed the token")
+	if claims.provider != nil {
+		return claims.providerKeys.check(claims.providerKey)
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ func (a *app) suspensionCommand(suspend bool, cmd *cobra.Command) *cobra.Command
 		return a.result(reply, func() {
 			if reply.Suspended {
 				a.printf("%s is suspended\n", reply.Actor)
+				a.notef("If %s is an operator, it can still issue tokens, start rollbacks and lift this. To stop those too: %s",
+					reply.Actor, a.nextCommand("token revoke", nil, flagWords("--subject", reply.Actor)...))
 			} else {
 				a.printf("%s may write\n", reply.Actor)
 			}

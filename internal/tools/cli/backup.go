@@ -24,6 +24,7 @@ AWS_CONTAINER_CREDENTIALS_FULL_URI or AWS_EC2_METADATA_SERVICE_ENDPOINT.`
 // place holds the flags that find backups, and pick one.
 type place struct {
 	endpoint, key string
+	anySigner     bool
 	id            hlc.Timestamp
 }
 
@@ -37,6 +38,8 @@ func placeFlags(cmd *cobra.Command) *place {
 func pickFlags(cmd *cobra.Command) *place {
 	p := placeFlags(cmd)
 	signedByFlag(cmd, &p.key, "the `key` that must have signed the backup")
+	cmd.Flags().BoolVar(&p.anySigner, "any-signer", false, "in place of --signed-by, trust whoever could write to the place")
+	cmd.MarkFlagsMutuallyExclusive("signed-by", "any-signer")
 	cmd.Flags().Func("backup", "the backup's `ID` (default: the newest)", func(text string) (err error) {
 		p.id, err = hlc.Parse(text)
 		return err
@@ -50,12 +53,19 @@ func (p *place) shelf(location string) (shelf.Shelf, error) {
 	return shelf.Open(location, config)
 }
 
-func (p *place) pick(ctx context.Context, location string) (*backup.Backup, error) {
+func (a *app) pickBackup(ctx context.Context, p *place, location string) (*backup.Backup, error) {
+	if p.key == "" && !p.anySigner {
+		return nil, errNoSigner
+	}
 	s, err := p.shelf(location)
 	if err != nil {
 		return nil, err
 	}
-	return backup.Open(ctx, s, p.id, p.key)
+	b, err := backup.Open(ctx, s, p.id, p.key)
+	if err == nil && p.anySigner {
+		a.notef("Nothing shows that %s is your cluster's key.", b.Key())
+	}
+	return b, err
 }
 
 // counting shows a count of changes while work runs. work must print nothing.
@@ -140,6 +150,7 @@ func (a *app) backupCreateCommand() *cobra.Command {
 		}{formOfBackup(b), sent.Changes.Load(), sent.Bytes.Load()}
 		return a.result(form, func() {
 			a.printf("Backup %s. New: %s in %s.\n", form.Backup, counted(form.NewChanges, "change"), bytesText(uint64(form.NewBytes)))
+			a.notef("To check or restore it, keep this key apart from the backups: %s", b.Key())
 		})
 	})
 }
@@ -186,11 +197,11 @@ func (a *app) backupListCommand() *cobra.Command {
 func (a *app) backupCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "check PLACE", Short: "Read a whole backup, and check it against its signed checkpoint, with no cluster", Args: takes(1, 1),
-		Example: `  recant backup check /backups/harbor --signed-by "$(cat harbor.key)"`,
+		Example: `  recant backup check /backups/harbor --signed-by harbor.key`,
 	}
 	p := pickFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		b, err := p.pick(cmd.Context(), args[0])
+		b, err := a.pickBackup(cmd.Context(), p, args[0])
 		if err != nil {
 			return err
 		}

@@ -81,6 +81,9 @@ func (a *app) changeNodeCommand(action recantpb.NodeAction, cmd *cobra.Command) 
 		if err != nil {
 			return err
 		}
+		if action == recantpb.NodeAction_NODE_ACTION_REMOVE {
+			defer a.adviseRotation(node.Node)
+		}
 		if !noWait {
 			if node, err = a.awaitEmpty(ctx, c, node); err != nil {
 				return a.waitFailed("node", args[0], err)
@@ -88,6 +91,14 @@ func (a *app) changeNodeCommand(action recantpb.NodeAction, cmd *cobra.Command) 
 		}
 		return a.result(node, func() { a.printf("%s is %s\n", node.Node, node.State) })
 	})
+}
+
+// adviseRotation asks nothing, so that a script goes on.
+func (a *app) adviseRotation(removed string) {
+	a.notef("%s's folder still holds keys that open the whole cluster. Erase it, and every copy of its node.json.", removed)
+	a.notef("If you cannot, replace those keys, as docs/security.md describes:")
+	a.notef("  1. recant authority create, and then trust, use and only on every node")
+	a.notef("  2. %s, and once every caller has a new token, %s", a.nextCommand("token rotate", nil), a.nextCommand("token retire", nil))
 }
 
 func (a *app) awaitEmpty(ctx context.Context, c *client.Client, node *recantpb.NodeProgress) (*recantpb.NodeProgress, error) {

@@ -77,14 +77,6 @@ func readDocument(path string) ([]byte, error) {
 	return text, err
 }
 
-func signedByFlag(cmd *cobra.Command, key *string, usage string) {
-	cmd.Flags().Func("signed-by", usage, func(text string) error {
-		*key = text
-		_, err := evidence.ParseKey(text)
-		return err
-	})
-}
-
 func (a *app) verifyCommand() *cobra.Command {
 	req := &recantpb.VerifyRequest{}
 	cmd := &cobra.Command{

@@ -23,6 +23,8 @@ func (a *app) restoreCommand() *cobra.Command {
 		Long: `Build a new cluster from a backup, with its history, rollbacks and conflicts. A rollback that was
 running carries on. The cluster has new keys, so old nodes cannot join it and old tokens do not work.
 
+--signed-by names the old cluster's public key, as "recant checkpoint key" prints it, so that a forged backup is refused.
+
 With --groups it divides the backup's groups into more, unless they come of splits.
 
 With --prepare it only loads the history, while the old cluster goes on serving. The same command without
@@ -34,9 +36,9 @@ the command says what that has taken since the backup, and with --node it then s
 
 With --node it makes a folder to copy to each machine, as "recant init" does. Keep its hard links, as
 "rsync -aH" does. With --local it starts the cluster on this machine, as "recant local up" does.`,
-		Example: `  recant restore /backups/harbor --dir /tmp/rehearsal --local 3
-  recant restore /backups/harbor --dir harbor2 --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
-  recant restore /backups/harbor --dir /tmp/wider --local 3 --groups 48`,
+		Example: `  recant restore /backups/harbor --signed-by harbor.key --dir /tmp/rehearsal --local 3
+  recant restore /backups/harbor --signed-by harbor.key --dir harbor2 --node n1=db1.example.com@east --node n2=db2.example.com@west --node n3=db3.example.com@north
+  recant restore /backups/harbor --signed-by harbor.key --dir /tmp/wider --local 3 --groups 48`,
 	}
 	p, flags := pickFlags(cmd), cmd.Flags()
 	var o node.InitOptions
@@ -56,7 +58,7 @@ With --node it makes a folder to copy to each machine, as "recant init" does. Ke
 	cmd.MarkFlagsMutuallyExclusive("prepare", "local")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
-		b, err := p.pick(ctx, args[0])
+		b, err := a.pickBackup(ctx, p, args[0])
 		if err != nil {
 			return err
 		}

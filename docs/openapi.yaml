@@ -994,9 +994,25 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         open_conflicts: {type: array, items: {type: string}}
         read_set: {$ref: "#/components/schemas/ReadSet"}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     ReadSet:
       type: string
       description: Opaque text that stands for all that a reply showed. Send it in a write's read_sets.
+    Gaps:
+      type: array
+      description: The spans of history that a reply overlaps, and from which a recovery may have lost changes. Only the cluster sets it.
+      items: {$ref: "#/components/schemas/Gap"}
+    Gap:
+      type: object
+      required: [epoch, first_shard, last_shard, up_to, from, to]
+      properties:
+        epoch: {type: integer, format: int64}
+        first_shard: {type: integer, format: int64}
+        last_shard: {type: integer, format: int64}
+        after: {$ref: "#/components/schemas/Version"}
+        up_to: {$ref: "#/components/schemas/Version"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
     ScanRange:
       type: object
       description: The keys with the prefix that are above after and at or below through, as they were at as_of, deletions included. An absent bound leaves that end open.
@@ -1025,6 +1041,7 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         open_conflicts: {type: array, items: {type: string}}
         read_set: {$ref: "#/components/schemas/ReadSet"}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     Records:
       type: object
       required: [as_of, records]
@@ -1033,6 +1050,7 @@ components:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
         read_set: {$ref: "#/components/schemas/ReadSet"}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     Put:
       type: object
       description: With neither if_version nor overwrite, it only creates.
@@ -1184,6 +1202,7 @@ components:
         as_of: {$ref: "#/components/schemas/Version"}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     KeyList:
       type: object
       required: [data]
@@ -1230,6 +1249,7 @@ components:
         as_of: {$ref: "#/components/schemas/Version"}
         total: {type: integer, format: int64}
         by: {type: object, additionalProperties: {$ref: "#/components/schemas/Breakdown"}}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     Selector:
       type: object
       description: Filters, or changes, or a rollback to undo.
@@ -1245,6 +1265,7 @@ components:
         all_time: {type: boolean}
         reverts: {type: string, enum: [include, skip], description: "A filter with no actor, via or run needs it if a revert passes."}
         changes: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     NewRollback:
       type: object
       required: [select]
@@ -1316,6 +1337,7 @@ components:
         resolves_left: {type: integer, format: int64}
         brings_back: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
         undone_by: {type: array, items: {$ref: "#/components/schemas/NameCount"}}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     Rollbacks:
       type: object
       required: [rollbacks]
@@ -1418,6 +1440,7 @@ components:
         replicas_checked: {type: integer, format: int64}
         alterations: {type: array, items: {$ref: "#/components/schemas/Alteration"}}
         unchecked: {type: array, items: {$ref: "#/components/schemas/UncheckedReplica"}}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     Export:
       type: object
       properties:
@@ -1443,6 +1466,7 @@ components:
         lines: {type: string}
         cursor: {$ref: "#/components/schemas/Cursor"}
         manifest: {$ref: "#/components/schemas/Signed"}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     BeginBackup:
       type: object
       properties:
@@ -1756,7 +1780,7 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/ConflictGroup"}}
     PathStep:
       type: object
-      required: [key, version, time, actor, op]
+      required: [key, version, time]
       properties:
         key: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Version"}
@@ -1766,6 +1790,7 @@ components:
         run: {type: string}
         omitted: {type: integer, format: int64}
         target: {type: boolean}
+        lost: {type: boolean, description: "The step lies in a gap, and so has no actor or op."}
     Path:
       type: object
       required: [as_of, steps]

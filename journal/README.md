@@ -53,6 +53,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [rollback-warnings](rollback-warnings.md) | What a rollback's counts hide |
 | [late-repeats](late-repeats.md) | How an operator's call happens once |
 | [resolving](resolving.md) | Counting, filtering and settling conflicts in bulk |
+| [gaps](gaps.md) | What a recovery's loss means to replies, feeds, rollbacks and tokens |
 | **Interfaces** | |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |

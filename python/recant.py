@@ -20,12 +20,13 @@ import threading
 import time
 import urllib.parse
 import uuid
+import warnings
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from decimal import Context, Decimal, InvalidOperation
 from typing import Any, TypeVar
 
-__all__ = ["Client", "Editor", "Error", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot"]
+__all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot"]
 
 T = TypeVar("T")
 
@@ -104,6 +105,25 @@ class PartlyApplied(Error):
         self.saves, self.unknown = saves, unknown
 
 
+class GapWarning(UserWarning):
+    """A reply overlaps a span of history from which a recovery may have lost changes. gap is that span, as the API has it."""
+
+    def __init__(self, gap: dict):
+        super().__init__(gap)
+        self.gap = gap
+
+    def __str__(self) -> str:
+        return "recovery {epoch} may have lost changes to shards {first_shard}-{last_shard} from {from} to {to}".format_map(self.gap)
+
+
+class Changes(list):
+    """A page of a feed. What is left of a gap that the feed had passed comes again, from the page that first names the gap."""
+
+    def __init__(self, reply: dict):
+        super().__init__(reply["changes"])
+        self.gaps: list[dict] = reply.get("gaps", [])
+
+
 @dataclass(frozen=True)
 class RawNumber:
     """A stored number whose exponent is too large for a Decimal. Saving it writes the same text."""
@@ -161,6 +181,8 @@ class Snapshot(list):
         self.cursor: str | None = reply.get("cursor")
         #: Stands for all of it in the read_sets of a later write: for a page, its range of keys, deletions included.
         self.read_set: str | None = reply.get("read_set")
+        #: The gaps in which as_of lies, so that some records may then have been newer.
+        self.gaps: list[dict] = reply.get("gaps", [])
 
 
 class Scan(Iterator):
@@ -414,7 +436,7 @@ class Client:
                 return
             body["cursor"] = page["cursor"]
 
-    def feed(self, **filters: Any) -> Iterator[tuple[list[dict], str]]:
+    def feed(self, **filters: Any) -> Iterator[tuple[Changes, str]]:
         """Yield pages of changes without end, each with the cursor to resume from once it is handled.
 
         With from_now, the feed's start is fixed before this returns.
@@ -424,10 +446,10 @@ class Client:
         def fetch(request: dict) -> dict:
             return self.call("POST", _FEED_PATH, request, changes=False)
 
-        def pages(page: dict | None) -> Iterator[tuple[list[dict], str]]:
+        def pages(page: dict | None) -> Iterator[tuple[Changes, str]]:
             page = page or fetch(body)
             while True:
-                yield page["changes"], page["cursor"]
+                yield Changes(page), page["cursor"]
                 page = fetch({"wait_ms": _FEED_WAIT_MS, **body, "cursor": page["cursor"]})
 
         # The call that fixes the start does not wait, as a retry of it would start later.
@@ -546,6 +568,8 @@ class Client:
         node = self._node
         try:
             reply = self._exchange(node, method, path, body, wait_s, headers)
+            for gap in reply.get("gaps", ()):
+                warnings.warn(GapWarning(gap), stacklevel=2)
             if "error" in reply:
                 raise Error._of(reply)
             return reply

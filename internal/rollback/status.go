@@ -83,7 +83,7 @@ func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.R
 		return nil, err
 	}
 	if rec.Abandoned {
-		return s.describe(rec, record.Totals{}, s.rt.Layout().Shards, nil), nil
+		return s.describe(rec, sum.Totals, s.rt.Layout().Shards, nil), nil
 	}
 	traced, err := s.trace.Progress(ctx, rec.Pass())
 	if err != nil {
@@ -144,7 +144,8 @@ func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone u
 		Id: rec.ID, State: rec.State, Select: rec.Selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.Cut), Reason: rec.Reason,
 		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(), Tracing: traced.GetTracing(),
 		UnconditionalActors: names.Counts(traced.GetUnconditional()).Sorted(), SuspendActor: rec.SuspendActor,
-		MatchedNothing: (rec.State == record.Planned || rec.State == record.Complete) && rec.Totals.Targets == 0,
+		MatchedNothing: (rec.State == record.Planned || rec.State == record.Complete) && rec.Totals.Targets == 0 && len(rec.Selector.GetGaps()) == 0,
+		Gaps:           gapsOf(s.rt.Layout(), rec),
 		BeforeFrom:     rec.Findings.EarlierCounts(), ResolvesLeft: rec.Findings.ResolvesLeft, BringsBack: rec.Findings.BringsBack.Sorted(),
 		Counts: &recantpb.RollbackCounts{
 			// The groups, the trace and an earlier plan each count the targets as they come to them.

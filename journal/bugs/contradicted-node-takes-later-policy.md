@@ -8,3 +8,4 @@
 - **Cost:** Such a node is not ready until the operator has chosen. While it cannot ask that leader, the same goes for one that lost no sign-in change, and its three calls then ignore keys that only the others have retired. Nodes have one more call, `signin.VersionAt`. No format changes.
 - **Limits:** Until it finds that it is contradicted, a node goes by the others' policy, as they do. So does one with no replica of the record's shard.
 - **Test:** `TestAContradictedNodeAcceptsNoTokenThatItsHistoryRetired` and `TestAContradictedNodeThatLostNoSignInChangeGoesByTheLaterPolicy`, in internal/verify/sim. The tester's script passes too, with and without a split.
+- **Since:** [Epochs and gaps](../gaps.md) have replaced that fix, and `TestAFencedNodeGoesByItsOwnPolicy` its tests.

@@ -7,3 +7,4 @@
 - **Rejected:** Setting the copy back. The keepers pass the latest version round, and marks and caches go by it.
 - **Cost:** Such a node serves nothing until that write succeeds. The dropped history's other sign-in changes, such as retired keys and the end of what an operator handed out, now lapse at once, where they lapsed at the next change; the node logs that. Until the record's shard has a leader, [the keepers can still confirm the dropped copy](keepers-confirm-dropped-policy.md). The leader's reply sets one more field. No format changes.
 - **Test:** `TestTheRevocationsOfAKeptHistoryHold`, in internal/verify/sim.
+- **Since:** [Epochs and gaps](../gaps.md) have replaced that fix, and `TestGoingBackToAFencedDiskLetsInNobodyWhomEitherHistoryRevoked` its tests.

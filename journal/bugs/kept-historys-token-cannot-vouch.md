@@ -6,3 +6,4 @@
 - **Fix:** Of the runbook. Step 3 now names the node's gRPC address, and both tokens. The tester's script got through in each of those ways.
 - **Cost:** None.
 - **Test:** `TestAContradictedNodeAcceptsNoTokenThatItsHistoryRetired` and its neighbour, in internal/verify/sim, hold which token that node takes.
+- **Since:** [Epochs and gaps](../gaps.md) have replaced that fix, and `TestAFencedNodeGoesByItsOwnPolicy` its tests.

@@ -6,3 +6,4 @@
 - **Fix:** It is `not_found`, and says why. The lost step cannot be shown.
 - **Cost:** None.
 - **Test:** `TestAPathThroughALostWriteInvitesNoRetry`, in internal/verify/sim.
+- **Since:** [Epochs and gaps](../gaps.md) have replaced that fix, and `TestAPathThroughALostWriteEndsThere` its tests.

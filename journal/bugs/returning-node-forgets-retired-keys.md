@@ -7,3 +7,4 @@
 - **Cost:** Until the operator has chosen, such a node serves only the routes, the status and a vouch. No format changes.
 - **What it left:** The node [still adopted any later version](contradicted-node-takes-later-policy.md) of the other history.
 - **Test:** `TestAContradictedNodeKeepsItsOwnSigningKeys`, in internal/verify/sim.
+- **Since:** [Epochs and gaps](../gaps.md) have replaced that fix, and `TestAFencedNodeGoesByItsOwnPolicy` its tests.

@@ -38,15 +38,15 @@ type Mark struct {
 const unchecked hlc.Timestamp = 1
 
 // encode returns a line with the version and a checksum, and then the policy. Format 1 had the version alone on that line.
-// The checksum covers the cluster's ID, so another cluster's file is not believed.
-func encode(clusterID string, version hlc.Timestamp, value []byte) []byte {
-	sum := crc32.Update(crc32.ChecksumIEEE([]byte(clusterID+version.String())), crc32.IEEETable, value)
+// The checksum covers the file's owner, so one of another cluster or epoch is not believed.
+func encode(owner string, version hlc.Timestamp, value []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(owner+version.String())), crc32.IEEETable, value)
 	return fmt.Appendf(nil, "%s %08x\n%s", version, sum, value)
 }
 
-func decode(clusterID string, text []byte) (hlc.Timestamp, []byte, error) {
+func decode(owner string, text []byte) (hlc.Timestamp, []byte, error) {
 	first, value, _ := bytes.Cut(text, []byte("\n"))
-	if bytes.Equal(text, encode(clusterID, 0, nil)) {
+	if bytes.Equal(text, encode(owner, 0, nil)) {
 		return 0, nil, nil
 	}
 	stamp, _, summed := bytes.Cut(first, []byte(" "))
@@ -54,23 +54,26 @@ func decode(clusterID string, text []byte) (hlc.Timestamp, []byte, error) {
 	switch {
 	case err == nil && !summed && len(value) > 0:
 		return unchecked, value, nil
-	case err != nil || !bytes.Equal(text, encode(clusterID, version, value)):
-		return 0, nil, errors.New("it does not match its checksum, or is another cluster's")
+	case err != nil || !bytes.Equal(text, encode(owner, version, value)):
+		return 0, nil, errors.New("it does not match its checksum, or is of another cluster or epoch")
 	}
 	return version, value, nil
 }
 
 // savedCopy keeps the signer's policy on disk. It saves in a goroutine of its own, so that a disk that hangs stops no poll.
 type savedCopy struct {
-	signer    *auth.Signer
-	clusterID string
-	file      File
-	log       *slog.Logger
+	signer *auth.Signer
+	// owner is the cluster's ID and the node's epoch.
+	owner func() string
+	file  File
+	log   *slog.Logger
 	// damaged says that the file could not be used at the start, and intact that it matched its checksum.
 	damaged, intact bool
 	// whole says that the signer has every version that this node ever saved. Only then is the file written,
 	// so a node whose file is missing, or may be an old one, counts as a keeper again only once it is sure of a moment after its start.
 	whole atomic.Bool
+	// restarted says that a recovery has given the node its policy.
+	restarted atomic.Bool
 	// found is the mark from before the start, and unchanged says that the file was at least as new as that.
 	found     Mark
 	unchanged bool
@@ -90,8 +93,8 @@ type saving struct {
 	replaced chan struct{}
 }
 
-func loadCopy(signer *auth.Signer, clusterID string, file File, log *slog.Logger) *savedCopy {
-	c := &savedCopy{signer: signer, clusterID: clusterID, file: file, log: log, dirty: make(chan struct{}, 1)}
+func loadCopy(signer *auth.Signer, owner func() string, file File, log *slog.Logger) *savedCopy {
+	c := &savedCopy{signer: signer, owner: owner, file: file, log: log, dirty: make(chan struct{}, 1)}
 	version, err := c.load()
 	if c.damaged = err != nil && !errors.Is(err, os.ErrNotExist); c.damaged {
 		log.Warn("the saved sign-in policy is damaged, and will be fetched again", "error", err)
@@ -109,7 +112,7 @@ func (c *savedCopy) load() (hlc.Timestamp, error) {
 	if err != nil {
 		return 0, err
 	}
-	version, value, err := decode(c.clusterID, text)
+	version, value, err := decode(c.owner(), text)
 	if err != nil {
 		return 0, err
 	}
@@ -117,7 +120,7 @@ func (c *savedCopy) load() (hlc.Timestamp, error) {
 }
 
 // lost reports whether the node has nothing in place of a damaged file.
-func (c *savedCopy) lost() bool { return c.damaged && !c.whole.Load() }
+func (c *savedCopy) lost() bool { return c.damaged && !c.whole.Load() && !c.restarted.Load() }
 
 func (c *savedCopy) adopt(version hlc.Timestamp, value []byte) error {
 	defer wait.Nudge(c.dirty)
@@ -181,11 +184,12 @@ func (c *savedCopy) run(ctx context.Context) {
 func (c *savedCopy) restart(version hlc.Timestamp, value []byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if err := c.adopt(version, value); err != nil || version <= unchecked {
+	if err := c.adopt(version, value); err != nil {
 		return err
 	}
+	c.restarted.Store(true)
 	version, value = c.signer.Adopted()
-	return c.file.Replace(encode(c.clusterID, version, value))
+	return c.file.Replace(encode(c.owner(), version, value))
 }
 
 func (c *savedCopy) save() error {
@@ -198,7 +202,7 @@ func (c *savedCopy) save() error {
 		return nil
 	}
 	if !written {
-		if err := c.file.Replace(encode(c.clusterID, version, value)); err != nil {
+		if err := c.file.Replace(encode(c.owner(), version, value)); err != nil {
 			return err
 		}
 	}

@@ -103,8 +103,9 @@ func (s *state) age(now time.Time) time.Duration {
 
 // New registers the follower's methods, and gives the signer the saved policy.
 func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorder, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
+	owner := func() string { return rt.Layout().ID + rt.Layout().Epoch }
 	f := &Follower{
-		signer: signer, router: rt, host: host, records: recs, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
+		signer: signer, router: rt, host: host, records: recs, copy: loadCopy(signer, owner, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
 		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{},
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})

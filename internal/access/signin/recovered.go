@@ -22,12 +22,13 @@ type sharedCopy struct {
 	Version hlc.Timestamp `json:"version"`
 	Value   []byte        `json:"value,omitempty"`
 	// Whole says that the node has forgotten no version that it ever saved.
-	Whole bool `json:"whole,omitempty"`
+	Whole bool   `json:"whole,omitempty"`
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Copy returns this node's policy, for its report. The clock is then past its version.
 func (f *Follower) Copy() json.RawMessage {
-	c := sharedCopy{Whole: f.copy.whole.Load()}
+	c := sharedCopy{Whole: f.copy.whole.Load(), Epoch: f.router.Layout().LastRecovery().Epoch}
 	c.Version, c.Value = f.signer.Adopted()
 	// The replica may have applied a version that no poll has fetched, or the file may be lost.
 	if r := f.host.Replica(f.router.Layout().GroupOf(auth.PolicyKey)); r != nil {
@@ -49,6 +50,9 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.N
 		var c sharedCopy
 		if err := json.Unmarshal(text, &c); err != nil {
 			return nil, false, err
+		}
+		if c.Epoch != formerEpoch(layout) { // an empty disk may be listed whatever it once held
+			continue
 		}
 		if c.Version > newest.Version {
 			newest = c
@@ -74,8 +78,19 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.N
 	return start, voids, err
 }
 
-// mayLackChange is false if the record's shard has lost nothing, or if most of the keepers have forgotten nothing.
+// formerEpoch returns the number of the one whose data a plan's layout goes on from.
+func formerEpoch(layout *cluster.Layout) uint64 {
+	if n := len(layout.Recoveries); n > 1 {
+		return layout.Recoveries[n-2].Epoch
+	}
+	return 0
+}
+
+// mayLackChange is false if no epoch is given up, and the record's shard has lost nothing or most of the keepers have forgotten nothing.
 func mayLackChange(p *auth.Policy, layout *cluster.Layout, whole []cluster.NodeID) bool {
+	if layout.LastRecovery().Epoch > formerEpoch(layout)+1 {
+		return true
+	}
 	sets, shard := setsOf(p.Signing.Keepers, layout), recantpb.ShardOf(auth.PolicyKey, layout.Shards)
 	keepers := sets[len(sets)-1]
 	return 2*len(cluster.Without(keepers, whole...)) >= len(keepers) &&

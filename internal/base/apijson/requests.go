@@ -18,6 +18,7 @@ type selector struct {
 	Filter  filter                   `json:",embed"`
 	AllTime bool                     `json:"all_time,omitzero"`
 	Changes someOf[ref]              `json:"changes,omitempty"`
+	Gaps    []gap                    `json:"gaps,omitempty"`
 	Reverts choice[recantpb.Reverts] `json:"reverts,omitzero"`
 }
 
@@ -47,7 +48,7 @@ func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) 
 		Select: &recantpb.Selector{
 			Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
 			Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To),
-			AllTime: form.Select.AllTime, Changes: mapped(form.Select.Changes, ref.proto), Reverts: form.Select.Reverts.value,
+			AllTime: form.Select.AllTime, Changes: mapped(form.Select.Changes, ref.proto), Gaps: mapped(form.Select.Gaps, gap.proto), Reverts: form.Select.Reverts.value,
 		},
 		Reason: form.Reason, DryRun: form.DryRun, SuspendActor: form.SuspendActor,
 	}, err

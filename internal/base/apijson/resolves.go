@@ -152,6 +152,14 @@ type authored struct {
 }
 
 func pathStepForm(s *recantpb.PathStep) any {
+	if s.Lost {
+		return struct {
+			Key     string  `json:"key"`
+			Version version `json:"version"`
+			Time    instant `json:"time"`
+			Lost    bool    `json:"lost"`
+		}{s.Key, version(s.Version), instant(s.Version), true}
+	}
 	return struct {
 		Change  authored `json:",embed"`
 		Op      string   `json:"op"`

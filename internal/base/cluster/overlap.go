@@ -28,6 +28,11 @@ func GapProtos(gaps []Gap) (protos []*recantpb.Gap) {
 // Meets reports whether the gap is in any of the shards from first to last.
 func (g Gap) Meets(first, last uint32) bool { return g.FirstShard <= last && first <= g.LastShard }
 
+// Overlaps reports whether the gap's span has any of the versions from first to last.
+func (g Gap) Overlaps(first, last hlc.Timestamp) bool {
+	return max(first, g.After+1) <= min(last, g.UpTo)
+}
+
 // GapsOf returns a recovery's gaps. They are told by its stamp, as a restored cluster also has those of another's epochs.
 func (l *Layout) GapsOf(r Recovery) []Gap {
 	return slices.DeleteFunc(slices.Clone(l.Gaps), func(g Gap) bool { return g.UpTo != r.At })
@@ -46,7 +51,7 @@ func (l *Layout) GroupsIn(g Gap) (groups []GroupID) {
 // GapsBetween returns the gaps that have a version from first to last, of one of some keys or, given none, of any.
 func (l *Layout) GapsBetween(first, last hlc.Timestamp, keys []string) (gaps []*recantpb.Gap) {
 	for _, g := range l.Gaps {
-		if max(first, g.After+1) <= min(last, g.UpTo) && l.HasKeysIn(g, keys) {
+		if g.Overlaps(first, last) && l.HasKeysIn(g, keys) {
 			gaps = append(gaps, g.Proto())
 		}
 	}

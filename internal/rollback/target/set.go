@@ -52,7 +52,7 @@ func NewSet(sel *recantpb.Selector, cut hlc.Timestamp) *Set {
 	if to := sel.GetTo(); to != 0 {
 		s.window.UpTo = hlc.Timestamp(to - 1)
 	}
-	if len(sel.GetChanges()) == 0 {
+	if len(sel.GetChanges())+len(sel.GetGaps()) == 0 && sel.SizeVT() > 0 { // an empty one stands for one that is lost
 		filter := audit.Filter{
 			Actors: sel.GetActors(), Via: sel.GetVia(), Run: sel.GetRun(), Rollback: sel.GetRollback(),
 			Keys: sel.GetKeys(), Prefix: sel.GetPrefix(),

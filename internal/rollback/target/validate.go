@@ -15,6 +15,8 @@ func Validate(sel *recantpb.Selector) error {
 	bounded := sel.GetRun() != "" || sel.GetFrom() > 1 || sel.GetAllTime()
 	lists, undoes := len(sel.GetChanges()) > 0, sel.GetRollback() != ""
 	switch {
+	case len(sel.GetGaps()) > 0:
+		return recantpb.Invalidf("only the cluster selects by gaps; its rollback rb-recovery-EPOCH lists their conflicts")
 	case !filters && !lists && !undoes:
 		return recantpb.Invalidf("the selector is empty: give actor, via, run, keys, prefix, from or to; or changes; or rollback")
 	case lists && undoes, filters && (lists || undoes):

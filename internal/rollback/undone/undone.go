@@ -19,6 +19,7 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Registry is one node's way to those rows.
@@ -156,7 +157,9 @@ func (w *walk) loadUndoers(ctx context.Context, id string) (undoers []undoer, er
 	}
 	for _, later := range resp.GetUndoers() {
 		rec, err := w.records.get(later, func() (*record.Record, error) { return w.rollbacks.Load(ctx, later) })
-		if err != nil {
+		if recantpb.CodeOf(err) == recantpb.Code_CODE_NOT_FOUND { // a recovery has lost all of it
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		u := undoer{Record: rec, earlier: id, undid: rec.Findings.Undid[id], reverted: rec.Totals.Reverted}

@@ -20,6 +20,9 @@ func Of(r *recantpb.Rollback) (warnings []string) {
 	if r.GetBehind() {
 		warnf("The trace has not reached the present, so there may be more conflicts than are counted. It has more to read, or a shard is unavailable. Ask again.")
 	}
+	if gaps := r.GetGaps(); len(gaps) > 0 && r.GetState() == recantpb.RollbackState_ROLLBACK_STATE_PAUSED {
+		warnf("Recovery %d may have lost some of this rollback's reverts. The counts are of what is left. Resuming it makes those again, with the same cut.", gaps[len(gaps)-1].GetEpoch())
+	}
 	if r.GetMatchedNothing() {
 		warnf("No change matches the selector, so there is nothing to undo. Check its names and times against an audit.")
 	}

@@ -52,6 +52,7 @@ type app struct {
 	args   []string
 	json   bool
 	target target
+	gaps   seenGaps
 	// zone is the time zone that dates are read in, and that history is shown in.
 	zone     *time.Location
 	zoneName string

@@ -53,7 +53,10 @@ func (a *app) calling(cmd *cobra.Command, fn clientFunc) *cobra.Command {
 	flags.StringVar(&t.actor, "as", "", "act for this `actor`; needs the role delegate")
 	flags.DurationVar(&t.retryFor, "retry-for", defaultRetryFor, "how long to retry a call that finds no leader")
 	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error { return t.call(cmd.Context(), fn, args) }
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		defer a.noteGaps()
+		return t.call(client.OnGap(cmd.Context(), a.gaps.add), fn, args)
+	}
 	return cmd
 }
 

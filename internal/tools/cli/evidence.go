@@ -227,6 +227,10 @@ func (a *app) checkExport(path, manifestPath, key string) error {
 	if err != nil {
 		return notMisuse(err)
 	}
+	defer a.noteGaps()
+	for _, gap := range evidence.GapsOf(m.Gaps) {
+		a.gaps.add(gap.Proto())
+	}
 	return a.result(m, func() {
 		a.printf("Intact: %s, exported by %s from cluster %s as of %s.\n", counted(m.Rows, "row"), m.By, m.Cluster, timeText(uint64(m.Cut)))
 		a.printf("Query: %s\n", compactText(m.Query))

@@ -104,6 +104,7 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 			a.notef("Still trying: %s", p.outage.Error())
 			continue
 		}
+		a.noteGaps()
 		// A printer's first call is the only one with nothing printed before it.
 		if cursor = p.cursor; len(p.rows) > 0 || printed == 0 && cursor == "" {
 			if err := cmp.Or(printPage(a, p, printed), a.stdout.Flush()); err != nil {
@@ -187,6 +188,10 @@ func (l list[Row]) endJSON(a *app, cursor string) {
 	a.printf("]")
 	if cursor != "" {
 		a.printf(`,"cursor":%q`, cursor)
+	}
+	if gaps := a.gaps.all(); len(gaps) > 0 {
+		text, _ := apijson.Marshal(gaps) // they have only numbers
+		a.printf(`,"gaps":%s`, text)
 	}
 	if l.readSet != nil {
 		a.printf(`,"read_set":%q`, l.readSet())

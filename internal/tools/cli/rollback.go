@@ -233,6 +233,7 @@ func selectorText(s *recantpb.Selector) string {
 	add(s.GetReverts() != 0, "%s reverts", apijson.Name(s.GetReverts()))
 	add(len(s.GetChanges()) > 0, "%s", counted(len(s.GetChanges()), "listed change"))
 	add(s.GetRollback() != "", "the reverts of %s", s.GetRollback())
+	add(len(s.GetGaps()) > 0, "nothing, and lists what was built on %s", counted(len(s.GetGaps()), "gap"))
 	return strings.Join(parts, ", ")
 }
 

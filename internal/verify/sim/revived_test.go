@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -16,17 +16,19 @@ type lossAhead struct {
 	left *machine
 	lost []*machine
 	// apart is a group that shares no node with the first.
-	apart int
+	apart  int
+	status *recantpb.StatusResponse
 }
 
 func runRevival(t *testing.T, test func(r *lossAhead)) {
 	simulate(t, withGroups(oneGroup(3), 7, 7), func(w *world) {
 		s := &scenario{world: w}
-		groups := s.awaitRest().Groups
+		status := s.awaitRest()
+		groups := status.Groups
 		first := holders(groups[0], s.machines)
 		s.machines = slices.Concat(s.except(first...), first) // calls go to nodes that stay
 		apart := slices.IndexFunc(groups, func(g *recantpb.GroupStatus) bool { return len(holders(g, first)) == 0 })
-		test(&lossAhead{s, first[0], first[1:], apart})
+		test(&lossAhead{s, first[0], first[1:], apart, status})
 	})
 }
 
@@ -51,7 +53,17 @@ func (r *lossAhead) overwrite(actor, key, value string, reads ...*recantpb.Ref) 
 	return &recantpb.Ref{Key: key, Version: result.Version}
 }
 
-// whileAway runs missed with the survivor down, loses the other two, and revives their groups.
+// recoverWithLoss applies the plan that a machine makes, and goes on with the new token if there is one.
+func (s *scenario) recoverWithLoss(via *machine, leaveOut ...string) *recantpb.RecoverResponse {
+	s.t.Helper()
+	time.Sleep(10 * time.Second) // in which every group that can do without a recovery finds a leader
+	plan := mustCall(via, api.PlanRecovery, &recantpb.PlanRecoveryRequest{LeaveOut: leaveOut})
+	reply := mustCall(via, api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, LeaveOut: leaveOut, AcceptLoss: true, Reason: "two machines burned"})
+	s.token = cmp.Or(reply.Token, s.token)
+	return reply
+}
+
+// whileAway runs missed with the survivor down, loses the other two, and recovers their groups.
 func (r *lossAhead) whileAway(missed func()) {
 	r.awaitHealth()
 	r.left.stop()
@@ -60,11 +72,10 @@ func (r *lossAhead) whileAway(missed func()) {
 	r.destroy(r.lost...)
 	r.left.start()
 	r.standIn(r.left, r.lost...)
-	r.acceptLostMajority(r.left)
+	r.recoverWithLoss(r.left)
 	r.awaitHealth()
 }
 
-// It follows "Repeat what was lost" in the runbook.
 func TestARepeatedRollbackThatEndsAtTheFirstCutSparesTheMendedJob(t *testing.T) {
 	runRevival(t, func(r *lossAhead) {
 		keys := []string{r.keyIn(0, "policy/"), r.keyIn(r.apart, "policy/")}
@@ -98,46 +109,5 @@ func TestARepeatedRollbackThatEndsAtTheFirstCutSparesTheMendedJob(t *testing.T) 
 			t.Errorf("the repeat is %v, and the first was %v", again, first)
 		}
 		wantValues(`"old"`, `"mended"`)
-	})
-}
-
-func TestARevivedShardObeysAResumeThatItsSurvivorMissed(t *testing.T) {
-	runRevival(t, func(r *lossAhead) {
-		actor := r.nameIn(r.apart, "_suspension/")
-		suspend := func(on bool) {
-			answer(r.scenario, recantpb.RecantClient.SetSuspension, &recantpb.SetSuspensionRequest{Actor: actor, Suspended: on})
-		}
-		suspend(true)
-		r.whileAway(func() { suspend(false) })
-
-		key := r.keyIn(0, "policy/")
-		var err error
-		if code := put(r.machines[0], &recantpb.Write{Key: key, Value: []byte("1"), Actor: actor}); code == recantpb.Code_CODE_ACTOR_SUSPENDED {
-			err = fmt.Errorf("%s has been resumed, and its write gave %v", actor, code)
-		}
-		knownbug.Shows(t, "revived-shard-keeps-lifted-suspension", err)
-
-		suspend(false) // the runbook's way on
-		r.overwrite(actor, key, "2")
-	})
-}
-
-func TestAPathThroughALostWriteInvitesNoRetry(t *testing.T) {
-	runRevival(t, func(r *lossAhead) {
-		bad := r.overwrite("job", r.keyIn(r.apart, "rate/"), "1")
-		var id, key string
-		r.whileAway(func() {
-			lost := r.overwrite("ann", r.keyIn(0, "policy/"), "1", bad)
-			key = r.overwrite("bob", r.keyIn(r.apart, "invoice/"), "1", lost).Key
-			for id == "" || int(r.layout.GroupOf("_rollback/"+id)) != r.apart { // until one's record will be kept
-				id = r.undo("job")
-				r.awaitRollback(id)
-			}
-		})
-		answer(r.scenario, recantpb.RecantClient.GetConflict, &recantpb.GetConflictRequest{Id: id, Key: key})
-		path, err := call(r.machines[0], recantpb.RecantClient.GetConflictPath, &recantpb.GetConflictPathRequest{Id: id, Key: key})
-		if recantpb.CodeOf(err) != recantpb.Code_CODE_NOT_FOUND {
-			t.Errorf("the path is %v, %v", path, err)
-		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -342,41 +341,5 @@ func TestASecondRecoveryMakesMissedHeirsThroughAPowerCut(t *testing.T) {
 		go func() { <-struck; left.start() }()
 		s.recover(witness)
 		<-struck
-	})
-}
-
-func TestARevivedShardLeavesNoChangeWithoutWhatItRead(t *testing.T) {
-	simulate(t, withGroups(oneGroup(3), 7, 7), func(w *world) {
-		s := &scenario{world: w}
-		status := s.awaitRest()
-		group := holders(status.Groups[0], s.machines)
-		left, lost := group[0], group[1:]
-		apart := slices.IndexFunc(status.Groups, func(g *recantpb.GroupStatus) bool { return len(holders(g, group)) == 0 })
-		put := func(g int, reads ...*recantpb.Ref) *recantpb.Ref {
-			write := &recantpb.Write{Op: recantpb.Op_OP_PUT, Value: []byte("1"), Reads: reads}
-			for i := 0; write.Key == "" || int(s.layout.GroupOf(write.Key)) != g; i++ {
-				write.Key = fmt.Sprint("claim/", i)
-			}
-			reply, err := call(lost[0], recantpb.RecantClient.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{write}})
-			if err != nil || reply.Results[0].Error != nil {
-				s.t.Fatalf("the write gave %v, %v", reply, err)
-			}
-			return &recantpb.Ref{Key: write.Key, Version: reply.Results[0].Version}
-		}
-		left.kill()
-		time.Sleep(3 * time.Second)
-		cause := put(0)
-		effect := put(apart, cause)
-		s.destroy(lost...)
-		left.start()
-		s.standIn(left, lost...)
-		s.acceptLostMajority(left)
-
-		reply, err := call(left, recantpb.RecantClient.Read, &recantpb.ReadRequest{Keys: []string{cause.Key, effect.Key}})
-		succeed(s.t, err)
-		if reply.Records[0].Version != cause.Version && reply.Records[1].Version == effect.Version {
-			err = fmt.Errorf("a snapshot has %v, without %v, which it read", effect, cause)
-		}
-		knownbug.Shows(s.t, "revived-shard-leaves-dependents", err)
 	})
 }

@@ -14,6 +14,7 @@ import { reviewPage } from './pages/review.js';
 import { keysPage, rollbackPage } from './pages/rollback.js';
 import { rollbacksPage } from './pages/rollbacks.js';
 import { signInPage } from './pages/signin.js';
+import { warnOfGaps } from './ui/gaps.js';
 import { onKey, showHelp } from './ui/keyboard.js';
 import { button, empty, heading } from './ui/parts.js';
 
@@ -80,6 +81,7 @@ function show(signedOutBecause) {
   const page = asked || homePage();
   const section = SECTIONS.find(({ pages }) => Object.hasOwn(pages, page));
   const main = h('main', { tabindex: -1 }, (section?.pages[page] ?? unknownPage)(params, all));
+  warnOfGaps(main);
   fill(document.body, sidebar(section), main, h('div.toasts', { role: 'status' }));
   // After a search the focus leaves its field, so that the shortcuts work on the results.
   if (document.activeElement.matches('body, input, textarea')) main.focus({ preventScroll: true });

@@ -40,6 +40,7 @@ async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_
   const reply = replyOf(response, text);
   const seen = response.headers.get('Recant-After');
   if (seen > after) after = seen;
+  if (reply.gaps?.length > 0) dispatchEvent(new CustomEvent('gaps', { detail: reply.gaps }));
   if (response.ok) return reply;
   // Even a node's own token can be from the future, after a restore or once clocks that ran ahead are put right.
   if (sent && reply.error.code === 'invalid' && /^(the causal token|Recant-After)/.test(reply.error.message)) {

@@ -78,7 +78,7 @@ const laterChanges = (changes) => table([
 ], changes);
 
 const path = (steps) => h('ol.timeline', steps.map((step) => h('li', { 'data-op': step.target && 'target' },
-  h('div.line', versionLink(step), h('strong', actor(step)), step.target && h('span.badge', { 'data-tone': 'bad' }, 'the bad change')),
+  step.lost ? h('div.line', h('code', step.key), h('span.badge', { 'data-tone': 'bad' }, 'lost in a gap')) : h('div.line', versionLink(step), h('strong', actor(step)), step.target && h('span.badge', { 'data-tone': 'bad' }, 'the bad change')),
   step.omitted > 0 && h('p.muted', `Through ${plural(step.omitted, 'more version')} of this record`))));
 
 /**

@@ -62,6 +62,7 @@ export const tabs = (list) => h('nav.tabs', list.map(([label, target, isCurrent,
 /** A selector or a filter, as a row of terms. */
 export function terms(select) {
   if (!select) return h('span.muted', 'Keys that your token may not see');
+  if (select.gaps) return h('span', 'Nothing. It lists what was built on lost changes.');
   const text = (name, list) => (name === 'changes' ? count(list.length) : list.length > 3 ? `${list.slice(0, 3).join(', ')} and ${count(list.length - 3)} more` : list.join(', '));
   return h('span.terms', Object.entries(select).filter(([, value]) => value !== undefined).map(([name, value]) => (name === 'all_time' ? h('span', 'all time')
     : h('span', h('span.muted', name === 'to' ? 'before' : name), ' ', h('bdi', clip(text(name, [value].flat()), 200))))));

@@ -1,0 +1,66 @@
+package signin
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
+	const at = 100
+	shard := recantpb.ShardOf(auth.PolicyKey, 512)
+	inPolicy, elsewhere := cluster.Gap{FirstShard: shard, LastShard: shard, UpTo: at}, cluster.Gap{FirstShard: shard + 1, LastShard: 511, UpTo: at}
+	revoking := sharedCopy{Version: 20, Value: []byte(`{"signing":{"cluster":"c"},"revoked_subjects":{"ann":"2999-01-01T00:00:00Z"}}`)}
+	whole, foreign := sharedCopy{Version: 10, Whole: true}, sharedCopy{Version: 30, Whole: true, Epoch: 1}
+	for name, c := range map[string]struct {
+		gap    cluster.Gap
+		epoch  uint64
+		others []sharedCopy
+		voids  bool
+	}{
+		"its shard has no gap":              {elsewhere, 1, nil, false},
+		"its gap is an earlier one":         {cluster.Gap{LastShard: 511, UpTo: at - 1}, 1, nil, false},
+		"one keeper of four is left":        {inPolicy, 1, nil, true},
+		"half of the keepers are whole":     {inPolicy, 1, []sharedCopy{whole, whole}, true},
+		"most of the keepers are whole":     {inPolicy, 1, []sharedCopy{whole, whole, whole}, false},
+		"most keepers are of another epoch": {elsewhere, 2, []sharedCopy{foreign, foreign, foreign}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := time.Now()
+			signer := auth.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "c", func() time.Time { return now })
+			tokens := map[string]string{}
+			for _, subject := range []string{"olga", "ann", "bob"} {
+				tokens[subject], _, _ = signer.Issue(auth.Grant{Subject: subject, Roles: auth.AllRoles, TTL: 2 * time.Hour})
+			}
+			layout := &cluster.Layout{
+				Shards: 512, Nodes: []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}},
+				Recoveries: []cluster.Recovery{{Epoch: c.epoch, At: at}}, Gaps: []cluster.Gap{c.gap},
+			}
+			copies := map[cluster.NodeID]json.RawMessage{}
+			for i, shared := range append(c.others, revoking) {
+				copies[cluster.NodeID(i+1)], _ = json.Marshal(shared)
+			}
+			var start sharedCopy
+			text, voids, err := Recovered(signer, layout, copies, tokens["olga"])
+			if err != nil || voids != c.voids || json.Unmarshal(text, &start) != nil || signer.Adopt(start.Version, start.Value) != nil {
+				t.Fatalf("the start is %s, %v, %v", text, voids, err)
+			}
+			for subject, token := range tokens {
+				if _, err := signer.Verify(token); (err != nil) != (voids || subject == "ann") {
+					t.Errorf("%s's token gives %v", subject, err)
+				}
+				if mayFinish := signer.Recoverer(token) != nil; mayFinish != (voids && subject == "olga") {
+					t.Errorf("whether %s may finish the recovery is %v", subject, mayFinish)
+				}
+			}
+			if now = now.Add(time.Hour); signer.Recoverer(tokens["olga"]) != nil {
+				t.Error("a void token still has a use after an hour")
+			}
+		})
+	}
+}

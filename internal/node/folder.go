@@ -70,7 +70,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
 	}
-	if layout.Gaps = o.Gaps; o.Ranges != nil {
+	if layout.Gaps, layout.InheritedGaps = o.Gaps, len(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}
 	identities, err := cluster.NewIdentities(layout)

@@ -14,7 +14,7 @@ import (
 func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 	const at = 100
 	shard := recantpb.ShardOf(auth.PolicyKey, 512)
-	inPolicy, elsewhere := cluster.Gap{FirstShard: shard, LastShard: shard, UpTo: at}, cluster.Gap{FirstShard: shard + 1, LastShard: 511, UpTo: at}
+	inPolicy, elsewhere := cluster.Gap{Epoch: 1, FirstShard: shard, LastShard: shard, UpTo: at}, cluster.Gap{Epoch: 1, FirstShard: shard + 1, LastShard: 511, UpTo: at}
 	revoking := sharedCopy{Version: 20, Value: []byte(`{"signing":{"cluster":"c"},"revoked_subjects":{"ann":"2999-01-01T00:00:00Z"}}`)}
 	whole, foreign := sharedCopy{Version: 10, Whole: true}, sharedCopy{Version: 30, Whole: true, Epoch: 1}
 	for name, c := range map[string]struct {

@@ -12,7 +12,7 @@ func selectorForm(s *recantpb.Selector) selector {
 			Actor: s.Actors, Via: name(s.Via), Run: name(s.Run), Rollback: name(s.Rollback),
 			Keys: s.Keys, Prefix: name(s.Prefix), From: instant(s.From), To: instant(s.To),
 		},
-		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm), Reverts: choice[recantpb.Reverts]{s.Reverts},
+		AllTime: s.AllTime, Changes: mapped(s.Changes, refForm), Gaps: mapped(s.Gaps, gapForm), Reverts: choice[recantpb.Reverts]{s.Reverts},
 	}
 }
 
@@ -53,10 +53,11 @@ func rollbackForm(r *recantpb.Rollback) any {
 		Tracing    any                `json:"tracing,omitzero"`
 		Deciding   any                `json:"deciding,omitzero"`
 		Suspended  bool               `json:"suspend_actor,omitzero"`
+		Gaps       []*recantpb.Gap    `json:"gaps,omitempty"`
 		Warnings   warnings           `json:",embed"`
 	}{
 		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
-		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor,
+		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor, r.Gaps,
 		warnings{r.Warnings, r.Behind, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
 	}
 }

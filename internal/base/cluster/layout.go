@@ -101,6 +101,8 @@ type Layout struct {
 	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	Gaps       []Gap      `json:"gaps,omitempty"`
+	// InheritedGaps counts the first of those, which came with a restored history and are of another cluster's epochs.
+	InheritedGaps int `json:"inherited_gaps,omitempty"`
 	// Branches and BranchTerm are left by vouches in format 2, and are only passed on.
 	Branches   Branches `json:"branches,omitempty"`
 	BranchTerm uint64   `json:"branch_term,omitempty"`

@@ -33,9 +33,9 @@ func (g Gap) Overlaps(first, last hlc.Timestamp) bool {
 	return max(first, g.After+1) <= min(last, g.UpTo)
 }
 
-// GapsOf returns a recovery's gaps. They are told by its stamp, as a restored cluster also has those of another's epochs.
+// GapsOf returns a recovery's gaps.
 func (l *Layout) GapsOf(r Recovery) []Gap {
-	return slices.DeleteFunc(slices.Clone(l.Gaps), func(g Gap) bool { return g.UpTo != r.At })
+	return slices.DeleteFunc(slices.Clone(l.Gaps[l.InheritedGaps:]), func(g Gap) bool { return g.Epoch != r.Epoch })
 }
 
 // GroupsIn returns the groups that have a gap's shards now.

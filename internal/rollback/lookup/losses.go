@@ -15,6 +15,10 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// maxKept is far more than the end of a log has. A gap has more only if a fenced side went on serving beside the
+// recovered one, and is then followed only that far.
+const maxKept = 1 << 17
+
 // Losses are the versions in some gaps, but for the few at the end of each surviving log.
 type Losses struct {
 	gaps   []cluster.Gap
@@ -40,12 +44,16 @@ func (s *Lookup) LossesIn(ctx context.Context, gaps []*recantpb.Gap) (*Losses, e
 		if err != nil {
 			return nil, err
 		}
-		l.gaps = append(l.gaps, cluster.GapOf(gap))
+		known := cluster.GapOf(gap)
 		for _, reply := range replies {
+			if len(reply.Refs) == maxKept {
+				known.UpTo = min(known.UpTo, hlc.Timestamp(reply.Refs[maxKept-1].Version))
+			}
 			for _, ref := range reply.Refs {
 				l.kept[change.Ref{Key: ref.Key, Version: hlc.Timestamp(ref.Version)}] = true
 			}
 		}
+		l.gaps = append(l.gaps, known)
 	}
 	return l, nil
 }
@@ -59,7 +67,9 @@ func (s *Lookup) handleBetween(ctx context.Context, r *replica.Replica, req *pb.
 		if err != nil {
 			return nil, err
 		}
-		found.Refs = append(found.Refs, &recantpb.Ref{Key: strings.Clone(c.Key), Version: uint64(c.Version)})
+		if found.Refs = append(found.Refs, &recantpb.Ref{Key: strings.Clone(c.Key), Version: uint64(c.Version)}); len(found.Refs) == maxKept {
+			break
+		}
 	}
 	return found, nil
 }

@@ -90,6 +90,9 @@ func (s *Store) MoveTo(ctx context.Context, rec Record, state recantpb.RollbackS
 
 // TargetGroups returns the groups that have keys to decide.
 func (s *Store) TargetGroups(t *pb.Targets) []cluster.GroupID {
+	if t.GetSelect().SizeVT() == 0 { // it is lost
+		return s.rt.Layout().AllGroups()
+	}
 	return target.SetOf(t).Groups(s.rt.Layout())
 }
 

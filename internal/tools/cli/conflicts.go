@@ -172,6 +172,8 @@ func (a *app) pathCommand() *cobra.Command {
 				note := "built on the next"
 				if s.Target {
 					note = "the bad change"
+				} else if s.Lost {
+					note = "lost in a gap"
 				} else if s.Omitted > 0 {
 					note += ", through " + counted(s.Omitted, "more edit")
 				}

@@ -73,7 +73,7 @@ func TestEveryReplyThatOverlapsAGapNamesIt(t *testing.T) {
 		}
 		history := answer(s, api.Audit, &recantpb.AuditRequest{Prefix: "_recovery/"})
 		var doc struct{ Gaps []any }
-		if c := history.Changes; len(c) != 1 || c[0].Key != "_recovery/1" || c[0].Actor != "admin" || c[0].Reason != "two machines burned" ||
+		if c := history.Changes; len(c) != 1 || c[0].Key != "_recovery/1" || c[0].Actor != "admin" || c[0].Reason != "machines burned" ||
 			json.Unmarshal(c[0].Value, &doc) != nil || len(doc.Gaps) != len(history.Gaps) {
 			t.Errorf("the recovery is on record as %v", history)
 		}
@@ -114,7 +114,9 @@ func TestACursorFromBeforeARecoveryLearnsOfTheGapAndSkipsNothing(t *testing.T) {
 		late := mustCall(others[0], api.Audit, audit).Cursor
 		_, _, cursor := s.drainFeed(others[0], "")
 		s.destroy(others...)
+		left.kill() // or what they had sent it would still arrive
 		heal()
+		left.start()
 		s.standIn(left, others...)
 		s.recoverWithLoss(left)
 		key, err := s.tryWrite(left)
@@ -154,7 +156,7 @@ func TestBackupsCheckpointsAndTheArchiveGoOnAfterAGap(t *testing.T) {
 				return backup.Take(ctx, c, place, full, &backup.Progress{})
 			}, false)
 			s.must(err)
-			s.must(b.Check(t.Context(), &backup.Progress{}))
+			s.must(b.Check(s.t.Context(), &backup.Progress{}))
 			return b
 		}
 		vault := s.age(5 * time.Second)
@@ -167,7 +169,7 @@ func TestBackupsCheckpointsAndTheArchiveGoOnAfterAGap(t *testing.T) {
 			s.edit("lost", 77)
 		}
 		late := askEvidence(s, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{Previous: early}).Document
-		takeBackup()
+		first := takeBackup()
 		s.destroy(lost...)
 		left.start()
 		for _, m := range s.standIn(left, lost...) {
@@ -181,7 +183,7 @@ func TestBackupsCheckpointsAndTheArchiveGoOnAfterAGap(t *testing.T) {
 		for range 10 {
 			s.edit("later", 30)
 		}
-		if next := takeBackup(); full.Series != full.Checkpoint.Cut || next.Series != full.Series || len(full.Checkpoint.Gaps) != 2 {
+		if next := takeBackup(); full.Series <= first.Checkpoint.Cut || next.Series != full.Series || len(full.Checkpoint.Gaps) != 2 {
 			t.Errorf("the first backup should be full, and the next build on it: %s and %s", full.Signed, next.Signed)
 		}
 		s.awaitEviction(left.segments()/2, s.machines...)

@@ -211,7 +211,7 @@ func TestAKeeperThatRestartsDuringASplitCounts(t *testing.T) {
 	})
 }
 
-func TestAVouchLetsARebootedKeeperCount(t *testing.T) {
+func TestARebootedKeeperCountsOnlyInARecovery(t *testing.T) {
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		holders, rest := s.policyHolders()
 		time.Sleep(2 * time.Second)
@@ -222,11 +222,9 @@ func TestAVouchLetsARebootedKeeperCount(t *testing.T) {
 		if served(rest[0]) > 0 {
 			t.Error("a node that has rebooted made a majority")
 		}
-		if _, err := call(rest[0], recantpb.RecantClient.Vouch, &recantpb.VouchRequest{All: true}); err != nil {
-			t.Log(err) // its record may have to wait
-		}
+		s.recover(rest[0])
 		if served(rest[0]) == 0 {
-			t.Error("nothing is served after a vouch")
+			t.Error("nothing is served after a recovery")
 		}
 	})
 }

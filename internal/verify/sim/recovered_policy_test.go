@@ -51,7 +51,7 @@ func (s *scenario) requireLetIn(token string, at ...*machine) {
 }
 
 // vouchWrongly has two of the policy's holders go on from disks that lack what lost does. The third, which it returns, comes back after since and is fenced.
-func (s *scenario) vouchWrongly(lost, since func()) (fenced *machine, preferFenced func(token string)) {
+func (s *scenario) vouchWrongly(lost, since func()) (fenced *machine, preferFenced func()) {
 	s.awaitRest()
 	holders, _ := s.policyHolders()
 	slices.SortFunc(holders, func(a, b *machine) int { return strings.Compare(a.name, b.name) })
@@ -75,15 +75,10 @@ func (s *scenario) vouchWrongly(lost, since func()) (fenced *machine, preferFenc
 	s.write(holders[0], 10)
 	fenced.start()
 	time.Sleep(10 * time.Second) // time enough to do harm
-	return fenced, func(token string) {
-		for _, m := range holders[:2] {
-			m.lose(dataDir)
-		}
-		for _, m := range holders[:2] {
-			m.start()
-		}
-		s.acked, s.token = held, token
-		s.recoverWithLoss(fenced)
+	return fenced, func() {
+		giveUpHistoryOf(holders[:2]...)
+		s.acked = held
+		s.recoverWithLoss(holders[0])
 		s.awaitRest()
 	}
 }
@@ -99,7 +94,7 @@ func TestGoingBackToAFencedDiskLetsInNobodyWhomEitherHistoryRevoked(t *testing.T
 						s.mustRevoke(s.machines[0], "ann")
 					}
 				}, func() { s.mustRevoke(s.machines[0], "bob") })
-				preferFenced(s.token)
+				preferFenced()
 				s.requireShutOut(ann, s.machines...)
 				s.requireShutOut(bob, s.machines...)
 				s.requireLetIn(s.issue("cat", time.Hour), s.machines...)
@@ -138,7 +133,7 @@ func TestAFencedNodeGoesByItsOwnPolicy(t *testing.T) {
 					fenced.start()
 					time.Sleep(5 * time.Second)
 				}
-				preferFenced(kept)
+				preferFenced()
 				for _, m := range s.machines {
 					s.requireShutOut(retired, m)
 					s.requireStatusCode(m, "the retired", retired, recantpb.Code_CODE_UNAUTHENTICATED)
@@ -182,7 +177,7 @@ func TestAFencedNodeAcceptsItsOwnOperatorsToken(t *testing.T) {
 			mustCall(s.machines[1], api.Revoke, &recantpb.RevokeRequest{Id: old.Id})
 		})
 		s.requireStatusCode(fenced, "the old", old.Token, recantpb.Code_CODE_UNSPECIFIED)
-		preferFenced(old.Token)
+		preferFenced()
 		s.requireLetIn(s.token, s.machines...)
 	})
 }
@@ -191,7 +186,7 @@ func TestTheSettingsOfAnEpochThatIsGivenUpGoWithIt(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		answer(s, api.Configure, &recantpb.ConfigureRequest{ReplaceAfterS: 900})
 		_, preferFenced := s.vouchWrongly(func() {}, func() { answer(s, api.Configure, &recantpb.ConfigureRequest{ReplaceAfterS: 600}) })
-		preferFenced(s.token)
+		preferFenced()
 		for _, m := range s.machines {
 			if got := mustCall(m, api.Status, &recantpb.StatusRequest{}).Settings.ReplaceAfterS; got != 900 {
 				t.Errorf("the history that was kept has 900 s, and %s shows %d s", m, got)
@@ -235,7 +230,7 @@ func TestARecoveryThatMayHaveLostARevocationVoidsEveryToken(t *testing.T) {
 				left.start()
 				s.standIn(left, lost...)
 				first := s.recoverWithLoss(left)
-				if first.Token == "" || !first.Plan.VoidsTokens {
+				if s.token == applier || !first.VoidsTokens {
 					t.Fatalf("the recovery gave %v", first)
 				}
 				setReadOnly(false)
@@ -247,8 +242,10 @@ func TestARecoveryThatMayHaveLostARevocationVoidsEveryToken(t *testing.T) {
 					t.Error("a provider's user should have to sign in again, and be able to")
 				}
 
-				repeat := &recantpb.RecoverRequest{Plan: first.Plan.Id, AcceptLoss: true}
-				s.requireLetIn(mustCall(left.bearer(applier), api.Recover, repeat).Token, s.machines...)
+				repeat := &recantpb.RecoverRequest{Plan: first.Id, AcceptLoss: true}
+				again, err := call(left.bearer(applier), api.Recover, repeat)
+				s.must(err)
+				s.requireLetIn(again.Token, s.machines...)
 				_, byLeaked := call(left.bearer(leaked), api.Recover, repeat)
 				s.rotateKeys()
 				s.retireKeys()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -53,14 +52,11 @@ func (r *lossAhead) overwrite(actor, key, value string, reads ...*recantpb.Ref) 
 	return &recantpb.Ref{Key: key, Version: result.Version}
 }
 
-// recoverWithLoss applies the plan that a machine makes, and goes on with the new token if there is one.
-func (s *scenario) recoverWithLoss(via *machine, leaveOut ...string) *recantpb.RecoverResponse {
+// recoverWithLoss is recover, after time in which every group that can do without finds a leader.
+func (s *scenario) recoverWithLoss(via *machine) *recantpb.RecoveryPlan {
 	s.t.Helper()
-	time.Sleep(10 * time.Second) // in which every group that can do without a recovery finds a leader
-	plan := mustCall(via, api.PlanRecovery, &recantpb.PlanRecoveryRequest{LeaveOut: leaveOut})
-	reply := mustCall(via, api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, LeaveOut: leaveOut, AcceptLoss: true, Reason: "two machines burned"})
-	s.token = cmp.Or(reply.Token, s.token)
-	return reply
+	time.Sleep(10 * time.Second)
+	return s.recover(via)
 }
 
 // whileAway runs missed with the survivor down, loses the other two, and recovers their groups.

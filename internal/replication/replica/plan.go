@@ -162,7 +162,7 @@ func (r *Replica) goesOnFrom(end entryID) bool {
 func (r *Replica) open(layout *cluster.Layout, end entryID, trusted bool) {
 	first := r.host.epochNumber() << epochShift
 	opening := members{&wire.Membership{Version: first, Plan: layout.Version, Voters: convert[uint32](layout.Wanted(r.id)), Term: first, Index: end.index + 1}}
-	r.voter = voter{term: first, known: opening, floor: opening.entry(), committed: r.committed(), doubtful: !trusted, lost: r.voter.lost || r.log.end().index == 0}
+	r.voter = voter{term: first, known: opening, floor: opening.entry(), committed: r.committed(), doubtful: !trusted, lost: !trusted && r.voter.lost}
 	r.setIncarnations("")
 	r.polled = trusted
 	record := &wire.LogRecord{}
@@ -170,7 +170,6 @@ func (r *Replica) open(layout *cluster.Layout, end entryID, trusted bool) {
 		data, _ := proto.Marshal(opening.proposal()) // it has no field that can fail
 		entries := []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: new(opening.Term), Index: new(opening.Index), Data: data}}
 		r.log.append(entries)
-		r.voter.lost = r.voter.lost && !trusted
 		r.voter.floor, r.voter.committed, record.Entries = entryID{}, opening.entry(), loggedEntries(entries)
 	}
 	r.persist(record, nil)

@@ -32,6 +32,7 @@ func (s *scenario) part(lost, since func()) parting {
 	p.third.kill()
 	for i, m := range p.vouched {
 		m.swapDisk(images[i])
+		m.losePower(100)
 	}
 	for _, m := range p.vouched {
 		m.start()

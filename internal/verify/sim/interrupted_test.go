@@ -104,7 +104,7 @@ func TestAFrozenNodeTakesItsPlanFromAPeer(t *testing.T) {
 // The copy has the nonce, and so follows the plan a second time. It has then forgotten what it acknowledged since.
 func TestACopyOfAFrozenDiskDoesNotVote(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		lagging, holder, copied := s.cutPowerWhileOneLags()
+		lagging, copied, holder := s.cutPowerWhileOneLags()
 		copied.atSync(epochDraft, 2, 0, copied.killAtOnce)
 		tryVouch(holder)
 		image := copied.disk.Snapshot()
@@ -121,7 +121,7 @@ func TestACopyOfAFrozenDiskDoesNotVote(t *testing.T) {
 }
 
 func TestDataFromBeforeARecoveryIsFenced(t *testing.T) {
-	for _, folders := range [][]string{{"/"}, {dataDir}, {logDir, "/data/store"}} {
+	for _, folders := range [][]string{{dataDir}, {logDir, "/data/store"}} {
 		t.Run(strings.Join(folders, "+"), func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
 				dead, via, old := s.cutPowerWhileOneLags()

@@ -27,6 +27,7 @@ func (s *scenario) copyDisks(machines ...*machine) (putBack func() (since []*rec
 	return func() (since []*recantpb.Ref) {
 		for i, m := range machines {
 			m.swapDisk(images[i])
+			m.losePower(100) // so that no mark gives it away
 		}
 		s.acked, since = slices.Clip(s.acked[:before]), s.acked[before:]
 		return since

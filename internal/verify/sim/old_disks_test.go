@@ -76,7 +76,7 @@ func TestWritesSinceARecoveryOutlastAnEarlierSplit(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				s.requireAcked(r.running[2]) // with no word from the third replica
 				if c.lostWrites == 0 {
-					r.rejoin()
+					r.rejoin(r.away[0]) // it has the record of the order to split
 				} else {
 					r.rejoin(r.away...)
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -59,15 +60,15 @@ func (h *Host) SetFenced(fenced bool) {
 func (r *Replica) idle() bool { return r.host.frozen.Load() || r.superseded() }
 
 func (r *Replica) superseded() bool {
-	return r.voter.known.GetVersion() > 0 && r.voter.known.epoch() < r.host.epochNumber()
+	return r.voter.Known.GetVersion() > 0 && r.voter.Known.epoch() < r.host.epochNumber()
 }
 
 func (r *Replica) halt() {
 	if term, err := r.log.Term(r.commit.Load()); err == nil {
-		r.voter.committed = laterOf(r.committed(), entryID{term, r.commit.Load()})
+		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, r.commit.Load()))
 	}
 	if term, err := r.log.Term(r.knownCommit()); err == nil {
-		r.voter.committed = laterOf(r.committed(), entryID{term, r.knownCommit()})
+		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, r.knownCommit()))
 	}
 	r.stopRaft()
 	r.doubt, r.census = nil, nil
@@ -136,32 +137,32 @@ func (h *Host) Outline(ctx context.Context) (_ []recovery.Replica, latest hlc.Ti
 }
 
 func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
-	applied, committed, floor := r.store.Applied(), r.committed(), r.voter.floor
+	applied, committed, floor := r.store.Applied(), r.committed(), r.voter.Floor
 	o = recovery.Replica{
-		Group: r.id, Term: r.voter.term, Known: r.voter.known.outline(), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
+		Group: r.id, Term: r.voter.Term, Known: r.voter.Known.outline(), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
 		Log: recovery.Log{Committed: committed.outline()}, Floor: floor.outline(),
 	}
 	if m := r.members(); m.GetVersion() > 0 {
 		o.Logged = append(o.Logged, m.outline())
 	}
 	latest = applied.Stamp
-	if r.log.holds(entryID{applied.Term, applied.Index}) { // otherwise a copy is overtaking the log
-		for _, e := range r.log.entries[applied.Index-r.log.base.index:] {
+	if r.log.holds(restart.At(applied.Term, applied.Index)) { // otherwise a copy is overtaking the log
+		for _, e := range r.log.entries[applied.Index-r.log.base.Index:] {
 			if !changesMembers(e) {
 				latest = max(latest, store.StampOf(e.Data))
 			} else if m, err := decodeChange(e); err == nil { // one that cannot be read stops the node when it is applied
 				o.Logged = append(o.Logged, m.outline())
 			}
-			if e.GetIndex() > committed.index {
+			if e.GetIndex() > committed.Index {
 				earlier := slices.DeleteFunc(o.Log.Tail, func(last recovery.Entry) bool { return last.Term == e.GetTerm() })
-				o.Log.Tail = append(earlier, entryID{e.GetTerm(), e.GetIndex()}.outline())
+				o.Log.Tail = append(earlier, restart.At(e.GetTerm(), e.GetIndex()).outline())
 			}
 		}
 	}
 	switch {
-	case o.Log.End().Index == 0 || r.voter.lost:
+	case o.Log.End().Index == 0 || r.voter.Lost:
 		o.Standing = recovery.Lost
-	case r.voter.doubtful:
+	case r.voter.Doubtful:
 		o.Standing = recovery.Rebooted
 	default:
 		o.Standing = recovery.Current
@@ -169,11 +170,13 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 	return o, latest
 }
 
-func (a entryID) outline() recovery.Entry { return recovery.Entry{Term: a.term, Index: a.index} }
+func (a restart.EntryID) outline() recovery.Entry {
+	return recovery.Entry{Term: a.term, Index: a.index}
+}
 
 func (m members) outline() recovery.Members {
 	return recovery.Members{
-		Version: m.GetVersion(), Entry: m.entry().outline(), Layout: m.GetPlan(),
-		Voters: m.staying(), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
+		Version: m.GetVersion(), Entry: restart.EntryOf(m).outline(), Layout: m.GetPlan(),
+		Voters: m.Staying(), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
@@ -48,7 +49,7 @@ func (h *Host) recover(logged map[cluster.GroupID]*wal.Group) error {
 	for _, id := range slices.Sorted(maps.Keys(logged)) {
 		if state := logged[id].State; state.Dropped {
 			if (members{state.Known}).epoch() == h.epochNumber() {
-				h.tombstones[id] = voterFrom(state)
+				h.tombstones[id] = restart.RecordFrom(state)
 			}
 			delete(logged, id)
 		} else if _, err := h.Store.Add(id); err != nil {
@@ -149,15 +150,15 @@ func (h *Host) seat(ctx context.Context, id cluster.GroupID) error {
 func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) error {
 	buried := make(chan struct{})
 	err := h.inLoop(ctx, func() {
-		if layout.Version < r.voter.known.GetPlan() {
+		if layout.Version < r.voter.Known.GetPlan() {
 			return
 		}
 		r.dropped.Store(true)
 		r.stopRaft()
-		r.doubt, r.voter.doubtful, r.voter.committed = nil, true, entryID{}
+		r.doubt, r.voter.Doubtful, r.voter.Committed = nil, true, restart.EntryID{}
 		h.hold(r.id, nil)
 		h.tombstones[r.id] = r.voter
-		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.logged(0)}
+		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0)}
 		tombstone.State.Dropped = true
 		h.journal.queue.put(journalItem{tombstone, func() { close(buried) }})
 		r.stopFetching()

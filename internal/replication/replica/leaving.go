@@ -85,7 +85,7 @@ func (r *Replica) awaitRedundancy(ctx context.Context) bool {
 
 // contradictUnlisted, like drop, does not go by a layout that is older than what the replica knows.
 func (r *Replica) contradictUnlisted() {
-	if layout := r.host.Layout(); !r.Dropped() && layout.Version >= r.voter.known.GetPlan() && !slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
+	if layout := r.host.Layout(); !r.Dropped() && layout.Version >= r.voter.Known.GetPlan() && !slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
 		r.host.contradict(r.id)
 	}
 }

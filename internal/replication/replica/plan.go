@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -31,8 +32,8 @@ func (h *Host) epochNumber() uint64 { return recovery.Epoch(h.Layout().Epoch).Nu
 // EpochsAtStart returns the epoch's number for each replica that has a log and has not been split. Call it before Run.
 func (h *Host) EpochsAtStart() (numbers []uint64) {
 	for _, r := range h.Replicas() {
-		if end := laterOf(r.log.end(), r.committed()); end.index > 0 && !h.Layout().Ended(r.id) {
-			numbers = append(numbers, max(r.voter.known.epoch(), end.term>>epochShift))
+		if end := restart.LaterOf(r.log.end(), r.committed()); end.Index > 0 && !h.Layout().Ended(r.id) {
+			numbers = append(numbers, max(r.voter.Known.epoch(), end.Term>>epochShift))
 		}
 	}
 	return numbers
@@ -54,14 +55,14 @@ func (h *Host) Follow(ctx context.Context, plan *recovery.Plan, trusted bool) er
 				return err
 			}
 		}
-		ends := map[cluster.GroupID]entryID{cluster.ControlGroup: {}}
+		ends := map[cluster.GroupID]restart.EntryID{cluster.ControlGroup: {}}
 		for _, g := range plan.Groups {
 			ends[g.Range.Group] = endOf(g)
 		}
 		err := h.inLoop(ctx, func() {
 			clear(h.tombstones)
 			for _, r := range h.Replicas() {
-				if end, planned := ends[r.id]; planned && r.voter.known.epoch() < h.epochNumber() {
+				if end, planned := ends[r.id]; planned && r.voter.Known.epoch() < h.epochNumber() {
 					r.open(plan.Layout, end, trusted)
 				}
 			}
@@ -76,7 +77,7 @@ func (h *Host) Follow(ctx context.Context, plan *recovery.Plan, trusted bool) er
 	})
 }
 
-func endOf(g recovery.Group) entryID { return entryID{g.Log.End().Term, g.Log.End().Index} }
+func endOf(g recovery.Group) restart.EntryID { return restart.At(g.Log.End().Term, g.Log.End().Index) }
 
 // clearFor drops the last epoch's control group, and the heirs that were being prepared.
 func (h *Host) clearFor(ctx context.Context, plan *recovery.Plan) error {
@@ -90,7 +91,7 @@ func (h *Host) clearFor(ctx context.Context, plan *recovery.Plan) error {
 		return nil
 	}
 	var old bool
-	if err := h.inLoop(ctx, func() { old = control.voter.known.epoch() < h.epochNumber() }); err != nil || !old {
+	if err := h.inLoop(ctx, func() { old = control.voter.Known.epoch() < h.epochNumber() }); err != nil || !old {
 		return err
 	}
 	return h.drop(ctx, control, plan.Layout)
@@ -100,7 +101,7 @@ func (h *Host) clearFor(ctx context.Context, plan *recovery.Plan) error {
 func (h *Host) cutHeirs(ctx context.Context, plan *recovery.Plan) error {
 	type origin struct {
 		group cluster.GroupID
-		end   entryID
+		end   restart.EntryID
 	}
 	var origins []origin
 	heirs, needed := map[origin][]cluster.GroupID{}, map[origin]bool{}
@@ -126,19 +127,19 @@ func (h *Host) cutHeirs(ctx context.Context, plan *recovery.Plan) error {
 }
 
 // cut applies the log up to an entry, if it has that, and makes some heirs that end there.
-func (r *Replica) cut(ctx context.Context, layout *cluster.Layout, end entryID, heirs []cluster.GroupID) error {
+func (r *Replica) cut(ctx context.Context, layout *cluster.Layout, end restart.EntryID, heirs []cluster.GroupID) error {
 	h := r.host
 	err := h.inLoop(ctx, func() {
 		if r.goesOnFrom(end) {
-			r.voter.committed = end
+			r.voter.Committed = end
 			r.replay()
 		}
 	})
 	if err != nil {
 		return err
 	}
-	if applied := r.store.Applied(); (entryID{applied.Term, applied.Index}) != end {
-		return fmt.Errorf("its log does not reach entry %d", end.index)
+	if applied := r.store.Applied(); restart.At(applied.Term, applied.Index) != end {
+		return fmt.Errorf("its log does not reach entry %d", end.Index)
 	}
 	for _, id := range heirs {
 		if empty := h.Replica(id); empty != nil {
@@ -149,28 +150,28 @@ func (r *Replica) cut(ctx context.Context, layout *cluster.Layout, end entryID, 
 	}
 	return r.withRoomForHeirs(sealedReserveShare, func() error {
 		return r.store.Divide(ctx, store.Division{
-			Shards: layout.Shards, Heirs: layout.HeirsOf(r.id), Only: heirs, Index: end.index, Term: end.term, Members: r.store.Members(), Rows: h.DivideRows,
+			Shards: layout.Shards, Heirs: layout.HeirsOf(r.id), Only: heirs, Index: end.Index, Term: end.Term, Members: r.store.Members(), Rows: h.DivideRows,
 		})
 	})
 }
 
-func (r *Replica) goesOnFrom(end entryID) bool {
-	return r.log.holds(end) && r.committed().index <= end.index
+func (r *Replica) goesOnFrom(end restart.EntryID) bool {
+	return r.log.holds(end) && r.committed().Index <= end.Index
 }
 
 // open begins the replica's part in a new epoch, in which the group's log goes on from end.
-func (r *Replica) open(layout *cluster.Layout, end entryID, trusted bool) {
+func (r *Replica) open(layout *cluster.Layout, end restart.EntryID, trusted bool) {
 	first := r.host.epochNumber() << epochShift
-	opening := members{&wire.Membership{Version: first, Plan: layout.Version, Voters: convert[uint32](layout.Wanted(r.id)), Term: first, Index: end.index + 1}}
-	r.voter = voter{term: first, known: opening, floor: opening.entry(), committed: r.committed(), doubtful: !trusted, lost: !trusted && r.voter.lost}
+	opening := members{&wire.Membership{Version: first, Plan: layout.Version, Voters: convert[uint32](layout.Wanted(r.id)), Term: first, Index: end.Index + 1}}
+	r.voter = voter{term: first, known: opening, floor: restart.EntryOf(opening), committed: r.committed(), doubtful: !trusted, lost: !trusted && r.voter.Lost}
 	r.setIncarnations("")
 	r.polled = trusted
 	record := &wire.LogRecord{}
-	if opening.isVoter(r.host.Self) && r.goesOnFrom(end) {
+	if opening.IsVoter(r.host.Self) && r.goesOnFrom(end) {
 		data, _ := proto.Marshal(opening.proposal()) // it has no field that can fail
 		entries := []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: new(opening.Term), Index: new(opening.Index), Data: data}}
 		r.log.append(entries)
-		r.voter.floor, r.voter.committed, record.Entries = entryID{}, opening.entry(), loggedEntries(entries)
+		r.voter.Floor, r.voter.Committed, record.Entries = restart.EntryID{}, restart.EntryOf(opening), loggedEntries(entries)
 	}
 	r.persist(record, nil)
 }

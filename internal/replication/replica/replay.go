@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -23,11 +24,11 @@ func (h *Host) replay() {
 
 // replay stops at an entry that it cannot apply. The loop meets the same one, and knows what to do about it.
 func (r *Replica) replay() {
-	applied, committed := r.store.Applied(), r.voter.committed
-	if committed.index <= applied.Index || !r.log.holds(entryID{applied.Term, applied.Index}) || !r.log.holds(committed) {
+	applied, committed := r.store.Applied(), r.voter.Committed
+	if committed.Index <= applied.Index || !r.log.holds(restart.At(applied.Term, applied.Index)) || !r.log.holds(committed) {
 		return
 	}
-	for _, e := range r.log.entries[applied.Index-r.log.base.index : committed.index-r.log.base.index] {
+	for _, e := range r.log.entries[applied.Index-r.log.base.Index : committed.Index-r.log.base.Index] {
 		if r.applyToStore(e) != nil {
 			return
 		}
@@ -41,11 +42,11 @@ func ApplyWholeLog(g *store.Group, logged *wal.Group) (committed hlc.Timestamp, 
 		return committed, nil
 	}
 	log := newMemoryLog(&Replica{store: g}, logged)
-	if !log.holds(entryID{applied.Term, applied.Index}) { // a copy has overtaken it
+	if !log.holds(restart.At(applied.Term, applied.Index)) { // a copy has overtaken it
 		return committed, nil
 	}
-	known := entryID{logged.State.CommittedTerm, logged.State.CommittedIndex}
-	for _, e := range log.entries[applied.Index-log.base.index:] {
+	known := restart.At(logged.State.CommittedTerm, logged.State.CommittedIndex)
+	for _, e := range log.entries[applied.Index-log.base.Index:] {
 		if changesMembers(e) {
 			continue
 		}

@@ -21,22 +21,22 @@ func (r *Replica) noteWait() {
 }
 
 func (r *Replica) blocked() bool {
-	if r.voter.contradicted || !r.awaitsAnswers() && !r.stranded() {
+	if r.voter.Contradicted || !r.awaitsAnswers() && !r.stranded() {
 		return false
 	}
-	if r.doubt != nil && len(r.waitingFor()) == 0 && r.host.ticks < r.doubt.patientUntil {
+	if r.doubt != nil && len(r.voter.WaitingFor()) == 0 && r.host.ticks < r.doubt.patientUntil {
 		return false
 	}
-	return r.voter.known.hasQuorum(r.host.hears) && !slices.ContainsFunc(r.waitingFor(), r.host.hears)
+	return r.voter.Known.HasQuorum(r.host.hears) && !slices.ContainsFunc(r.voter.WaitingFor(), r.host.hears)
 }
 
 // awaitsAnswers reports whether the replica is a doubtful voter that knows of some log to go on from.
 func (r *Replica) awaitsAnswers() bool {
-	return r.doubt != nil && r.doubt.end.index > 0 && r.voter.known.isVoter(r.host.Self)
+	return r.doubt != nil && r.doubt.end.Index > 0 && r.voter.Known.IsVoter(r.host.Self)
 }
 
 // stranded reports whether the replica is below its floor, with no leader or other running voter to bring it there.
 func (r *Replica) stranded() bool {
 	best, complete := r.bestRunning()
-	return r.leaderlessBelowFloor() && complete && best.index > 0 && best.before(r.voter.floor)
+	return r.leaderlessBelowFloor() && complete && best.Index > 0 && best.Before(r.voter.Floor)
 }

@@ -8,7 +8,7 @@ dead did not survive a reboot, as doubt needed an answer from every voter. Both 
 
 ## The model
 
-`internal/replication/replica/model_test.go` is plain Raft with the rules on top, and shares the vector and the tally with the real code. With all rules
+The model is plain Raft with the rules on top. It shared only the vector and the tally with the real code, and [now runs all of it](restart-machine.md). With all rules
 on, 60,000 seeds for each of three and five replicas lost nothing. About a quarter of them changed the voters, and a sixth had a vouch.
 
 | Switched off | First seed that loses an entry, with random steps only | With the adversary below |

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -159,7 +160,7 @@ func (s logServer) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingSe
 	}
 	r.copying.Add(1)
 	defer r.copying.Add(-1)
-	c := &logCursor{replica: r, last: entryID{req.Applied.GetTerm(), req.Applied.GetIndex()}, job: s.host.Budget.Start(budget.Copy, "")}
+	c := &logCursor{replica: r, last: restart.At(req.Applied.GetTerm(), req.Applied.GetIndex()), job: s.host.Budget.Start(budget.Copy, "")}
 	defer c.closeDisk()
 	for {
 		entries, final, err := c.next(stream.Context())
@@ -178,7 +179,7 @@ func (s logServer) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingSe
 type logCursor struct {
 	replica *Replica
 	// last is the last entry that it has returned.
-	last entryID
+	last restart.EntryID
 	disk *wal.Reader
 	// unread came from disk, and has yet to be looked at.
 	unread []*wire.LogEntry
@@ -194,14 +195,14 @@ func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final b
 	err := r.host.inLoop(ctx, func() {
 		applied := r.store.Applied().Index
 		// While Raft is stopped, the log may not have been fitted to the store.
-		if term, ok := r.log.termEver(c.last.index); r.raft == nil || !ok || term != c.last.term || c.last.index > applied {
+		if term, ok := r.log.termEver(c.last.Index); r.raft == nil || !ok || term != c.last.Term || c.last.Index > applied {
 			found = wal.ErrGone
-		} else if base = r.log.base.index; c.last.index < base {
+		} else if base = r.log.base.Index; c.last.Index < base {
 			trimmed = slices.Clone(r.log.trimmed)
 		} else {
 			var held []*raftpb.Entry
-			held, found = r.log.Entries(c.last.index+1, applied+1, maxAppendBytes)
-			entries, final = loggedEntries(held), c.last.index+uint64(len(held)) == applied
+			held, found = r.log.Entries(c.last.Index+1, applied+1, maxAppendBytes)
+			entries, final = loggedEntries(held), c.last.Index+uint64(len(held)) == applied
 		}
 	})
 	if err != nil {
@@ -215,7 +216,7 @@ func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final b
 		return entries, false, err
 	}
 	if n := len(entries); n > 0 {
-		c.last = entryID{entries[n-1].Term, entries[n-1].Index}
+		c.last = restart.At(entries[n-1].Term, entries[n-1].Index)
 	}
 	c.closeDisk()
 	return entries, final, nil
@@ -225,9 +226,9 @@ func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final b
 // entry with the committed one's index and term is the committed one.
 func (c *logCursor) fromDisk(ctx context.Context, terms termRuns, base uint64) (entries []*wire.LogEntry, _ error) {
 	if c.disk == nil {
-		c.disk = c.replica.host.journal.log.ReadFrom(c.replica.id, c.last.index+1)
+		c.disk = c.replica.host.journal.log.ReadFrom(c.replica.id, c.last.Index+1)
 	}
-	for size := 0; size < maxAppendBytes && c.last.index < base; {
+	for size := 0; size < maxAppendBytes && c.last.Index < base; {
 		if err := c.job.Step(ctx); err != nil {
 			return nil, err
 		}
@@ -237,15 +238,15 @@ func (c *logCursor) fromDisk(ctx context.Context, terms termRuns, base uint64) (
 				return nil, err
 			}
 		}
-		for ; len(c.unread) > 0 && c.last.index < base; c.unread = c.unread[1:] {
+		for ; len(c.unread) > 0 && c.last.Index < base; c.unread = c.unread[1:] {
 			e := c.unread[0]
-			if term, _ := terms.at(e.Index); e.Index <= c.last.index || e.Index > base || e.Term != term {
+			if term, _ := terms.at(e.Index); e.Index <= c.last.Index || e.Index > base || e.Term != term {
 				continue
 			}
-			if e.Index != c.last.index+1 {
+			if e.Index != c.last.Index+1 {
 				return nil, wal.ErrGone
 			}
-			entries, size, c.last = append(entries, e), size+entryOverheadBytes+len(e.Data), entryID{e.Term, e.Index}
+			entries, size, c.last = append(entries, e), size+entryOverheadBytes+len(e.Data), restart.At(e.Term, e.Index)
 		}
 	}
 	return entries, nil

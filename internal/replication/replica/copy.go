@@ -59,7 +59,7 @@ func (r *Replica) repairIfDamaged() {
 // nextSource takes the live peers in turn, since any one of them may have the same damage. It returns zero if there is none.
 func (r *Replica) nextSource() cluster.NodeID {
 	h := r.host
-	peers := slices.DeleteFunc(cluster.Without(r.voter.known.voters(), h.Self), h.Peers.Silent)
+	peers := slices.DeleteFunc(cluster.Without(r.voter.Known.AllVoters(), h.Self), h.Peers.Silent)
 	if len(peers) == 0 {
 		return 0
 	}

@@ -30,8 +30,8 @@ func (h *Host) settleDebts() {
 		switch measured := d.measured.Load(); {
 		case d.entryBytes == 0 || !h.disk.full():
 			d.entryBytes = 0
-		case !r.touched && measured >= l.base.index: // or else its log may lack some of the entries
-			d.entryBytes = min(d.entryBytes, bytesOf(l.entries[min(measured, l.end().index)-l.base.index:]))
+		case !r.touched && measured >= l.base.Index: // or else its log may lack some of the entries
+			d.entryBytes = min(d.entryBytes, bytesOf(l.entries[min(measured, l.end().Index)-l.base.Index:]))
 		}
 		total += d.entryBytes
 	}

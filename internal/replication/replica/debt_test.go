@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -30,7 +31,7 @@ type spentNode struct {
 func newSpentNode(t *testing.T) *spentNode {
 	n := &spentNode{Host: rebooted(t, 1, 2, 3).host, t: t, random: rand.NewChaCha8([32]byte{})}
 	for _, r := range n.Replicas() {
-		r.log.reset(entryID{1, 1}) // the seed
+		r.log.reset(restart.At(1, 1)) // the seed
 	}
 	n.room = smallRoom + n.Store.StoredBytes()
 	n.checkpoint()
@@ -67,7 +68,7 @@ func (n *spentNode) wait() {
 
 // backlog returns the next part of an endless one. Its keys are long and random, so rows cost as much as history.
 func (n *spentNode) backlog(r *Replica) *raftpb.Message {
-	index, w := r.log.end().index+1, r.store.NewWriter()
+	index, w := r.log.end().Index+1, r.store.NewWriter()
 	w.Begin(hlc.Timestamp(1000 * index))
 	for range 500 {
 		key := make([]byte, 250)

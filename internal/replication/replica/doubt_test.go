@@ -14,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -60,23 +61,29 @@ func membership(version uint64, voters ...uint32) *wire.Membership {
 
 func (r *Replica) answer(from cluster.NodeID, answer *wire.Standing) {
 	if answer.Nonce == 0 {
-		answer.Nonce = r.doubt.nonce
+		answer.Nonce = r.question(false).Poll.Nonce
 	}
-	r.host.takePollAnswer(from, &wire.Poll{Groups: []*wire.Standing{answer}})
+	r.host.takePolls(true)(from, &wire.Poll{Groups: []*wire.Standing{answer}})
+}
+
+// question returns the replica's next poll or census.
+func (r *Replica) question(census bool) restart.Message {
+	asked := r.voter.Tick().Send
+	return asked[slices.IndexFunc(asked, func(m restart.Message) bool { return m.Census != nil == census })]
 }
 
 func requireWaiting(t *testing.T, r *Replica, nodes ...cluster.NodeID) {
 	t.Helper()
-	if !r.voter.doubtful || !slices.Equal(r.waitingFor(), nodes) {
-		t.Fatalf("it should be doubtful and wait for %v, but doubtful is %v and it waits for %v", nodes, r.voter.doubtful, r.waitingFor())
+	if !r.voter.Doubtful || !slices.Equal(r.voter.WaitingFor(), nodes) {
+		t.Fatalf("it should be doubtful and wait for %v, but doubtful is %v and it waits for %v", nodes, r.voter.Doubtful, r.voter.WaitingFor())
 	}
 }
 
 func TestAPollFollowsTheMembers(t *testing.T) {
 	r := rebooted(t)
-	first, later := r.voter.known.Membership, membership(4, 1, 3, 4)
+	first, later := r.voter.Known, membership(4, 1, 3, 4)
 	r.answer(3, &wire.Standing{Known: first, Dropped: true})
-	r.answer(3, &wire.Standing{Known: first, Nonce: r.doubt.nonce + 1})
+	r.answer(3, &wire.Standing{Known: first, Nonce: r.question(false).Poll.Nonce + 1})
 	requireWaiting(t, r, 2, 3)
 
 	r.answer(3, &wire.Standing{Known: first, Term: 1, EndTerm: 1, EndIndex: 1})
@@ -89,8 +96,8 @@ func TestAPollFollowsTheMembers(t *testing.T) {
 	r.answer(4, &wire.Standing{Known: later, Term: 4, EndTerm: 4, EndIndex: 44})
 	requireWaiting(t, r, 5)
 	r.answer(5, &wire.Standing{Known: later, Term: 7, EndTerm: 4, EndIndex: 43})
-	if want := (voter{term: 8, floor: entryID{4, 45}, known: members{later}, incarnations: r.incarnations(), committed: entryID{1, 1}}); r.voter != want {
-		t.Fatalf("it has become %+v", r.voter)
+	if want := (restart.Record{Term: 8, Floor: restart.At(4, 45), Known: later, Incarnations: r.incarnations(), Committed: restart.At(1, 1)}); r.voter.Record != want {
+		t.Fatalf("it has become %+v", r.voter.Record)
 	}
 
 	asks := func(from, membersIndex uint64) bool {
@@ -109,12 +116,12 @@ func TestOnlyASeatYoungerThanTheDoubtEndsIt(t *testing.T) {
 		return &wire.Standing{Known: m, Term: version, EndTerm: version, EndIndex: 10 * version}
 	}
 	for from := range cluster.NodeID(3) {
-		r.answer(2+from, seat(5, r.doubt.nonce+2))
+		r.answer(2+from, seat(5, r.question(false).Poll.Nonce+2))
 	}
 	requireWaiting(t, r)
-	r.answer(2, seat(7, r.doubt.nonce))
-	if r.voter.doubtful || r.voter.term != 7 || r.voter.floor != (entryID{7, 70}) {
-		t.Errorf("it has become %+v", r.voter)
+	r.answer(2, seat(7, r.question(false).Poll.Nonce))
+	if r.voter.Doubtful || r.voter.Term != 7 || r.voter.Floor != restart.At(7, 70) {
+		t.Errorf("it has become %+v", r.voter.Record)
 	}
 }
 
@@ -123,11 +130,11 @@ func TestAllButTheLastLoggedChangeAreCommitted(t *testing.T) {
 	for i, kind := range []raftpb.EntryType{raftpb.EntryConfChange, raftpb.EntryConfChange, raftpb.EntryNormal, raftpb.EntryConfChange} {
 		r.log.append([]*raftpb.Entry{{Type: &kind, Term: new(uint64(2)), Index: new(uint64(2 + i))}})
 	}
-	if commit := r.knownCommit(); commit != 3 {
+	if commit := r.voter.KnownCommit(1); commit != 3 {
 		t.Errorf("with changes at 2, 3 and 5, it takes %d to be committed", commit)
 	}
 	r.log.append([]*raftpb.Entry{{Term: new(uint64(3)), Index: new(uint64(4))}})
-	if commit := r.knownCommit(); commit != 2 {
+	if commit := r.voter.KnownCommit(1); commit != 2 {
 		t.Errorf("once the last is overwritten, it takes %d to be committed", commit)
 	}
 }
@@ -145,8 +152,8 @@ func TestAPollNeedsBothHalvesOfAJointMembership(t *testing.T) {
 func TestAPollIgnoresAChangeThatCanNeverCommit(t *testing.T) {
 	r := rebooted(t)
 	later := membership(4, 1, 2, 4)
-	for r.log.end().index < later.Index {
-		r.log.append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.log.end().index + 1)}})
+	for r.log.end().Index < later.Index {
+		r.log.append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.log.end().Index + 1)}})
 	}
 	change, err := proto.Marshal(&raftpb.ConfChange{Context: members{membership(2, 1, 2, 3)}.encode()})
 	if err != nil {
@@ -160,32 +167,31 @@ func TestAPollIgnoresAChangeThatCanNeverCommit(t *testing.T) {
 // Otherwise a disk from the time of the seal, whose heir takes the seal's incarnations, would look newer than this one.
 func TestADoubtfulHeirOutnumbersItsParentsSeal(t *testing.T) {
 	r := rebooted(t)
-	sealed := incarnation(7 << 32)
+	sealed := restart.Incarnation(7 << 32)
 	first := membership(2, 1, 2, 3)
-	first.Birth = &wire.Seal{Incarnations: []byte(incarnations("").with(1, sealed))}
-	r.remember(members{first})
-	if r.distrust(); r.incarnations().of(1) <= sealed {
-		t.Errorf("it has the incarnation %x", r.incarnations().of(1))
+	first.Birth = &wire.Seal{Incarnations: []byte(restart.Incarnations("").With(1, sealed))}
+	r.act(r.voter.Applied(first))
+	if r.distrust(); r.incarnations().Of(1) <= sealed {
+		t.Errorf("it has the incarnation %x", r.incarnations().Of(1))
 	}
 }
 
 func TestANewcomersLogCountsOnlyOnceItsSeatIsCommitted(t *testing.T) {
 	joint, after := membership(2, 1, 2, 4), membership(3, 1, 2, 4)
 	joint.Outgoing = []uint32{1, 2, 3}
-	for floor, pending := range map[entryID][]*wire.Membership{{2, 20}: {joint}, {3, 35}: {joint, after}} {
+	for floor, pending := range map[restart.EntryID][]*wire.Membership{restart.At(2, 20): {joint}, restart.At(3, 35): {joint, after}} {
 		r := rebooted(t)
-		first := r.voter.known.Membership
+		first := r.voter.Known
 		r.answer(2, &wire.Standing{Known: first, Term: 2, EndTerm: 2, EndIndex: 20, Pending: pending[:1]})
 		r.answer(3, &wire.Standing{Known: first, Term: 1, EndTerm: 1, EndIndex: 1})
 		r.answer(4, &wire.Standing{Known: first, Term: 3, EndTerm: 3, EndIndex: 35, Pending: pending})
-		r.host.askCensus()
-		nonce := r.census.nonce
+		nonce := r.question(true).Census.Nonce
 		for i, end := range []*wire.LogEnd{{Term: 2, Index: 20, Pending: pending[:1]}, {Term: 1, Index: 1}, {Term: 3, Index: 35, Pending: pending}} {
 			end.Known, end.Nonce = first, nonce
-			r.host.takeCensusAnswer(cluster.NodeID(2+i), &wire.Census{Groups: []*wire.LogEnd{end}})
+			r.host.takeCensus(true)(cluster.NodeID(2+i), &wire.Census{Groups: []*wire.LogEnd{end}})
 		}
-		if r.voter.floor != floor || r.voter.known.isVoter(4) != (len(pending) > 1) {
-			t.Errorf("with %d changes in the newcomer's log, it has become %+v", len(pending), r.voter)
+		if r.voter.Floor != floor || r.voter.Known.IsVoter(4) != (len(pending) > 1) {
+			t.Errorf("with %d changes in the newcomer's log, it has become %+v", len(pending), r.voter.Record)
 		}
 	}
 }

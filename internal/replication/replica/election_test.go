@@ -19,11 +19,11 @@ import (
 // A leader that crashed before its term was on disk could win that term again, with another log.
 func TestACandidateLeadsOnlyOnceItsTermIsDurable(t *testing.T) {
 	r := rebooted(t)
-	h, known := r.host, r.voter.known.Membership
+	h, known := r.host, r.voter.Known
 	r.answer(2, &wire.Standing{Known: known, Term: 1, EndTerm: 1, EndIndex: 1})
 	r.answer(3, &wire.Standing{Known: known, Term: 1, EndTerm: 1, EndIndex: 1})
 	turn := func(kind raftpb.MessageType, from uint64) {
-		r.receive(&raftpb.Message{Type: kind.Enum(), From: &from, To: new(uint64(h.Self)), Term: new(r.voter.term)}, r.incarnations())
+		r.receive(&raftpb.Message{Type: kind.Enum(), From: &from, To: new(uint64(h.Self)), Term: new(r.voter.Term)}, r.incarnations())
 		if err := r.advance(); err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +52,8 @@ func TestANodeAsksForNoGroupWhileItReplaysAny(t *testing.T) {
 		long.start()
 		long.log.append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}})
 		for _, r := range h.Replicas() {
-			r.voter.doubtful, r.doubt = false, nil
+			r.voter.Abandon()
+			r.voter.Doubtful = false
 			r.start()
 			r.setLeader(2)
 		}
@@ -74,7 +75,8 @@ func TestANodeAsksForNoGroupWhileItReplaysAny(t *testing.T) {
 func follow(t *testing.T, h *Host) *Host {
 	h.tasks, h.ctx = errgroup.WithContext(t.Context())
 	for _, r := range h.Replicas() {
-		r.voter.doubtful, r.doubt = false, nil
+		r.voter.Abandon()
+		r.voter.Doubtful = false
 		r.start()
 		r.setLeader(2)
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
@@ -47,7 +48,7 @@ func (h *Host) recover(logged map[cluster.GroupID]*wal.Group) error {
 	h.holding.Store(&holding{byID: map[cluster.GroupID]*Replica{}})
 	for _, id := range slices.Sorted(maps.Keys(logged)) {
 		if state := logged[id].State; state.Dropped {
-			h.tombstones[id] = voterFrom(state)
+			h.tombstones[id] = restart.RecordFrom(state)
 			delete(logged, id)
 		} else if _, err := h.Store.Add(id); err != nil {
 			return err
@@ -66,7 +67,7 @@ func (h *Host) addReplica(id cluster.GroupID, logged *wal.Group) *Replica {
 	if logged == nil {
 		logged = wal.Unknown()
 		if last, ok := h.tombstones[id]; ok {
-			logged.State = last.logged(0)
+			logged.State = last.Logged(0)
 		} else if state := h.inheritedState(id); state != nil {
 			logged.State = state
 		}
@@ -144,15 +145,16 @@ func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving 
 func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) error {
 	buried := make(chan struct{})
 	err := h.inLoop(ctx, func() {
-		if layout.Version < r.voter.known.GetPlan() || r.voter.contradicted {
+		if layout.Version < r.voter.Known.GetPlan() || r.voter.Contradicted {
 			return
 		}
 		r.dropped.Store(true)
 		r.stopRaft()
-		r.doubt, r.voter.doubtful, r.voter.committed = nil, true, entryID{}
+		r.voter.Abandon()
+		r.voter.Doubtful, r.voter.Committed = true, restart.EntryID{}
 		h.hold(r.id, nil)
-		h.tombstones[r.id] = r.voter
-		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.logged(0)}
+		h.tombstones[r.id] = r.voter.Record
+		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0)}
 		tombstone.State.Dropped = true
 		h.journal.queue.put(journalItem{tombstone, func() { close(buried) }})
 		r.stopHealing()

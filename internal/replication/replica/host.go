@@ -6,7 +6,7 @@
 //
 // It promises that Update returns nil only once the effects are durable on a majority, that
 // Confirm succeeds only on the real leader, and that a replica whose disk may have forgotten
-// something takes no part until it has learned what it might have acknowledged (doubt.go).
+// something takes no part until it has learned what it might have acknowledged (package restart).
 package replica
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -99,7 +100,7 @@ type Host struct {
 	// confirming says that the control group's nodes are being asked about the layout, and confirmed that most have answered.
 	confirming, confirmed bool
 	// tombstones has what each replica that was dropped last knew.
-	tombstones map[cluster.GroupID]voter
+	tombstones map[cluster.GroupID]restart.Record
 	// emptyStandInUntil has the tick until which a seat is taken to have a stand-in with no log.
 	emptyStandInUntil map[seat]int
 }
@@ -118,7 +119,7 @@ func Open(c Config) (*Host, error) {
 	if err := log.MarkError(); err != nil {
 		c.Log.Warn("there is no place for the mark, so each start counts as a reboot; --mark-dir names one", "error", err)
 	}
-	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]voter{}, warm: map[*Replica]bool{}, inbox: newMailbox[func()]()}
+	h := &Host{Config: c, opened: time.Now(), tombstones: map[cluster.GroupID]restart.Record{}, warm: map[*Replica]bool{}, inbox: newMailbox[func()]()}
 	h.applyTasks, h.mayDivide = make(chan *applyTask, queuedApplyTasks), make(chan struct{}, 1)
 	h.copyTurns, h.healTurn = make(chan struct{}, maxCopies), make(chan struct{}, 1)
 	h.emptyStandInUntil = map[seat]int{}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
@@ -84,14 +85,14 @@ func (j *journal) release() error {
 // persist logs a record, if there is one, with the voter's state. Raft's responses are delivered
 // only once that and all the replica's earlier records are durable.
 func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
-	node, known := r.raft, r.voter.incarnations // a later incarnation must not sign what this one said
+	node, known := r.raft, r.voter.Incarnations // a later incarnation must not sign what this one said
 	if record == nil && r.unsynced.Load() == 0 {
 		r.stepOwn(node, r.sendResponses(responses, known, false))
 		return
 	}
 	if record != nil {
-		r.voter.committed, r.loggedTick = r.committed(), r.host.ticks
-		record.Group, record.State = uint32(r.id), r.voter.logged(r.log.end().index)
+		r.voter.Committed, r.loggedTick = r.committed(), r.host.ticks
+		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index)
 		r.showTerm()
 	}
 	r.unsynced.Add(1)
@@ -112,7 +113,7 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 }
 
 // sendResponses sends those for peers, and returns the rest.
-func (r *Replica) sendResponses(responses []*raftpb.Message, known incarnations, urgent bool) (own []*raftpb.Message) {
+func (r *Replica) sendResponses(responses []*raftpb.Message, known restart.Incarnations, urgent bool) (own []*raftpb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == uint64(r.host.Self) {
 			own = append(own, m)

@@ -39,8 +39,8 @@ func (r *Replica) mayBeRevived(layout *cluster.Layout) bool {
 		return false
 	}
 	m, err := decodeMembers(r.store.Members()) // start reports the error
-	moved := func(heir cluster.Range) bool { return !cluster.SameNodes(layout.Holders(heir.Group), m.voters()) }
-	return err == nil && m.isVoter(r.host.Self) && !slices.ContainsFunc(layout.HeirsOf(r.id), moved) && !r.hasLaterParent(layout)
+	moved := func(heir cluster.Range) bool { return !cluster.SameNodes(layout.Holders(heir.Group), m.AllVoters()) }
+	return err == nil && m.IsVoter(r.host.Self) && !slices.ContainsFunc(layout.HeirsOf(r.id), moved) && !r.hasLaterParent(layout)
 }
 
 func (r *Replica) hasLaterParent(layout *cluster.Layout) bool {

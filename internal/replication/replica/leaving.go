@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -88,7 +89,7 @@ func (r *Replica) awaitRedundancy(ctx context.Context, d *departure) bool {
 // contradictUnlisted, like drop, does not go by a layout that is older than what the replica knows.
 func (r *Replica) contradictUnlisted(by cluster.NodeID, d *departure) {
 	layout := r.host.Layout()
-	if r.Dropped() || r.voter.contradicted || layout.Version < r.voter.known.GetPlan() || slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
+	if r.Dropped() || r.voter.Contradicted || layout.Version < r.voter.Known.GetPlan() || slices.Contains(layout.GroupsOn(r.host.Self), r.id) {
 		return
 	}
 	if r.mayBeRevived(layout) && (r.Following() && !r.leadsInVain() || r.Sealed()) {
@@ -101,8 +102,8 @@ func (r *Replica) contradictUnlisted(by cluster.NodeID, d *departure) {
 
 // leadsInVain reports whether Raft has elected a replica that knows of another history's seal. It never begins a leadership, so never seals its own.
 func (r *Replica) leadsInVain() bool {
-	known := r.voter.known
-	return r.Leader() == r.host.Self && r.lead.Load() == nil && known.GetSeal() != nil && !r.log.holds(known.entry())
+	known := r.voter.Known
+	return r.Leader() == r.host.Self && r.lead.Load() == nil && known.GetSeal() != nil && !r.log.holds(restart.EntryOf(known))
 }
 
 // findSuccessors fails unless the replica is redundant. It then also names a holder of another history, if it has met one.

@@ -59,60 +59,8 @@ func decodeChange(e *raftpb.Entry) (members, error) {
 
 func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
 
-func (m members) joint() bool { return len(m.GetOutgoing()) > 0 }
-
-// staying returns the voters, less those that a joint membership is about to let go.
-func (m members) staying() []cluster.NodeID { return convert[cluster.NodeID](m.GetVoters()) }
-
-// voterSets returns each set of voters of which a majority is needed.
-func (m members) voterSets() [][]cluster.NodeID {
-	if m.joint() {
-		return [][]cluster.NodeID{m.staying(), convert[cluster.NodeID](m.Outgoing)}
-	}
-	return [][]cluster.NodeID{m.staying()}
-}
-
-// voters returns all who have a vote.
-func (m members) voters() []cluster.NodeID {
-	staying := m.staying()
-	return append(staying, cluster.Without(convert[cluster.NodeID](m.GetOutgoing()), staying...)...)
-}
-
-func (m members) isVoter(id cluster.NodeID) bool {
-	return slices.Contains(m.GetVoters(), uint32(id)) || slices.Contains(m.GetOutgoing(), uint32(id))
-}
-
-// hasQuorum reports whether the voters that count are enough to commit or to elect.
-func (m members) hasQuorum(counts func(cluster.NodeID) bool) bool {
-	return isMajority(m.GetVoters(), counts) && (!m.joint() || isMajority(m.Outgoing, counts))
-}
-
-func isMajority[ID ~uint32](voters []ID, counts func(cluster.NodeID) bool) bool {
-	n := 0
-	for _, id := range voters {
-		if counts(cluster.NodeID(id)) {
-			n++
-		}
-	}
-	return n > len(voters)/2
-}
-
-// ticketOf returns a learner's ticket, or zero.
-func (m members) ticketOf(id cluster.NodeID) uint64 {
-	for _, l := range m.GetLearners() {
-		if l.Node == uint32(id) {
-			return l.Ticket
-		}
-	}
-	return 0
-}
-
-func (m members) has(id cluster.NodeID) bool { return m.isVoter(id) || m.ticketOf(id) != 0 }
-
 // quorum returns the size of a majority of the voters that stay.
 func (m members) quorum() int { return len(m.GetVoters())/2 + 1 }
-
-func (m members) entry() entryID { return entryID{m.GetTerm(), m.GetIndex()} }
 
 func (m members) confState() *raftpb.ConfState {
 	state := &raftpb.ConfState{Voters: convert[uint64](m.GetVoters()), VotersOutgoing: convert[uint64](m.GetOutgoing())}
@@ -125,7 +73,7 @@ func (m members) confState() *raftpb.ConfState {
 // changeTo returns what takes Raft from m to the next membership.
 func (m members) changeTo(next members) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
-	if m.joint() { // an empty change leaves it
+	if m.Joint() { // an empty change leaves it
 		return change
 	}
 	add := func(kind raftpb.ConfChangeType, nodes []uint64, except ...uint64) {
@@ -142,7 +90,7 @@ func (m members) changeTo(next members) *raftpb.ConfChangeV2 {
 	if len(change.Changes) == 0 {
 		add(raftpb.ConfChangeUpdateNode, to.Voters[:1])
 	}
-	if next.joint() {
+	if next.Joint() {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
 	return change
@@ -155,11 +103,11 @@ func (r *Replica) members() members { return members{r.membership.Load()} }
 func (r *Replica) Members() *wire.Membership { return r.membership.Load() }
 
 // Voters returns the voters of the applied membership.
-func (r *Replica) Voters() []cluster.NodeID { return r.members().voters() }
+func (r *Replica) Voters() []cluster.NodeID { return r.members().AllVoters() }
 
 // liveVoters returns the voters that are not silent, in the layout's order of preference.
 func (r *Replica) liveVoters() []cluster.NodeID {
-	voters, wanted := r.members().voters(), r.host.Layout().Wanted(r.id)
+	voters, wanted := r.members().AllVoters(), r.host.Layout().Wanted(r.id)
 	unwanted := cluster.Without(voters, wanted...)
 	ordered := append(cluster.Without(wanted, cluster.Without(wanted, voters...)...), unwanted...)
 	return slices.DeleteFunc(ordered, r.host.Peers.Silent)
@@ -187,10 +135,10 @@ func (r *Replica) applyChange(e *raftpb.Entry) error {
 		for _, c := range change.Changes {
 			steps = append(steps, fmt.Sprint(c.GetType(), ":", r.host.Layout().Node(cluster.NodeID(c.GetNodeId())).Name))
 		}
-		r.host.Log.Info("changed members", "shards", r, "change", steps, "voters", r.host.names(m.staying()), "learners", len(m.Learners), "joint", m.joint())
+		r.host.Log.Info("changed members", "shards", r, "change", steps, "voters", r.host.names(m.Staying()), "learners", len(m.Learners), "joint", m.Joint())
 	}
 	r.raft.ApplyConfChange(change)
-	r.remember(m)
+	r.act(r.voter.Applied(m.Membership))
 	return nil
 }
 
@@ -199,44 +147,4 @@ func (h *Host) names(nodes []cluster.NodeID) (names []string) {
 		names = append(names, h.Layout().Node(id).Name)
 	}
 	return names
-}
-
-// remember notes a committed membership, durably, and reports whether it was news.
-func (r *Replica) remember(m members) bool {
-	if m.GetVersion() <= r.voter.known.GetVersion() {
-		return false
-	}
-	r.voter.known, r.census = m, nil
-	r.persist(&wire.LogRecord{}, nil)
-	return true
-}
-
-// knownCommit returns the highest index that is known to be committed without a leader's word.
-//
-// Raft is safe only if a candidate's members are at most one change behind its log, and the store
-// may be many behind after a restart. But a change is proposed only once the last is committed.
-func (r *Replica) knownCommit() uint64 {
-	commit := r.store.Applied().Index
-	for _, known := range []entryID{r.voter.known.entry(), r.voter.committed} {
-		if r.log.holds(known) {
-			commit = max(commit, known.index)
-		}
-	}
-	if changes := r.log.changesAfter(commit); len(changes) > 1 {
-		commit = changes[len(changes)-2].GetIndex()
-	}
-	return commit
-}
-
-// pendingMembers returns the logged memberships that may yet be committed. Terms and versions never fall
-// along the committed log, so one that is older in either than the known one will be overwritten.
-func (r *Replica) pendingMembers() (pending []*wire.Membership) {
-	known := r.voter.known
-	for _, e := range r.log.changesAfter(known.GetIndex()) {
-		// One that cannot be read stops the node when it is applied.
-		if m, err := decodeChange(e); err == nil && m.Term >= known.GetTerm() && m.Version > known.GetVersion() {
-			pending = append(pending, m.Membership)
-		}
-	}
-	return pending
 }

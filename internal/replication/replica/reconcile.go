@@ -17,7 +17,7 @@ func (r *Replica) reconcile(l *leadership) {
 	if l.changing || layout.Version < m.Plan { // an old layout would undo a newer one's work
 		return
 	}
-	if m.joint() {
+	if m.Joint() {
 		r.leaveJoint(l, layout)
 		return
 	}
@@ -39,16 +39,16 @@ func (r *Replica) reconcile(l *leadership) {
 			return
 		}
 	}
-	joiners := cluster.Without(wanted, m.voters()...)
+	joiners := cluster.Without(wanted, m.AllVoters()...)
 	for _, id := range joiners {
-		if !m.has(id) && l.applicants[id] != 0 {
+		if !m.Has(id) && l.applicants[id] != 0 {
 			next.Learners = append(next.Learners, &wire.Learner{Node: uint32(id), Ticket: l.applicants[id]})
 			delete(l.applicants, id)
 			r.proposeChange(l, layout, next)
 			return
 		}
 	}
-	switch settled := cluster.SameNodes(m.voters(), wanted); {
+	switch settled := cluster.SameNodes(m.AllVoters(), wanted); {
 	case !settled && r.canTakeOver(layout, joiners):
 		next.Outgoing, next.Voters, next.Learners = m.Voters, convert[uint32](wanted), nil
 		r.proposeChange(l, layout, next)
@@ -59,18 +59,18 @@ func (r *Replica) reconcile(l *leadership) {
 
 // canTakeOver reports whether the wanted voters are ready: the new ones and a majority of all are up to date.
 func (r *Replica) canTakeOver(layout *cluster.Layout, joiners []cluster.NodeID) bool {
-	wanted, voters := layout.Wanted(r.id), r.members().voters()
+	wanted, voters := layout.Wanted(r.id), r.members().AllVoters()
 	needsVote := len(voters) < len(wanted) || slices.ContainsFunc(cluster.Without(voters, wanted...), func(id cluster.NodeID) bool {
 		return layout.Node(id).Dead || r.host.Peers.LongSilent(id)
 	})
 	unready := func(id cluster.NodeID) bool { return !r.keepsUp(id) || !needsVote && !r.isWhole(id) }
-	return !slices.ContainsFunc(joiners, unready) && isMajority(wanted, func(id cluster.NodeID) bool { return id == r.host.Self || r.follows(id) })
+	return !slices.ContainsFunc(joiners, unready) && wire.IsMajority(wanted, func(id cluster.NodeID) bool { return id == r.host.Self || r.follows(id) })
 }
 
 // leaveJoint never removes the leader, which hands over instead.
 func (r *Replica) leaveJoint(l *leadership, layout *cluster.Layout) {
 	m := r.members()
-	stays := func(id cluster.NodeID) bool { return slices.Contains(m.staying(), id) }
+	stays := func(id cluster.NodeID) bool { return slices.Contains(m.Staying(), id) }
 	if stays(r.host.Self) {
 		r.proposeChange(l, layout, m.successor())
 	} else {

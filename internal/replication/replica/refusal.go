@@ -82,7 +82,7 @@ func (r *Replica) noteNearby() {
 	}
 	r.eachFollower(func(node cluster.NodeID, p tracker.Progress) {
 		if i := slices.Index(roster.voters, node); i >= 0 {
-			end := r.log.end().index
+			end := r.log.end().Index
 			backlog, err := r.log.Entries(min(p.Match, end)+1, end+1, nearbyBytes)
 			roster.nearby[i].Store(err == nil && p.Match+uint64(len(backlog)) >= end && bytesOf(backlog) <= nearbyBytes)
 		}

@@ -4,6 +4,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 )
 
 // replay applies what the log holds as committed and the last checkpoint lacks, before the node takes
@@ -19,11 +21,11 @@ func (h *Host) replay() {
 
 // replay stops at an entry that it cannot apply. The loop meets the same one, and knows what to do about it.
 func (r *Replica) replay() {
-	applied, committed := r.store.Applied(), r.voter.committed
-	if committed.index <= applied.Index || !r.log.holds(entryID{applied.Term, applied.Index}) || !r.log.holds(committed) {
+	applied, committed := r.store.Applied(), r.voter.Committed
+	if committed.Index <= applied.Index || !r.log.holds(restart.At(applied.Term, applied.Index)) || !r.log.holds(committed) {
 		return
 	}
-	for _, e := range r.log.entries[applied.Index-r.log.base.index : committed.index-r.log.base.index] {
+	for _, e := range r.log.entries[applied.Index-r.log.base.Index : committed.Index-r.log.base.Index] {
 		if r.applyToStore(e) != nil {
 			return
 		}

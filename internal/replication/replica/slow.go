@@ -100,7 +100,7 @@ func (r *Replica) muchSlower(a, b cluster.NodeID) bool {
 func (r *Replica) yieldIfSlow() {
 	const lookTicks = balanceTicks / 2
 	h, e := r.host, &r.election
-	if h.ticks%lookTicks != 0 || r.yielding.keeps(r.voter.term, h.ticks) {
+	if h.ticks%lookTicks != 0 || r.yielding.keeps(r.voter.Term, h.ticks) {
 		return
 	}
 	quicker := slices.DeleteFunc(r.liveVoters(), func(id cluster.NodeID) bool { return id == h.Self || !r.muchSlower(h.Self, id) })
@@ -117,7 +117,7 @@ func (r *Replica) yieldIfSlow() {
 		if id != r.lead.Load().refusedBy && r.keepsUp(id) && r.fitToLead(id) {
 			h.Log.Info("handing over to a node that is much quicker", "shards", r, "peer", h.Layout().Node(id).Name)
 			h.reluctantUntil = h.ticks + reluctantTicks
-			r.yielding = yielding{term: r.voter.term, notDueBackUntil: h.reluctantUntil}
+			r.yielding = yielding{term: r.voter.Term, notDueBackUntil: h.reluctantUntil}
 			r.handOver(id)
 			return
 		}

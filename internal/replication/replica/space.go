@@ -149,10 +149,10 @@ func (l *leadership) checkSpace(priority Priority) error {
 	if !slices.ContainsFunc(roster.voters, peerLacksRoom) {
 		return nil
 	}
-	if !roster.members.hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) }) {
+	if !roster.members.HasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) }) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disks of most replicas of %s are nearly full; writes resume when there is room", r)
 	}
-	if !roster.members.hasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) && !roster.misses(h, id) }) {
+	if !roster.members.HasQuorum(func(id cluster.NodeID) bool { return !peerLacksRoom(id) && !roster.misses(h, id) }) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "most replicas of %s are down or have nearly full disks; writes resume when one is back or has room", r)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -54,7 +55,7 @@ func (r *Replica) seal(l *leadership, layout *cluster.Layout) {
 
 func (r *Replica) sealAfter(m members) *wire.Membership {
 	last := m.successor()
-	last.Seal = &wire.Seal{Group: uint32(r.id), Incarnations: []byte(r.voter.incarnations)}
+	last.Seal = &wire.Seal{Group: uint32(r.id), Incarnations: []byte(r.voter.Incarnations)}
 	return last
 }
 
@@ -126,7 +127,7 @@ func (h *Host) divide(ctx context.Context, r *Replica, layout *cluster.Layout) e
 		if l := r.lead.Load(); l != nil && r.election.successor == 0 {
 			r.reconcile(l)
 		}
-		if !r.voter.contradicted {
+		if !r.voter.Contradicted {
 			last = r.members()
 		}
 	})
@@ -171,8 +172,8 @@ func (h *Host) inheritedState(id cluster.GroupID) *wire.VoterState {
 	if err != nil || first.Birth == nil { // start reports the error
 		return nil
 	}
-	parent, born := h.Replica(cluster.GroupID(first.Birth.Group)), incarnations(first.Birth.Incarnations)
-	if parent == nil || parent.voter.doubtful || parent.voter.incarnations.of(h.Self) != born.of(h.Self) {
+	parent, born := h.Replica(cluster.GroupID(first.Birth.Group)), restart.Incarnations(first.Birth.Incarnations)
+	if parent == nil || parent.voter.Doubtful || parent.voter.Incarnations.Of(h.Self) != born.Of(h.Self) {
 		return nil
 	}
 	return &wire.VoterState{Incarnations: []byte(born)}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -22,8 +23,8 @@ import (
 // Where several survive, their own members must elect a leader, who then takes in the stand-ins as in any move.
 
 const (
-	// A stand-in that has no leader polls at least every inquireTicks. What it has said holds for standInTicks.
-	standInTicks = 2 * inquireTicks
+	// A stand-in that has no leader polls at least every second. What it has said holds for standInTicks.
+	standInTicks = 2 * restart.InquireTicks * heartbeatTicks
 	// vouchVersions are skipped, so that the new members outrank those on lost disks and in tombstones.
 	vouchVersions = 1000
 )
@@ -32,10 +33,6 @@ const (
 type seat struct {
 	group cluster.GroupID
 	node  cluster.NodeID
-}
-
-func (r *Replica) isEmptyStandIn() bool {
-	return r.host.Peers.Identity.StandIn && r.log.end().index == 0
 }
 
 func (h *Host) hasEmptyStandIn(s seat) bool { return h.ticks < h.emptyStandInUntil[s] }
@@ -60,8 +57,8 @@ func (r *Replica) lastMembers() members {
 
 // leftBehind reports whether the replica has missed a move or a split, of which stand-ins are all that is left.
 func (r *Replica) leftBehind(layout *cluster.Layout) bool {
-	h, known := r.host, r.voter.known
-	if len(h.emptyStandInUntil) == 0 || r.Following() || r.voter.contradicted || r.fetch.cancel != nil ||
+	h, known := r.host, r.voter.Known
+	if len(h.emptyStandInUntil) == 0 || r.Following() || r.voter.Contradicted || r.fetch.cancel != nil ||
 		r.members().GetVersion() == 0 || layout.Version < known.GetPlan() {
 		return false
 	}
@@ -69,21 +66,18 @@ func (r *Replica) leftBehind(layout *cluster.Layout) bool {
 		return !r.sealedByVouch() && len(r.lostHeirs(layout)) > 0
 	}
 	last := r.lastMembers()
-	differs := func(m members) bool { return m.joint() || !cluster.SameNodes(m.voters(), layout.Wanted(r.id)) }
-	return h.aloneWithStandIns(layout, r.id) && (differs(last) || differs(known) || known.GetVersion() > last.GetVersion())
+	differs := func(m members) bool { return m.Joint() || !cluster.SameNodes(m.AllVoters(), layout.Wanted(r.id)) }
+	return h.aloneWithStandIns(layout, r.id) && (differs(last) || differs(members{known}) || known.GetVersion() > last.GetVersion())
 }
 
 // mayGoOnAlone reports whether the replica is left behind, and no running voter has a log.
 func (r *Replica) mayGoOnAlone(layout *cluster.Layout) bool {
-	if _, complete := r.bestRunning(); !complete || !r.leftBehind(layout) {
-		return false
-	}
-	return !slices.ContainsFunc(r.census.voters.voters(), func(id cluster.NodeID) bool { return r.host.Peers.Running(id) && r.endOf(id).index > 0 })
+	return r.voter.AloneWithALog() && r.leftBehind(layout)
 }
 
 // awaitsParent reports whether the replica is an empty heir that a vouch would make from its parent. The status has no line for that.
 func (r *Replica) awaitsParent(layout *cluster.Layout) bool {
-	return r.log.end().index == 0 && slices.ContainsFunc(r.host.Replicas(), func(parent *Replica) bool {
+	return r.log.end().Index == 0 && slices.ContainsFunc(r.host.Replicas(), func(parent *Replica) bool {
 		return parent.mayGoOnAlone(layout) && layout.Descends(r.id, parent.id)
 	})
 }
@@ -91,21 +85,17 @@ func (r *Replica) awaitsParent(layout *cluster.Layout) bool {
 // goOnAlone commits the whole log, and after it the layout's members and any seal.
 func (r *Replica) goOnAlone(layout *cluster.Layout) {
 	r.stopRaft()
-	last, term := r.lastMembers(), r.voter.term
-	if r.doubt != nil {
-		term = max(term, r.doubt.term)
-	}
-	term = cluster.TermAfterVouch(term, r.host.Clock.Agreed())
-	version := max(last.GetVersion(), r.voter.known.GetVersion()) + vouchVersions
+	last, term := r.lastMembers(), r.host.termAfterVouch(r.voter.HighestTerm())
+	version := max(last.GetVersion(), r.voter.Known.GetVersion()) + vouchVersions
 	var entries []*raftpb.Entry
 	add := func(m *wire.Membership) {
 		version++
-		m.Version, m.Plan, m.Term, m.Index = version, layout.Version, term, r.log.end().index+uint64(len(entries))+1
+		m.Version, m.Plan, m.Term, m.Index = version, layout.Version, term, r.log.end().Index+uint64(len(entries))+1
 		last = members{m}
 		data, _ := proto.Marshal(last.proposal()) // it has no field that can fail
 		entries = append(entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: new(m.Term), Index: new(m.Index), Data: data})
 	}
-	if last.joint() {
+	if last.Joint() {
 		add(last.successor())
 	}
 	wanted := layout.Wanted(r.id)
@@ -118,8 +108,10 @@ func (r *Replica) goOnAlone(layout *cluster.Layout) {
 		add(r.sealAfter(last))
 	}
 	r.log.append(entries)
-	r.voter.term, r.voter.vote, r.voter.known, r.voter.floor = term, 0, last, entryID{}
-	r.endDoubt(&wire.LogRecord{Entries: loggedEntries(entries)})
+	r.voter.Abandon()
+	r.voter.Record, r.polled = restart.Record{Term: term, Known: last.Membership, Incarnations: r.voter.Incarnations, Committed: r.voter.Committed}, true
+	r.persist(&wire.LogRecord{Entries: loggedEntries(entries)}, nil)
+	r.start()
 }
 
 // sealedByVouch may also be true of a seal after an earlier vouch, which is as good to make heirs from.
@@ -135,7 +127,7 @@ func (r *Replica) lostHeirs(layout *cluster.Layout) (lost []cluster.GroupID) {
 		return nil
 	}
 	for _, g := range layout.HeirsOf(r.id).Groups() {
-		if heir := h.Replica(g); heir != nil && heir.log.end().index > 0 {
+		if heir := h.Replica(g); heir != nil && heir.log.end().Index > 0 {
 			continue
 		}
 		if !h.aloneWithStandIns(layout, g) {
@@ -195,7 +187,7 @@ func (h *Host) noteAsker(s seat, emptyStandIn bool) {
 // A stand-in stops asking once it is a learner, which no group has otherwise unless it is moving.
 func (r *Replica) owesStandInASeat(l *leadership, layout *cluster.Layout) bool {
 	m := r.members()
-	return l.term >= cluster.VouchTerms && slices.ContainsFunc(cluster.Without(layout.Wanted(r.id), m.voters()...), func(id cluster.NodeID) bool {
-		return m.has(id) || r.host.hasEmptyStandIn(seat{r.id, id})
+	return l.term >= cluster.VouchTerms && slices.ContainsFunc(cluster.Without(layout.Wanted(r.id), m.AllVoters()...), func(id cluster.NodeID) bool {
+		return m.Has(id) || r.host.hasEmptyStandIn(seat{r.id, id})
 	})
 }

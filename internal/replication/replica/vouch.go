@@ -20,7 +20,7 @@ const (
 func (r *Replica) NeedsVouch() bool { return r.needsVouch.Load() }
 
 func (r *Replica) noteWait() {
-	r.vouched = r.vouched && !r.Following()
+	r.voter.Vouched, r.voter.LeftBehind = r.voter.Vouched && !r.Following(), r.leftBehind(r.host.Layout())
 	if !r.blocked() {
 		r.unblockedTick = r.host.ticks
 	}
@@ -28,33 +28,14 @@ func (r *Replica) noteWait() {
 }
 
 func (r *Replica) blocked() bool {
-	if layout := r.host.Layout(); r.mayGoOnAlone(layout) || r.awaitsParent(layout) {
-		return true
-	}
-	if r.voter.contradicted || !r.awaitsAnswers() && !r.stranded() {
-		return false
-	}
-	if r.doubt != nil && len(r.waitingFor()) == 0 && r.host.ticks < r.doubt.patientUntil {
-		return false
-	}
-	return r.voter.known.hasQuorum(r.host.hears) && !slices.ContainsFunc(r.waitingFor(), r.host.hears)
-}
-
-// awaitsAnswers reports whether the replica is a doubtful voter that knows of some log to go on from.
-func (r *Replica) awaitsAnswers() bool {
-	return r.doubt != nil && r.doubt.end.index > 0 && r.voter.known.isVoter(r.host.Self)
-}
-
-// stranded reports whether the replica is below its floor, with no leader or other running voter to bring it there.
-func (r *Replica) stranded() bool {
-	best, complete := r.bestRunning()
-	return r.leaderlessBelowFloor() && complete && best.index > 0 && best.before(r.voter.floor)
+	layout := r.host.Layout()
+	return r.voter.Blocked() || r.mayGoOnAlone(layout) || r.awaitsParent(layout)
 }
 
 // awaitsNews reports whether the replica waits, and may have yet to learn the time, or what some running voter holds.
 func (r *Replica) awaitsNews() bool {
-	_, complete := r.bestRunning()
-	return r.waits() && (!complete || r.host.ticks < linkTicks || !r.host.Clock.Known())
+	_, complete := r.voter.BestRunning()
+	return r.voter.Waits() && (!complete || r.host.ticks < linkTicks || !r.host.Clock.Known())
 }
 
 // Vouch has voters that are doubtful, or leaderless below their floors, go on with what the running voters
@@ -80,15 +61,15 @@ func (h *Host) vouchFor(ctx context.Context, chosen func(*Replica) bool) ([]clus
 // It also vouches for them, as one that has rebooted would wait for ever beside emptied disks. Those may then refill from any leaderless replica here.
 func (h *Host) Reinstate(ctx context.Context) ([]cluster.GroupID, error) {
 	groups, err := h.override(ctx, func(r *Replica) bool {
-		r.vouched = r.log.end().index > 0 && !r.Following()
-		if !r.voter.contradicted {
+		r.voter.Vouched = r.log.end().Index > 0 && !r.Following()
+		if !r.voter.Contradicted {
 			return false
 		}
 		r.setContradicted(false)
 		return true
 	})
 	if err == nil {
-		_, err = h.vouchFor(ctx, func(r *Replica) bool { return r.doubt != nil && slices.Contains(groups, r.id) })
+		_, err = h.vouchFor(ctx, func(r *Replica) bool { return r.voter.Doubtful && slices.Contains(groups, r.id) })
 	}
 	return groups, err
 }
@@ -112,27 +93,23 @@ func (h *Host) override(ctx context.Context, act func(*Replica) bool) ([]cluster
 // showTerm tells the view of a vouch for the control group before anything can follow from that.
 func (r *Replica) showTerm() {
 	if r.id == cluster.ControlGroup {
-		r.host.View.NoteControlTerm(r.host.Self, r.voter.term, r.log.end().term)
+		r.host.View.NoteControlTerm(r.host.Self, r.voter.Term, r.log.end().Term)
 	}
 }
 
 func (r *Replica) vouch() bool {
-	layout := r.host.Layout()
-	switch best, complete := r.bestRunning(); {
-	case r.voter.contradicted || !complete:
-		return false
-	case r.mayGoOnAlone(layout):
+	if layout := r.host.Layout(); r.mayGoOnAlone(layout) {
 		r.goOnAlone(layout)
-	case r.awaitsAnswers():
-		d := r.doubt
-		d.tally, d.term, d.end, d.vouched = newTally(r.host.Self), cluster.TermAfterVouch(d.term, r.host.Clock.Agreed()), laterOf(d.end, best), true
-		r.settleDoubt()
-	case r.stranded():
-		r.lowerFloor(best)
-	default:
+	} else if effects, vouched := r.voter.Vouch(r.host.termAfterVouch); vouched {
+		r.act(effects)
+	} else {
 		return false
 	}
 	r.unblockedTick = r.host.ticks
 	r.needsVouch.Store(false)
 	return true
+}
+
+func (h *Host) termAfterVouch(term uint64) uint64 {
+	return cluster.TermAfterVouch(term, h.Clock.Agreed())
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/restart"
 )
 
 // A probe shows that a majority was still in the leader's term at some time after a read began. Nothing in that
@@ -15,7 +16,7 @@ import (
 // Testimony stands for one replica's term, and the incarnations that it knows. Zero stands for nothing.
 type Testimony = uint64
 
-func (r *Replica) testimonyOf(node cluster.NodeID, term uint64, known incarnations) Testimony {
+func (r *Replica) testimonyOf(node cluster.NodeID, term uint64, known restart.Incarnations) Testimony {
 	text := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(r.id)<<32|uint64(node))
 	text = binary.BigEndian.AppendUint64(text, term)
 	return xxhash.Sum64(append(append(text, r.host.Layout().ID...), known...)) | 1
@@ -47,7 +48,7 @@ func (r *Replica) AskWitnesses(given Testimony) (Confirmation, Witnesses, error)
 	}
 	c := Confirmation{leadership: l, commit: r.commit.Load()}
 	roster := l.roster.Load()
-	if roster.members.joint() { // a count cannot stand for two majorities
+	if roster.members.Joint() { // a count cannot stand for two majorities
 		probed, err := r.AskToConfirm()
 		return probed, Witnesses{}, err
 	}

@@ -1,4 +1,4 @@
-package replica
+package restart
 
 import (
 	"maps"
@@ -35,21 +35,15 @@ func (t *tally) require(voters []cluster.NodeID) {
 // requireOf takes the two sets of voters in a joint membership as two memberships.
 func (t *tally) requireOf(memberships ...*wire.Membership) {
 	for _, m := range memberships {
-		for _, voters := range (members{m}).voterSets() {
+		for _, voters := range m.VoterSets() {
 			t.require(voters)
 		}
 	}
 }
 
-// wants reports whether an answer would add anything.
-func (t *tally) wants(from cluster.NodeID, doubtful bool) bool {
-	wasDoubtful, answered := t.answers[from]
-	return slices.Contains(t.voters(), from) && (!answered || wasDoubtful && !doubtful)
-}
-
 // mostly reports whether something is true of enough voters to commit, in any of the memberships.
 func (t *tally) mostly(is func(cluster.NodeID) bool) bool {
-	return slices.ContainsFunc(t.memberships, func(voters []cluster.NodeID) bool { return isMajority(voters, is) })
+	return slices.ContainsFunc(t.memberships, func(voters []cluster.NodeID) bool { return wire.IsMajority(voters, is) })
 }
 
 // anySound reports whether some node that is not doubtful has answered.

@@ -1,0 +1,46 @@
+package restart
+
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+)
+
+// A replica can learn of a newer membership only from a member whose disk is sound. So voters that are all doubtful
+// may be the former members of a group that has moved. They wait for the cluster to bring them a newer layout.
+//
+// No group moves without the control group. So voters that are all doubtful also wait until most of that group's nodes
+// have said that they know of no newer layout. Only if those are old copies too is it the same as after a power cut.
+//
+// If the disks that are known to have lost something are a majority, the rest may lack acknowledged writes, and only an
+// operator may give those up.
+
+// mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
+func (m *Machine) mayBeFormer() bool {
+	p, placed := m.poll, m.config.Cluster.Placement()
+	switch {
+	case m.isUnlistedSoleVoter(placed):
+		return true
+	case p.mostlyLost():
+		return !m.mayRefill()
+	}
+	return !p.tally.anySound() && !p.justMade && (!m.config.Cluster.LayoutConfirmed() || m.patient())
+}
+
+func (m *Machine) isUnlistedSoleVoter(placed Placement) bool {
+	return len(m.Known.AllVoters()) == 1 && placed.Version >= m.Known.Plan && !slices.Contains(placed.Holders, m.config.Self)
+}
+
+func (m *Machine) patient() bool { return m.ticks < m.poll.patientUntil }
+
+func (p *poll) mostlyLost() bool {
+	return p.tally.mostly(func(id cluster.NodeID) bool { return p.lost[id] })
+}
+
+// Blocked reports whether the group has enough voters up to serve, and yet this one waits for a missing node or an operator.
+func (m *Machine) Blocked() bool {
+	if m.Contradicted || !m.awaitsAnswers() && !m.stranded() || m.poll != nil && len(m.WaitingFor()) == 0 && m.patient() {
+		return false
+	}
+	return m.Known.HasQuorum(m.hears) && !slices.ContainsFunc(m.WaitingFor(), m.hears)
+}

@@ -7,7 +7,8 @@ import (
 )
 
 // FeedPage returns the changes after q's cursor, in history's order, and always the cursor to go on
-// from. Following the cursors gives each matching change exactly once.
+// from. Following the cursors gives each matching change exactly once. With FromNow, the start is fixed
+// by the time that the first call returns, which in an outage may be long after it was made.
 func (c *Client) FeedPage(ctx context.Context, q *recantpb.FeedRequest) (*recantpb.AuditResponse, error) {
 	return c.service.Feed(ctx, q)
 }

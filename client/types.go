@@ -58,7 +58,7 @@ type Record struct {
 	// Value is compact JSON, or nil if the key is absent.
 	Value []byte
 	// OpenConflicts names the rollbacks in which the key has an open conflict, so that its value may
-	// be built on a bad one. Only Get and GetMany fill it in, and it can lag by some seconds.
+	// be built on a bad one. A read as of a given time has none, and it can lag by some seconds.
 	OpenConflicts []string
 }
 

@@ -28,7 +28,6 @@ type Audits struct {
 	read     [pageSizes]*route.Method[*wire.AuditWants, *wire.AuditRows]
 	findMany *route.Method[*wire.AuditPart, *wire.AuditMatches]
 	count    *route.Method[*wire.SummaryPart, *recantpb.Summary]
-	applied  *route.Method[*wire.Stamp, *wire.Stamp]
 	followed followedPrefixes
 	waiting  waitingFeeds
 }
@@ -45,7 +44,6 @@ func New(rt *route.Router, b *budget.Budget) *Audits {
 	}
 	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch)
 	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount)
-	a.applied = route.Register(rt, "audit.Applied", route.AnyReplica, appliedStamp)
 	return a
 }
 
@@ -70,7 +68,6 @@ type inquiry struct {
 	req     *recantpb.AuditRequest
 	layout  *cluster.Layout
 	groups  []cluster.GroupID
-	starts  groupStarts
 }
 
 func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry {

@@ -3,7 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cursor"
@@ -15,12 +15,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const (
-	// Each look costs a quiet group one empty entry, so a waiting feed looks less and less often.
-	firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
-	// startPatience is how long a feed from now waits for every group to say when now is.
-	startPatience = time.Second
-)
+// Each look costs a quiet group one empty entry, so a waiting feed looks less and less often.
+const firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
 
 // feed is one call of a series of audits, each up to a new cut. No group can gain a change at or below
 // a cut that it has answered for, so the series misses nothing, and the nodes keep no state for a follower.
@@ -32,7 +28,6 @@ type feed struct {
 	name []byte
 	// position moves only once a look has succeeded.
 	position cursor.Cursor
-	starts   groupStarts
 }
 
 // Feed returns the next matches after a cursor, and always a cursor to go on from.
@@ -49,7 +44,8 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 	var changes []*recantpb.Change
 	switch patience := time.Duration(req.WaitMs) * time.Millisecond; {
 	case req.Audit.Cursor != "":
-		if f.position, f.starts, err = decodeFeedCursor(req.Audit.Cursor, f.name); err != nil {
+		text, _, _ := strings.Cut(req.Audit.Cursor, endsMark) // one from format 2 may have a tail, which only spared it older changes
+		if f.position, err = cursor.Decode(text, f.name); err != nil {
 			return nil, err
 		}
 		if err := a.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
@@ -59,45 +55,23 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 	case !req.FromNow:
 		changes, err = f.await(ctx, patience)
 	default:
-		changes = f.fromNow(ctx, patience)
+		changes, err = f.fromNow(ctx, patience)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &recantpb.AuditResponse{AsOf: uint64(f.position.AsOf), Changes: changes, Cursor: encodeFeedCursor(f.position, f.starts, f.name)}, nil
+	return &recantpb.AuditResponse{AsOf: uint64(f.position.AsOf), Changes: changes, Cursor: cursor.Encode(f.position, f.name)}, nil
 }
 
-// fromNow skips the changes made so far. It does not fail, as a repeat of the call would start later and
-// skip more. If a group does not answer, the feed starts at a time that had surely passed when the call
-// came, or in each group after what that had applied, and it is the next call that fails.
-func (f *feed) fromNow(ctx context.Context, patience time.Duration) []*recantpb.Change {
-	clock := f.router.Clock()
-	passed := max(f.by.After, clock.Passed())
-	f.position = cursor.Cursor{AsOf: passed, Version: passed + 1}
-
-	soon, cancel := context.WithTimeout(ctx, startPatience)
-	defer cancel()
-	var asking sync.WaitGroup
-	var starts groupStarts
-	if clock.Doubt() > hlc.MaxDoubt { // versions may be far ahead of that time
-		q := f.inquire(f.by, f.query)
-		asking.Go(func() { starts = q.askForStarts(soon) })
+// fromNow skips the changes up to a cut. Once it has that it does not fail, as a repeat of the call would start later.
+func (f *feed) fromNow(ctx context.Context, patience time.Duration) ([]*recantpb.Change, error) {
+	if _, err := f.look(ctx, true); err != nil || patience == 0 {
+		return nil, err
 	}
-	_, err := f.look(soon, true)
-	if err == nil {
-		cancel()
-	}
-	asking.Wait()
-	if err != nil {
-		f.starts = starts
-	}
-	if err != nil || patience == 0 {
-		return nil
-	}
-	ctx, cancel = context.WithTimeout(ctx, patience+startPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
 	defer cancel()
 	changes, _ := f.await(ctx, patience)
-	return changes
+	return changes, nil
 }
 
 // await looks until there is a match, or its patience is spent.
@@ -127,7 +101,6 @@ func (f *feed) await(ctx context.Context, patience time.Duration) ([]*recantpb.C
 func (f *feed) look(ctx context.Context, skip bool) (_ []*recantpb.Change, err error) {
 	for {
 		q, position := f.inquire(f.by, f.query), f.position
-		q.starts = f.starts
 		q.listing = budget.ListingOf(string(f.name), 0) // its pages have a cut each, but are one listing
 		if position.AsOf, err = f.router.Now(ctx, q.groups, max(f.by.After, position.AsOf)); err != nil {
 			return nil, err

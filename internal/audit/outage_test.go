@@ -13,7 +13,7 @@ import (
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
-func TestAFeedFromNowThatBeginsInAnOutageMissesNothing(t *testing.T) {
+func TestAFeedFromNowMissesNothingOfAnOutage(t *testing.T) {
 	nodes := nodetest.StartWith(t, 3, func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Replicas = 1
 		return node.Init(fs, o)
@@ -26,10 +26,9 @@ func TestAFeedFromNowThatBeginsInAnOutageMissesNothing(t *testing.T) {
 	}
 	c := nodes.Dial()
 	write(t, c, put(key, "1"))
-	nodes.Stop(down)
-
 	start, err := c.FeedPage(t.Context(), &pb.FeedRequest{FromNow: true})
 	check(t, err)
+	nodes.Stop(down)
 	write(t, c, put(key, "2"))
 	nodes.Restart(down)
 

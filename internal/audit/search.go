@@ -79,7 +79,6 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 		case source.Bound != nil:
 			part.UpTo, part.Limit = min(end, source.Bound.version), uint32(min(boundedGrowth*source.WantRows, s.limit+1))
 		}
-		part.After = max(part.After, min(part.UpTo, uint64(q.starts.of(q.layout.RangeOf(source.Group).Span()))))
 		return part
 	}
 	matches, more, err = route.Merge[match]{

@@ -41,7 +41,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	decider := decide.New(rt, b, terms, rollbacks)
 	indexes := index.New(rt, b, recs, terms, o.ConflictMarkBytes)
 	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
-	lists := list.New(rt, b, rollbacks, traces, indexes)
+	lists := list.New(rt, b, recs, rollbacks, traces, indexes)
 	planner := plan.New(rt, b, terms, recs, rollbacks, lists)
 	undoers := undone.New(rt, rollbacks, decider, planner)
 	drive.Register(drive.Deps{

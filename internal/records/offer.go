@@ -52,8 +52,8 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 			return err
 		})
 	})
-	if s.mark != nil && err == nil {
-		err = s.mark(r, resp.Records)
+	if err == nil {
+		err = s.marker.Mark(r, resp.Records)
 	}
 	if req.Alone && (err != nil || len(resp.Records) == 0) {
 		s.turns.end(req.Keys[0], awaited)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -57,6 +56,8 @@ type Records struct {
 	writeKeyed, writeOnce *route.Method[*wire.Writes, *recantpb.WriteResponse]
 	readNow, readPast     *route.Method[*wire.Reads, *recantpb.GetResponse]
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
+	markedStamp           *route.Method[*wire.Stamp, *wire.MarkedStamp]
+	marks                 *route.Method[*wire.Reads, *recantpb.GetResponse]
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
 	// readSizes is for reads, and rewrites for writes.
@@ -65,21 +66,19 @@ type Records struct {
 	readLoad            readLoad
 	// shared has a *sharedReads for each node that single reads have been passed on to.
 	shared sync.Map
-	mark   func(*replica.Replica, []*recantpb.Record) error
+	marker Marker
 }
-
-// MarkWith has mark add to the records of each linearizable read, on their group's leader. It must
-// be called before the node runs.
-func (s *Records) MarkWith(mark func(*replica.Replica, []*recantpb.Record) error) { s.mark = mark }
 
 // New registers the record methods with a router.
 func New(rt *route.Router, b *budget.Budget) *Records {
-	s := &Records{router: rt, budget: b, sweptPeriod: make([]atomic.Uint32, cluster.MaxGroups)}
+	s := &Records{router: rt, budget: b, marker: noMarks{}, sweptPeriod: make([]atomic.Uint32, cluster.MaxGroups)}
 	s.writeKeyed = route.RegisterInSteps(rt, "records.WriteKeyed", route.Leader|route.Writes, s.startWrite).Brief(isBriefWrite)
 	s.writeOnce = route.RegisterInSteps(rt, "records.WriteOnce", route.Leader|route.Once, s.startWrite).Brief(isBriefWrite)
 	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead)
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
+	s.markedStamp = route.Register(rt, "records.Stamp", route.Leader, s.confirmMarkedStamp)
+	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks)
 	return s
 }
 

@@ -24,6 +24,9 @@ const maxSkippedKeys = 100_000
 // scanBatch keys have their heads looked up together, which takes well under a slice of the budget.
 const scanBatch = 64
 
+// markedScan, as the Version of a scan's cursor, says that the scan is of the present and began while conflicts were open.
+const markedScan = 1
+
 // Scan returns a page of the records under a prefix, in key order, from one snapshot.
 func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	return route.Replan(func() (*recantpb.ScanResponse, error) { return s.scanPage(ctx, by, req) })
@@ -43,7 +46,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 		start = position.Key + "\x00"
 	}
 	groups := s.router.Layout().AllGroups()
-	asOf, err := s.snapshot(ctx, groups, by.After, position.AsOf)
+	asOf, marked, err := s.snapshot(ctx, groups, by.After, position.AsOf)
 	if err != nil {
 		return nil, err
 	}
@@ -73,12 +76,20 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 	if err != nil {
 		return nil, err
 	}
+	if marked && !recantpb.IsSystemKey(req.Prefix) {
+		position.Version = markedScan
+	}
+	if position.Version == markedScan {
+		if err := s.AddMarks(ctx, by.Caller(), records); err != nil {
+			return nil, err
+		}
+	}
 	resp := &recantpb.ScanResponse{AsOf: uint64(asOf), Records: records}
 	// A page speaks for every key from the cursor that it was given to the one that it returns.
 	shown := &recantpb.ScanRange{Prefix: req.Prefix, After: position.Key, AsOf: uint64(asOf)}
 	if more {
 		shown.Through = records[len(records)-1].Key
-		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Key: shown.Through}, query)
+		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Version: position.Version, Key: shown.Through}, query)
 	}
 	resp.ReadSet = readset.OfScan(shown)
 	return resp, nil

@@ -5,4 +5,4 @@
 - **Cause:** Only the selector was hidden from such a token.
 - **Fix:** Unless the selector's keys or prefix lie inside the token's, those counts are summed under `(more)`, and the warnings are worded from that.
 - **Cost:** The counts are not kept by key, so the token also loses the names of those who wrote inside, as it does in the status of any undo of a rollback.
-- **Test:** `TestAStatusNamesNoWriterOutsideThePrefixes`, in internal/api/service.
+- **Test:** `TestAStatusTellsNothingOfKeysOutsideThePrefixes`, in internal/api/service.

@@ -48,6 +48,9 @@ type state struct {
 	listed, marksLoaded chan struct{}
 	// unloaded are those of them that are still to be read. It is nil until they are known.
 	unloaded atomic.Pointer[[]string]
+	// began is the stamp that the group had applied when the term began.
+	began    hlc.Timestamp
+	outdated outdated
 	hurry    *hurry
 	profiles review.Cache
 	heads    review.Heads
@@ -58,7 +61,7 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.
 	s, room := &Index{rt: rt, budget: b, lookingUp: make(chan struct{}, b.Slots())}, marks.NewRoom(markBytes)
 	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
 		st := &state{lead: lead, over: lead.Ctx.Done(), marks: marks.New(room), listed: make(chan struct{}), marksLoaded: make(chan struct{})}
-		st.hurry = newHurry(b.Slots())
+		st.hurry, st.began = newHurry(b.Slots()), lead.Replica.Store().Applied().Stamp
 		context.AfterFunc(lead.Ctx, st.marks.Close)
 		lead.Go(func() {
 			const what = "reading open conflicts"
@@ -68,7 +71,7 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.
 		})
 		return st
 	})
-	recs.MarkWith(s.markConflicts)
+	recs.MarkWith(s)
 	return s
 }
 
@@ -222,8 +225,12 @@ func savedIn(r *replica.Replica, id string) (s saved, err error) {
 func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error) {
 	g := st.lead.Replica.Store()
 	index, err := savedIn(st.lead.Replica, id)
-	if err != nil || index.through == 0 {
+	if err != nil {
 		return false, err
+	}
+	if index.through == 0 {
+		st.outdated.set(id, true)
+		return true, nil
 	}
 	// An index that has not changed for long is not saved again. The trace has had the resolves that are in
 	// the archive, and recent rollbacks wait for this reading.

@@ -41,6 +41,9 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 	if err != nil {
 		return nil, err
 	}
+	if err := s.records.AddMarks(ctx, by.Caller(), []*recantpb.Record{detail.GetCurrent()}); err != nil {
+		return nil, err
+	}
 	page, err := s.expand.CallFor(ctx, key, &pb.ExpandRequest{
 		Targets: l.Record.Targets(), Key: key, AsOf: asOf, Entry: entry, After: uint64(l.At.Version), Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller(),
 	})

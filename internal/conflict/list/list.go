@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -31,6 +32,7 @@ type Trace interface {
 type Lists struct {
 	rt        *route.Router
 	budget    *budget.Budget
+	records   *records.Records
 	rollbacks *record.Store
 	trace     Trace
 	index     *index.Index
@@ -42,8 +44,8 @@ type Lists struct {
 }
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store, trace Trace, indexes *index.Index) *Lists {
-	s := &Lists{rt: rt, budget: b, rollbacks: rollbacks, trace: trace, index: indexes}
+func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, trace Trace, indexes *index.Index) *Lists {
+	s := &Lists{rt: rt, budget: b, records: recs, rollbacks: rollbacks, trace: trace, index: indexes}
 	s.query = route.Register(rt, "rollback.query", route.Leader, s.handleQuery).Metered(needToQuery)
 	s.detail = route.Register(rt, "rollback.detail", route.AnyReplica, s.handleDetail).Metered(needForDetail)
 	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand).Metered(needToExpand)

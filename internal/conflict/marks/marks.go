@@ -133,6 +133,13 @@ func (m *Marks) Close() {
 	m.open, m.closed = openKeys{}, true
 }
 
+// Any reports whether Annotate could mark a record, or have it looked up.
+func (m *Marks) Any() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.open.listOf)+len(m.spilled) > 0
+}
+
 // Annotate fills in OpenConflicts, but for the rollbacks that it returns. The caller must look those up.
 func (m *Marks) Annotate(records []*recantpb.Record) (spilled []string) {
 	m.mu.RLock()

@@ -26,7 +26,7 @@ func TestMarksIgnoreOlderNews(t *testing.T) {
 	} {
 		m.Set("rb", step.asOf, step.kind, "k")
 		records := []*recantpb.Record{{Key: "k"}, {Key: "other"}}
-		if m.Annotate(records); (len(records[0].OpenConflicts) == 1) != step.want || records[1].OpenConflicts != nil {
+		if m.Annotate(records); (len(records[0].OpenConflicts) == 1) != step.want || records[1].OpenConflicts != nil || m.Any() != step.want {
 			t.Errorf("after step %d the records are %v", i, records)
 		}
 	}

@@ -19,21 +19,33 @@ var errBehind = errors.New("the replica is behind")
 // Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
 // the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
 func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
-	stamps, err := Replan(func() (map[cluster.GroupID]*wire.Stamp, error) {
+	cut, _, err := Cut(ctx, rt, rt.stamp, groups, after)
+	return cut, err
+}
+
+// Stamped is a leader's reply that has its confirmed stamp.
+type Stamped interface {
+	Message
+	GetAt() uint64
+}
+
+// Cut is Now by a method whose replies tell more, and returns those too.
+func Cut[Resp Stamped](ctx context.Context, rt *Router, m *Method[*wire.Stamp, Resp], groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, map[cluster.GroupID]Resp, error) {
+	stamps, err := Replan(func() (map[cluster.GroupID]Resp, error) {
 		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.Stamp, len(groups))
 		for _, g := range groups {
 			for _, present := range layout.HeirsOf(g) {
 				reqs[present.Group] = &wire.Stamp{}
 			}
 		}
-		return rt.stamp.CallAll(ctx, reqs)
+		return m.CallAll(ctx, reqs)
 	})
 	cut := max(after, 1)
 	for _, stamp := range stamps {
-		cut = max(cut, hlc.Timestamp(stamp.At))
+		cut = max(cut, hlc.Timestamp(stamp.GetAt()))
 	}
 	rt.Clock().Observe(cut)
-	return cut, err
+	return cut, stamps, err
 }
 
 // Reach waits, inside a handler, until r holds every change that its group will ever have at or

@@ -86,19 +86,23 @@ func (s *Lookup) NextChange(ctx context.Context, after hlc.Timestamp) (hlc.Times
 	return earliest(s.nextChange.CallEvery(ctx, &pb.Stamp{Stamp: uint64(after)}))
 }
 
-// handleNextChange finds the first change to a record above a stamp, in whatever the replica has
-// applied. It asks for no barrier.
 func handleNextChange(_ context.Context, r *replica.Replica, req *pb.Stamp) (*pb.Stamp, error) {
-	after, applied := hlc.Timestamp(req.GetStamp()), r.Store().Applied().Stamp
-	for c, err := range r.Store().Changes(store.Range{After: min(after, applied), UpTo: applied}) {
+	next, err := NextChangeIn(r.Store(), hlc.Timestamp(req.GetStamp()))
+	return &pb.Stamp{Stamp: uint64(next)}, err
+}
+
+// NextChangeIn is NextChange in whatever one replica has applied. It asks for no barrier.
+func NextChangeIn(g *store.Group, after hlc.Timestamp) (hlc.Timestamp, error) {
+	applied := g.Applied().Stamp
+	for c, err := range g.Changes(store.Range{After: min(after, applied), UpTo: applied}) {
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		if !recantpb.IsSystemKey(c.Key) {
-			return &pb.Stamp{Stamp: uint64(c.Version)}, nil
+			return c.Version, nil
 		}
 	}
-	return never, nil
+	return hlc.Max, nil
 }
 
 // missingOf returns the references that name no change. None may be in the future.

@@ -42,7 +42,9 @@ func (p *Part) save(ctx context.Context) error {
 		p.backlog.clear()
 		clear(p.histories)
 	}
-	p.saved = p.progress.clone()
+	if p.saved = p.progress.clone(); p.Marks != nil {
+		return p.Marks.Saved(p.saved.Through)
+	}
 	return nil
 }
 

@@ -385,3 +385,5 @@ func (r *rows) Raise(ctx context.Context, row store.Row) error {
 	}
 	return r.Save(ctx, []store.Row{row})
 }
+
+func (w *world) Saved(hlc.Timestamp) error { return nil }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -101,6 +102,9 @@ func (a *app) printConflict(d *recantpb.ConflictDetail) {
 		[]string{"Current", readable.Value(current, tableValueChars)},
 		[]string{"Merged", merged},
 	)
+	if open := d.Current.GetOpenConflicts(); len(open) > 0 {
+		rows = append(rows, []string{"Open in", strings.Join(open, ", ")})
+	}
 	// Long values look alike once they are cut, so each step is also given by its fields.
 	if bad := d.Bad.GetValue(); d.Bad != nil {
 		rows = append(rows, []string{"Before to bad", differences(before, bad)}, []string{"Bad to current", differences(bad, current)})
@@ -179,6 +183,36 @@ func (a *app) pathCommand() *cobra.Command {
 			},
 		})
 	})
+}
+
+// markedRecords counts the listed records that have an open conflict, and keeps the first few.
+type markedRecords struct {
+	count int
+	first []*recantpb.Record
+}
+
+func (m *markedRecords) add(records []*recantpb.Record) {
+	const named = 10
+	for _, r := range records {
+		if len(r.OpenConflicts) == 0 {
+			continue
+		}
+		if m.count++; m.count <= named {
+			m.first = append(m.first, r)
+		}
+	}
+}
+
+func (a *app) noteMarked(m markedRecords) {
+	if m.count > 0 {
+		a.notef("Open conflicts: %s listed here may be built on a bad value. See:", counted(m.count, "record"))
+	}
+	for _, r := range m.first {
+		a.notef("  %s", a.nextCommand("conflicts show", []string{r.OpenConflicts[0], r.Key}))
+	}
+	if m.count > len(m.first) {
+		a.notef("With --format jsonl, each of them has open_conflicts.")
+	}
 }
 
 // noteConflicts warns that a record which was just read may be built on a bad value.

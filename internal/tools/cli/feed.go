@@ -25,6 +25,8 @@ const (
 	feedWaitMs = 2000
 	// feedPause comes after a call that failed for want of a leader.
 	feedPause = time.Second
+	// feedStartPatience outlasts an election. A feed from now that began any later would skip too much.
+	feedStartPatience = 5 * time.Second
 )
 
 // feedOptions holds the flags of audit --follow.
@@ -62,6 +64,9 @@ func (a *app) followChanges(ctx context.Context, c feedSource, query *recantpb.A
 	req, printedTo := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow}, ""
 	l.fetch = func(cursor string, limit uint32) (page[*recantpb.Change], error) {
 		query.Cursor, query.Limit = cursor, limit
+		if f.fromNow && cursor == "" {
+			return a.startFeed(ctx, c, req)
+		}
 		reply, err := c.FeedPage(ctx, req)
 		if ctx.Err() == nil && isOutage(err) {
 			wait.Sleep(ctx, feedPause)
@@ -85,6 +90,19 @@ func (a *app) followChanges(ctx context.Context, c feedSource, query *recantpb.A
 		err = nil // an interrupt is how a feed is meant to end
 	}
 	return err
+}
+
+// startFeed gets the first cursor of a feed from now. It does not wait out an outage, during which other shards take changes.
+func (a *app) startFeed(ctx context.Context, c feedSource, req *recantpb.FeedRequest) (page[*recantpb.Change], error) {
+	ctx, cancel := context.WithTimeout(ctx, feedStartPatience)
+	defer cancel()
+	reply, err := c.FeedPage(ctx, req)
+	if err == nil {
+		a.notef("Following the changes after %s.", timeText(reply.GetAsOf()))
+	} else if isOutage(err) {
+		err = recantpb.Errorf(recantpb.CodeOf(err), "the feed has not started, as not every shard could say when now is; try again, or give --from: %v", err)
+	}
+	return page[*recantpb.Change]{cursor: reply.GetCursor()}, err
 }
 
 // resumeOutput looks at what an earlier run left in the output file. It keeps the first row off an

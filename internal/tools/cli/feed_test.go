@@ -95,6 +95,23 @@ func TestAnOutageDoesNotDisturbAFeedsOutput(t *testing.T) {
 	})
 }
 
+func TestAFeedFromNowDoesNotStartLaterInSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		source := feedFunc(func(int) error {
+			if time.Since(began) < time.Minute {
+				return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "no leader")
+			}
+			return nil
+		})
+		a := &app{stdout: bufio.NewWriter(io.Discard), stderr: io.Discard}
+		err := a.followChanges(t.Context(), source, &recantpb.AuditRequest{}, list[*recantpb.Change]{}, &listOptions{format: formatJSONL, limit: 1}, &feedOptions{fromNow: true})
+		if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
+			t.Errorf("the command ended with %v, after %v", err, time.Since(began))
+		}
+	})
+}
+
 func TestAFeedDoesNotResumeOnATornLine(t *testing.T) {
 	resume := func(before string, chosen format) (string, error) {
 		path := filepath.Join(t.TempDir(), "feed")

@@ -169,6 +169,7 @@ func (a *app) scanCommand() *cobra.Command {
 			req.Prefix = args[0]
 		}
 		var shown scanned
+		var marked markedRecords
 		err := printList(a, options, list[*recantpb.Record]{
 			name:    "records",
 			readSet: shown.readSet,
@@ -176,6 +177,7 @@ func (a *app) scanCommand() *cobra.Command {
 				req.Cursor, req.Limit = cursor, limit
 				reply, err := c.Service().Scan(ctx, &req)
 				shown.add(reply.GetReadSet())
+				marked.add(reply.GetRecords())
 				return page[*recantpb.Record]{asOf: reply.GetAsOf(), rows: reply.GetRecords(), cursor: reply.GetCursor()}, err
 			},
 			columns: []string{"key", "version", "time", "actor", "value"},
@@ -193,6 +195,7 @@ func (a *app) scanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.noteMarked(marked)
 		return saveReadSet(client.ReadSet(shown.readSet()))
 	})
 }

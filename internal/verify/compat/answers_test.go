@@ -99,6 +99,8 @@ func (s *site) clearUnstored(reply protoreflect.Message) {
 		last := path.Index(-1)
 		if m, ok := last.Value.Interface().(protoreflect.Message); ok && s.regrouped && m.Descriptor().Name() == "Rollback" {
 			joinGroups(m)
+		} else if ok && m.Descriptor().Name() == "Record" && reply.Descriptor().Name() != "GetResponse" { // before format 3, only that had marks
+			m.Clear(m.Descriptor().Fields().ByName("open_conflicts"))
 		}
 		if last.Step.Kind() == protopath.FieldAccessStep {
 			if field := last.Step.FieldDescriptor(); slices.Contains(unstored, strings.TrimPrefix(string(field.FullName()), "recant.v1.")) {

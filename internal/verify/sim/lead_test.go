@@ -32,76 +32,51 @@ func (s *scenario) leaveVersionsAhead(lead time.Duration) {
 }
 
 func TestAFeedFromNowInAnOutageAfterTheClocksWereAhead(t *testing.T) {
-	replay := func(lead time.Duration) (broken error) {
-		runScenario(t, oneGroup(3), func(s *scenario) {
-			s.leaveVersionsAhead(lead)
-			time.Sleep(10 * time.Second)
-			heal := s.isolate(s.machines[0])
-			start := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true})
-			heal()
-			s.awaitHealth()
-			page := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Cursor: start.Cursor}})
-			if len(page.Changes) > 0 {
-				broken = fmt.Errorf("the feed gives %d changes from at least 10 s before its first call", len(page.Changes))
-			}
-		})
-		return broken
-	}
-	if err := replay(0); err != nil {
-		t.Fatalf("with no jump of the clocks: %v", err)
-	}
-	if err := replay(time.Hour); err != nil {
-		t.Error(err)
+	for _, lead := range []time.Duration{0, time.Hour} {
+		runScenario(t, oneGroup(3), func(s *scenario) { s.startFeedInOutage(lead, s.machines[0], s.machines[0]) })
 	}
 }
 
-func TestAFeedFromNowStartsInEachGroupWhereThatHasCome(t *testing.T) {
+func TestAFeedFromNowThatReachesOnlySomeLeaders(t *testing.T) {
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		holders, rest := s.policyHolders()
-		via, down := holders[0], set(rest[0], holders[2])
-		s.leaveVersionsAhead(time.Hour)
-		s.write(via, 40)
-		time.Sleep(time.Second)
-		heal := s.isolate(down...)
-		time.Sleep(5 * time.Second)
-		start, err := call(via, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true})
-		s.must(err)
-		heal()
-		s.awaitHealth()
-		before := len(s.acked)
-		s.write(via, 40)
-		var got, want []uint64
-		for _, w := range s.acked[before:] {
-			want = append(want, w.Version)
-		}
-		for cursor, more := start.Cursor, true; more; {
-			page := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Cursor: cursor, Limit: 7}})
-			for _, change := range page.Changes {
-				got = append(got, change.Version)
-			}
-			cursor, more = page.Cursor, len(page.Changes) > 0
-		}
-		if slices.Sort(want); !slices.Equal(got, want) {
-			t.Errorf("the feed gives %d changes, and %d followed its start:\n%x\n%x", len(got), len(want), got, want)
-		}
+		s.startFeedInOutage(time.Hour, holders[0], rest[0], holders[2])
 	})
 }
 
 func TestAFeedFromNowThatReachesNoReplicaOfAGroup(t *testing.T) {
-	var broken error
-	runScenario(t, manyGroups(5), func(s *scenario) {
-		s.leaveVersionsAhead(time.Hour)
-		s.write(s.machines[0], 40)
-		time.Sleep(10 * time.Second)
-		heal := s.isolate(s.machines[0])
-		start := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true})
-		heal()
-		s.awaitHealth()
-		if page := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Cursor: start.Cursor}}); len(page.Changes) > 0 {
-			broken = fmt.Errorf("the feed gives %d changes from before its first call", len(page.Changes))
+	runScenario(t, manyGroups(5), func(s *scenario) { s.startFeedInOutage(time.Hour, s.machines[0], s.machines[0]) })
+}
+
+// startFeedInOutage requires a refusal while some machines are cut off, and afterwards exactly the changes that follow the start.
+func (s *scenario) startFeedInOutage(lead time.Duration, via *machine, down ...*machine) {
+	s.leaveVersionsAhead(lead)
+	s.write(via, 40)
+	time.Sleep(10 * time.Second)
+	heal := s.isolate(down...)
+	if _, err := call(via, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true}); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
+		s.t.Errorf("a feed from now that began in an outage got %v", err)
+	}
+	heal()
+	s.awaitHealth()
+	start, err := call(via, recantpb.RecantClient.Feed, &recantpb.FeedRequest{FromNow: true})
+	s.must(err)
+	before := len(s.acked)
+	s.write(via, 40)
+	var got, want []uint64
+	for _, w := range s.acked[before:] {
+		want = append(want, w.Version)
+	}
+	for cursor, more := start.Cursor, true; more; {
+		page := answer(s, recantpb.RecantClient.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Cursor: cursor, Limit: 7}})
+		for _, change := range page.Changes {
+			got = append(got, change.Version)
 		}
-	})
-	knownbug.Shows(t, "feed-from-now-replays-history-when-ahead", broken)
+		cursor, more = page.Cursor, len(page.Changes) > 0
+	}
+	if slices.Sort(want); !slices.Equal(got, want) {
+		s.t.Errorf("the feed gives %d changes, and %d followed its start:\n%x\n%x", len(got), len(want), got, want)
+	}
 }
 
 // inMemory answers HTTP requests with no socket, which would stop the simulated time.

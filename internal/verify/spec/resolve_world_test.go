@@ -248,4 +248,5 @@ func (w *world) checkMarks(m *model) {
 			w.Fatalf("reads mark %v, and the open conflicts are %v", marked(), m.open())
 		}
 	}
+	w.checkOtherMarks(m)
 }

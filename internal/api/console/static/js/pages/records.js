@@ -7,7 +7,7 @@ import { go, href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
 import { age } from '../ui/age.js';
 import { load, paged } from '../ui/load.js';
-import { actor, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
+import { actor, badge, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
 import { wholeValue } from '../ui/values.js';
 import { neverStarted, statusOf } from './rollback.js';
 import { timeline } from './timeline.js';
@@ -21,7 +21,7 @@ export function recordsPage({ prefix }) {
   const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, limit: 50, cursor, as_of: (asOf ??= now) }));
   const timelineLink = prefix && h('a', { href: href('record', { key: prefix }) }, 'open the timeline of this exact key');
   const draw = (records) => table([
-    { title: 'Key', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
+    { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
     { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
     { title: 'By', cell: actor, style: 'name' },
     { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
@@ -49,7 +49,7 @@ export function recordPage({ key = '', from, order }) {
   ];
 }
 
-/** Only a plain GET is marked with its open conflicts. A browser cannot put the keys "." and ".." in a path. */
+/** A plain GET with no mark has no open conflict. A browser cannot put the keys "." and ".." in a path. */
 async function fetchRecord(key, asOf) {
   if (asOf || /^\.{0,2}$/.test(key)) return (await api.ask('/v1/read', { keys: [key], as_of: asOf })).records[0];
   const record = await api.get(api.path`/v1/records/${key}`).catch((error) => (error.code === 'not_found' ? error.reply : Promise.reject(error)));

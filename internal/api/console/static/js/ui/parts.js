@@ -8,7 +8,7 @@ import { whyNot } from '../lib/session.js';
 const TONES = {
   good: ['complete', 'resolved', 'reverted', 'up', 'leader'],
   busy: ['running', 'planning', 'revert', 'resolve'],
-  warn: ['open', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
+  warn: ['open', 'open_conflict', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
   bad: ['down', 'delete', 'deleted', 'would delete', 'disk_full', 'contradicted', 'disputed'],
 };
 

@@ -44,6 +44,7 @@ func (h *Host) Thaw(ctx context.Context) error {
 		h.frozen.Store(false)
 		for _, r := range h.Replicas() {
 			r.unblockedTick = h.ticks
+			r.needsVouch.Store(false)
 			r.start()
 		}
 	})
@@ -60,18 +61,16 @@ func (h *Host) SetFenced(fenced bool) {
 func (r *Replica) idle() bool { return r.host.frozen.Load() || r.superseded() }
 
 func (r *Replica) superseded() bool {
-	return r.voter.Known.GetVersion() > 0 && r.voter.Known.epoch() < r.host.epochNumber()
+	return r.voter.Known.GetVersion() > 0 && epochOf(r.voter.Known) < r.host.epochNumber()
 }
 
 func (r *Replica) halt() {
-	if term, err := r.log.Term(r.commit.Load()); err == nil {
-		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, r.commit.Load()))
-	}
-	if term, err := r.log.Term(r.knownCommit()); err == nil {
-		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, r.knownCommit()))
+	commit := max(r.commit.Load(), r.voter.KnownCommit(r.store.Applied().Index))
+	if term, err := r.log.Term(commit); err == nil {
+		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, commit))
 	}
 	r.stopRaft()
-	r.doubt, r.census = nil, nil
+	r.voter.Abandon()
 	r.stopFetching()
 	r.persist(&wire.LogRecord{}, nil)
 }
@@ -127,7 +126,7 @@ func (h *Host) Outline(ctx context.Context) (_ []recovery.Replica, latest hlc.Ti
 			outlines, logged = append(outlines, outline), max(logged, last)
 		}
 		for _, id := range slices.Sorted(maps.Keys(h.tombstones)) {
-			outlines = append(outlines, recovery.Replica{Group: id, Known: h.tombstones[id].known.outline()})
+			outlines = append(outlines, recovery.Replica{Group: id, Known: outlineOf(h.tombstones[id].Known)})
 		}
 	})
 	if err != nil { // the loop may yet write to them
@@ -139,11 +138,11 @@ func (h *Host) Outline(ctx context.Context) (_ []recovery.Replica, latest hlc.Ti
 func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 	applied, committed, floor := r.store.Applied(), r.committed(), r.voter.Floor
 	o = recovery.Replica{
-		Group: r.id, Term: r.voter.Term, Known: r.voter.Known.outline(), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
-		Log: recovery.Log{Committed: committed.outline()}, Floor: floor.outline(),
+		Group: r.id, Term: r.voter.Term, Known: outlineOf(r.voter.Known), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
+		Log: recovery.Log{Committed: recovery.Entry(committed)}, Floor: recovery.Entry(floor),
 	}
 	if m := r.members(); m.GetVersion() > 0 {
-		o.Logged = append(o.Logged, m.outline())
+		o.Logged = append(o.Logged, outlineOf(m.Membership))
 	}
 	latest = applied.Stamp
 	if r.log.holds(restart.At(applied.Term, applied.Index)) { // otherwise a copy is overtaking the log
@@ -151,11 +150,11 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 			if !changesMembers(e) {
 				latest = max(latest, store.StampOf(e.Data))
 			} else if m, err := decodeChange(e); err == nil { // one that cannot be read stops the node when it is applied
-				o.Logged = append(o.Logged, m.outline())
+				o.Logged = append(o.Logged, outlineOf(m.Membership))
 			}
 			if e.GetIndex() > committed.Index {
 				earlier := slices.DeleteFunc(o.Log.Tail, func(last recovery.Entry) bool { return last.Term == e.GetTerm() })
-				o.Log.Tail = append(earlier, restart.At(e.GetTerm(), e.GetIndex()).outline())
+				o.Log.Tail = append(earlier, recovery.Entry{Term: e.GetTerm(), Index: e.GetIndex()})
 			}
 		}
 	}
@@ -170,13 +169,9 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 	return o, latest
 }
 
-func (a restart.EntryID) outline() recovery.Entry {
-	return recovery.Entry{Term: a.term, Index: a.index}
-}
-
-func (m members) outline() recovery.Members {
+func outlineOf(m *wire.Membership) recovery.Members {
 	return recovery.Members{
-		Version: m.GetVersion(), Entry: restart.EntryOf(m).outline(), Layout: m.GetPlan(),
-		Voters: m.Staying(), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
+		Version: m.GetVersion(), Entry: recovery.Entry(restart.EntryOf(m)), Layout: m.GetPlan(),
+		Voters: convert[cluster.NodeID](m.GetVoters()), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
 	}
 }

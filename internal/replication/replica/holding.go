@@ -48,7 +48,7 @@ func (h *Host) recover(logged map[cluster.GroupID]*wal.Group) error {
 	h.holding.Store(&holding{byID: map[cluster.GroupID]*Replica{}})
 	for _, id := range slices.Sorted(maps.Keys(logged)) {
 		if state := logged[id].State; state.Dropped {
-			if (members{state.Known}).epoch() == h.epochNumber() {
+			if epochOf(state.Known) == h.epochNumber() {
 				h.tombstones[id] = restart.RecordFrom(state)
 			}
 			delete(logged, id)
@@ -72,7 +72,7 @@ func (h *Host) addReplica(id cluster.GroupID, logged *wal.Group) *Replica {
 	if logged == nil {
 		logged = wal.Unknown()
 		if last, ok := h.tombstones[id]; ok {
-			logged.State = last.logged(0)
+			logged.State = last.Logged(0)
 		} else if state := h.inheritedState(id); state != nil {
 			logged.State = state
 		}
@@ -155,9 +155,10 @@ func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) err
 		}
 		r.dropped.Store(true)
 		r.stopRaft()
-		r.doubt, r.voter.Doubtful, r.voter.Committed = nil, true, restart.EntryID{}
+		r.voter.Abandon()
+		r.voter.Doubtful, r.voter.Committed = true, restart.EntryID{}
 		h.hold(r.id, nil)
-		h.tombstones[r.id] = r.voter
+		h.tombstones[r.id] = r.voter.Record
 		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0)}
 		tombstone.State.Dropped = true
 		h.journal.queue.put(journalItem{tombstone, func() { close(buried) }})

@@ -25,7 +25,7 @@ import (
 // later epoch, and data says by itself which epoch it is from.
 const epochShift = 48
 
-func (m members) epoch() uint64 { return m.GetTerm() >> epochShift }
+func epochOf(m *wire.Membership) uint64 { return m.GetTerm() >> epochShift }
 
 func (h *Host) epochNumber() uint64 { return recovery.Epoch(h.Layout().Epoch).Number() }
 
@@ -33,7 +33,7 @@ func (h *Host) epochNumber() uint64 { return recovery.Epoch(h.Layout().Epoch).Nu
 func (h *Host) EpochsAtStart() (numbers []uint64) {
 	for _, r := range h.Replicas() {
 		if end := restart.LaterOf(r.log.end(), r.committed()); end.Index > 0 && !h.Layout().Ended(r.id) {
-			numbers = append(numbers, max(r.voter.Known.epoch(), end.Term>>epochShift))
+			numbers = append(numbers, max(epochOf(r.voter.Known), end.Term>>epochShift))
 		}
 	}
 	return numbers
@@ -62,7 +62,7 @@ func (h *Host) Follow(ctx context.Context, plan *recovery.Plan, trusted bool) er
 		err := h.inLoop(ctx, func() {
 			clear(h.tombstones)
 			for _, r := range h.Replicas() {
-				if end, planned := ends[r.id]; planned && r.voter.Known.epoch() < h.epochNumber() {
+				if end, planned := ends[r.id]; planned && epochOf(r.voter.Known) < h.epochNumber() {
 					r.open(plan.Layout, end, trusted)
 				}
 			}
@@ -91,7 +91,7 @@ func (h *Host) clearFor(ctx context.Context, plan *recovery.Plan) error {
 		return nil
 	}
 	var old bool
-	if err := h.inLoop(ctx, func() { old = control.voter.Known.epoch() < h.epochNumber() }); err != nil || !old {
+	if err := h.inLoop(ctx, func() { old = epochOf(control.voter.Known) < h.epochNumber() }); err != nil || !old {
 		return err
 	}
 	return h.drop(ctx, control, plan.Layout)
@@ -163,21 +163,23 @@ func (r *Replica) goesOnFrom(end restart.EntryID) bool {
 func (r *Replica) open(layout *cluster.Layout, end restart.EntryID, trusted bool) {
 	first := r.host.epochNumber() << epochShift
 	opening := members{&wire.Membership{Version: first, Plan: layout.Version, Voters: convert[uint32](layout.Wanted(r.id)), Term: first, Index: end.Index + 1}}
-	r.voter = voter{term: first, known: opening, floor: restart.EntryOf(opening), committed: r.committed(), doubtful: !trusted, lost: !trusted && r.voter.Lost}
-	r.setIncarnations("")
+	r.voter.Record = restart.Record{
+		Term: first, Known: opening.Membership, Floor: restart.EntryOf(opening.Membership), Committed: r.committed(), Doubtful: !trusted, Lost: !trusted && r.voter.Lost,
+	}
+	r.published.Store(new(r.voter.Incarnations))
 	r.polled = trusted
 	record := &wire.LogRecord{}
 	if opening.IsVoter(r.host.Self) && r.goesOnFrom(end) {
 		data, _ := proto.Marshal(opening.proposal()) // it has no field that can fail
 		entries := []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: new(opening.Term), Index: new(opening.Index), Data: data}}
 		r.log.append(entries)
-		r.voter.Floor, r.voter.Committed, record.Entries = restart.EntryID{}, restart.EntryOf(opening), loggedEntries(entries)
+		r.voter.Floor, r.voter.Committed, record.Entries = restart.EntryID{}, restart.EntryOf(opening.Membership), loggedEntries(entries)
 	}
 	r.persist(record, nil)
 }
 
 func (r *Replica) isOpening(e *raftpb.Entry) bool {
-	return changesMembers(e) && e.GetTerm()>>epochShift > r.members().epoch()
+	return changesMembers(e) && e.GetTerm()>>epochShift > epochOf(r.Members())
 }
 
 // applyOpening starts Raft anew, as no change that it knows leads from the old voters to the plan's.

@@ -73,7 +73,7 @@ type LogEnd struct {
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender's, as in VoterState.
 	Incarnations []byte `protobuf:"bytes,3,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
-	// The rest is for answers. One from a node whose replica is gone or contradicted has only absent.
+	// The rest is for answers. One from a node whose replica is gone has only absent.
 	Absent bool   `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
 	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Index  uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`

@@ -242,7 +242,7 @@ type VoterState struct {
 	// The last entry that is known to be committed. It lags, and only serves to keep that entry from being overwritten.
 	CommittedTerm  uint64 `protobuf:"varint,10,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	// The group has committed other entries in the place of some that this replica holds as committed.
+	// Only format 2 set it: the group has committed other entries in the place of some that this replica holds as committed.
 	Contradicted bool `protobuf:"varint,12,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	// Its disk is known to have lost something, and it has yet to end its doubt and reach its floor.
 	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`

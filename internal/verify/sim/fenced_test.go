@@ -230,11 +230,9 @@ func TestRecoveringFromTheFencedSideFencesTheOther(t *testing.T) {
 		}
 		emptied, other, since := p.vouched[0], p.vouched[1], s.acked
 		giveUpHistoryOf(emptied)
-		other.kill()
 		time.Sleep(5 * time.Second)
-		s.recover(emptied)
+		s.recover(emptied, other.name)
 		s.acked = p.ofThird
-		other.start()
 		s.awaitKept(other)
 		if lost := s.requireSalvaged(p.third, other, since); lost != 10 {
 			t.Fatalf("%d writes are lost", lost)

@@ -53,7 +53,7 @@ func ApplyWholeLog(g *store.Group, logged *wal.Group) (committed hlc.Timestamp, 
 		if err := g.Apply(e.GetIndex(), e.GetTerm(), e.Data); err != nil {
 			return 0, err
 		}
-		if e.GetIndex() <= known.index && log.holds(known) {
+		if e.GetIndex() <= known.Index && log.holds(known) {
 			committed = g.Applied().Stamp
 		}
 	}

@@ -69,7 +69,7 @@ func TestASoleReplicaThatHasLostWritesWaitsForAVouch(t *testing.T) {
 		m.restore(image)
 		s.requireNoService(m)
 		s.acked = s.acked[:kept]
-		s.vouchForAll(m, m)
+		s.acceptLostMajority(m)
 	})
 }
 

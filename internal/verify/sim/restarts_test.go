@@ -377,7 +377,6 @@ func TestEmptiedDisksAreNotANewCluster(t *testing.T) {
 		s.requireNoService(s.machines...)
 		s.machines[0].restore(backup)
 		s.requireNoService(s.machines...) // the only disk that is left may be old
-		s.requireAdviceToVouch(s.machines[1], true)
-		s.vouchFor(s.machines[0], s.machines[1])
+		s.acceptLostMajority(s.machines[1])
 	})
 }

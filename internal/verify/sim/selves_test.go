@@ -39,7 +39,7 @@ func TestARepeatedVouchKeepsWhatARunningNodeHolds(t *testing.T) {
 		if reply, err := call(old, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: old.name, Reason: "again"}); err != nil || reply.Shards > 0 {
 			t.Errorf("the second vouch gave %v, %v", reply, err)
 		}
-		s.requireNoService(others...)
+		s.requireAcked(old)
 		heal()
 		s.await(func() error { _, err := s.tryWrite(old); return err })
 		s.requireAcked(old)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func cutPower(machines ...*machine) {
@@ -42,18 +41,15 @@ func (s *scenario) startAll() {
 	}
 }
 
-func (s *scenario) vouchForLostLogs() {
+func (s *scenario) recoverFromLostLogs() {
 	s.requireNoService(s.machines...)
-	reply, err := call(s.machines[0], api.Vouch, &recantpb.VouchRequest{All: true, Reason: "lost logs"})
-	if err != nil || len(reply.Nodes) == 0 {
-		s.t.Fatalf("the vouch gave %v, %v", reply, err)
-	}
+	s.recover(s.machines[0])
 }
 
-// requireVouchForLastWrite starts machines that have all lost the last acknowledged write.
-func (s *scenario) requireVouchForLastWrite() {
+// requireRecoveryForLastWrite starts machines that have all lost the last acknowledged write.
+func (s *scenario) requireRecoveryForLastWrite() {
 	s.startAll()
-	s.vouchForLostLogs()
+	s.recoverFromLostLogs()
 	s.acked = s.acked[:len(s.acked)-1]
 	s.awaitHealth()
 	cutPower(s.machines...) // the loss must not be found a second time
@@ -75,7 +71,7 @@ func TestALogThatKeepsOnlyItsStampIsNotServedFrom(t *testing.T) {
 				m.disk.Remove(name)
 			}
 		}
-		s.requireVouchForLastWrite()
+		s.requireRecoveryForLastWrite()
 	})
 }
 
@@ -86,7 +82,7 @@ func TestALogWithoutItsNewestFileIsNotServedFrom(t *testing.T) {
 		for _, m := range s.machines {
 			m.disk.Remove(slices.Max(m.logFiles()))
 		}
-		s.requireVouchForLastWrite()
+		s.requireRecoveryForLastWrite()
 	})
 }
 
@@ -119,7 +115,7 @@ func TestALogFromJustBeforeACrashIsNotServedFrom(t *testing.T) {
 		for i, old := range s.copyThenWrite() {
 			s.machines[i].disk.RestoreFolder(old, logDir)
 		}
-		s.requireVouchForLastWrite()
+		s.requireRecoveryForLastWrite()
 	})
 }
 
@@ -131,7 +127,7 @@ func TestAWholeLogMakesUpForOthersFromJustBeforeACrash(t *testing.T) {
 			}
 			s.startAll()
 			if copies == 2 { // as for any group in which most disks have lost writes and the rest have rebooted
-				s.vouchForLostLogs()
+				s.recoverFromLostLogs()
 			}
 			s.awaitHealth()
 		}

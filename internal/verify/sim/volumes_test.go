@@ -112,7 +112,7 @@ func TestASoleReplicaWithAnOldLogWaitsForAVouch(t *testing.T) {
 				m.start()
 				s.requireNoService(m)
 				s.acked = s.acked[:kept]
-				s.vouchForAll(m, m)
+				s.acceptLostMajority(m)
 			})
 		})
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// finishEvery is the pause before a plan that could not be followed is tried again, as on a full disk.
 	finishEvery = time.Second
+	// A commit is sent again after firstCommitPatience, as a machine that loses power closes no connection.
+	firstCommitPatience = 2 * time.Second
 	// thawWithin is how long a node has to hear that a freeze is called off.
 	thawWithin = time.Minute
 )
@@ -52,8 +54,14 @@ func (k *Keeper) Thaw(ctx context.Context, disk recovery.Disk) error {
 
 // Commit returns once a node has followed a plan, which must list its newest nonce. It is harmless to repeat.
 func (k *Keeper) Commit(ctx context.Context, node cluster.NodeID, plan *recovery.Plan) error {
-	_, err := k.askNode(ctx, node, request{Op: opCommit, Plan: plan})
-	return err
+	for patience := firstCommitPatience; ; patience *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		_, err := k.askNode(attempt, node, request{Op: opCommit, Plan: plan})
+		timedOut := attempt.Err() != nil
+		if cancel(); err == nil || !timedOut || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func (k *Keeper) report(nonce uint64) (recovery.Report, error) {

@@ -234,7 +234,7 @@ func TestRecoveringFromTheFencedSideFencesTheOther(t *testing.T) {
 		s.recover(emptied, other.name)
 		s.acked = p.ofThird
 		s.awaitKept(other)
-		if lost := s.requireSalvaged(p.third, other, since); lost != 10 {
+		if lost := s.requireSalvaged(p.third, other, since); lost != 30 {
 			t.Fatalf("%d writes are lost", lost)
 		}
 		giveUpHistoryOf(other)

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,11 +14,9 @@ import (
 // loseTwo destroys n2 and n3, and starts stand-ins. It returns where n3's folder now is, which has a write that n1 lacks.
 func (s site) loseTwo(b build) (oldFolder string) {
 	check(s.Stop(s.t.Context(), "n1"))
-	s.run(b, "put", "lost", "1")
-	s.eventually("n3 has applied the write", func() bool {
-		out, _ := s.try(b, "audit", "--key", "lost", "--addr", must(s.Node("n3")).GRPC)
-		return strings.Contains(out, "lost")
-	})
+	for i := range 5 { // the later ones tell n3 that the first is committed
+		s.run(b, "put", fmt.Sprint("lost/", i), "1")
+	}
 	oldFolder = filepath.Join(s.t.TempDir(), "n3")
 	for _, name := range []string{"n2", "n3"} {
 		check(s.Stop(s.t.Context(), name))

@@ -18,7 +18,7 @@ The journal and the manual of release 0.1.0 admitted 43 limits. This page says w
 | 10 | A shard cannot be revived from its last replica | Open in part | [lost-majority-needs-whole-restore](bugs/lost-majority-needs-whole-restore.md) is fixed; [revived-shard-leaves-dependents](bugs/revived-shard-leaves-dependents.md) is left | `TestAShardIsRevivedFromItsLastReplica` |
 | 11 | A long audit can starve | Fixed | [last-reserves-get-nothing](bugs/last-reserves-get-nothing.md). The run on a machine with half its CPU was not repeated | `TestNoClassStarvesWhenTheReservesCannotAllBeMet` |
 | 12 | Callers' limits ignore the node's memory | Fixed | They follow the heap's limit, and [reads reserve memory](memory-limits.md) | `TestASmallHeapStillTakesTheLargestCalls` |
-| 13 | An HTTP library's own repeat hides an applied write | Open in part | [library-resend-hides-applied-write](bugs/library-resend-hides-applied-write.md) is fixed; [repeat-meets-lasting-refusal](bugs/repeat-meets-lasting-refusal.md) is left | `TestARepeatThatMeetsALastingRefusal` |
+| 13 | An HTTP library's own repeat hides an applied write | Fixed where possible | [library-resend-hides-applied-write](bugs/library-resend-hides-applied-write.md) is fixed; [repeat-meets-lasting-refusal](bugs/repeat-meets-lasting-refusal.md) is a limit of writes with no key | `TestANodeCanRefuseHTTPWritesWithNoKey` |
 | 14 | Reads lack `open_conflicts` after a day, a cancel or a failover | Fixed | [late-taint-never-marked](bugs/late-taint-never-marked.md), [marks-missing-under-new-leader](bugs/marks-missing-under-new-leader.md) | `TestWritesOnABadValueAreMarkedDaysLater` |
 | 15 | The key that signs evidence cannot be replaced | Fixed | [old-folder-signs-evidence](bugs/old-folder-signs-evidence.md) | `TestARemovedNodesFolderCannotSignEvidence` |
 | 16 | A move by restore loses late writes and revocations | Fixed | [regroup-loses-late-writes](bugs/regroup-loses-late-writes.md), [restore-undoes-later-revocations](bugs/restore-undoes-later-revocations.md) | `TestAPlannedMoveLosesNoAcknowledgedWrite` |

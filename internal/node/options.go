@@ -37,6 +37,9 @@ type Options struct {
 	MarkDir string
 	// Interface is the IP address that the node's three ports are bound to, in place of the one that others call.
 	Interface string
+	// RequireIdempotencyKeys refuses HTTP writes that have none. It is for a node behind a proxy that repeats requests, and
+	// is off by default as it breaks plain callers. See journal/bugs/repeat-meets-lasting-refusal.md.
+	RequireIdempotencyKeys bool
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
 	// JustMade is the word of whoever has created the cluster a moment ago, and now starts it. Any other first start

@@ -41,7 +41,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 	}
 	grpcServer := grpcapi.NewServer(n.service, security)
 	httpServer := quickhttp.New(&http.Server{
-		Handler:           httpapi.New(n.service, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{})),
+		Handler:           httpapi.New(n.service, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), httpapi.RequireKeys(n.RequireIdempotencyKeys)),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute,

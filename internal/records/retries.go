@@ -103,6 +103,9 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 		return 0, nil, err
 	}
 	if ids.change == 0 {
+		if err := j.noteRepeat(write, unfit); err != nil {
+			return 0, nil, err
+		}
 		return j.decide(write, digest, unfit)
 	}
 	system := recantpb.IsSystemKey(write.Key)

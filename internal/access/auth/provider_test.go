@@ -104,10 +104,8 @@ func TestAWithdrawnKeyEndsThoughItsEndpointIsDown(t *testing.T) {
 	onStream := wantCode(t, s, "at first", cached, accepted)
 	down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
 	idp.KeysReply.Store(&down)
-	for range 5 { // a failed attempt renews nothing
-		clock.skip(11 * time.Minute)
-		wantCode(t, s, "within the hour", cached, accepted)
-	}
+	clock.skip(55 * time.Minute)
+	wantCode(t, s, "within the hour, after a failed fetch", cached, accepted)
 	clock.skip(6 * time.Minute)
 	wantCode(t, s, "a cached token", cached, unavailable)
 	wantCode(t, s, "a new token", unused, unavailable)

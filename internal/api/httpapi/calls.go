@@ -91,6 +91,9 @@ func (h *handler) getOne(ctx context.Context, c service.Caller, req *recantpb.Ge
 }
 
 func (h *handler) writeOne(ctx context.Context, c service.Caller, w *recantpb.Write) (apijson.Result, error) {
+	if err := h.checkKeyed(c, w); err != nil {
+		return apijson.Result{}, err
+	}
 	resp, err := h.service.Write(ctx, c, &recantpb.WriteRequest{Writes: []*recantpb.Write{w}})
 	if err != nil {
 		return apijson.Result{}, err
@@ -107,6 +110,8 @@ func (h *handler) writeBatch(ctx context.Context, c service.Caller, items []apij
 		// One that could not be decoded is refused for want of an op, and keeps its place among its record's writes.
 		if writes[i] = item.Write; item.Err != nil {
 			writes[i] = &recantpb.Write{Key: item.Key}
+		} else if err := h.checkKeyed(c, item.Write); err != nil {
+			return apijson.Results{}, err
 		}
 	}
 	resp, err := h.service.Write(ctx, c, &recantpb.WriteRequest{Writes: writes})

@@ -19,8 +19,9 @@ import (
 const RecordsPath = "/v1/records/"
 
 type handler struct {
-	service *service.Service
-	routes  []route
+	service     *service.Service
+	routes      []route
+	requireKeys bool
 }
 
 // route is one method on one path.
@@ -33,9 +34,15 @@ type route struct {
 
 type pathVars struct{ id, name string }
 
+// Option changes a new handler.
+type Option func(*handler)
+
 // New returns the handler for a node's client port. It serves metrics at /metrics, and the console.
-func New(s *service.Service, metrics http.Handler) http.Handler {
+func New(s *service.Service, metrics http.Handler, options ...Option) http.Handler {
 	h := &handler{service: s}
+	for _, option := range options {
+		option(h)
+	}
 	h.routes = append(slices.Concat(h.calls(), h.resolveCalls()),
 		route{http.MethodGet, "/healthz", h.probe(func() error { return nil })},
 		route{http.MethodGet, "/readyz", h.probe(s.Ready)},

@@ -57,3 +57,14 @@ func inDoubt(e *recantpb.Error) *recantpb.Error {
 	}
 	return &recantpb.Error{Code: recantpb.Code_CODE_OUTCOME_UNKNOWN, Message: PerhapsRepeated + e.Error(), RetryAfterMs: e.RetryAfterMs}
 }
+
+// RequireKeys says whether to refuse a write that has no idempotency key, as its repeat could not be recognized.
+func RequireKeys(required bool) Option { return func(h *handler) { h.requireKeys = required } }
+
+func (h *handler) checkKeyed(c service.Caller, w *recantpb.Write) error {
+	if !h.requireKeys || c.IdempotencyKey != "" || len(w.IdempotencyKey) > 0 {
+		return nil
+	}
+	return h.service.Refuse(recantpb.Invalidf("this node requires an idempotency key on each write; send the header %s, with a new value for each change that you mean to make",
+		service.HeaderIdempotencyKey))
+}

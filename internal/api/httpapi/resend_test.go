@@ -3,10 +3,12 @@ package httpapi_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/api/httpapi"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -92,20 +94,79 @@ func TestOnlyARequestThatNothingRepeatsIsToldThatItWasNotApplied(t *testing.T) {
 	}
 }
 
-// The first attempt was applied in each case, and the second is refused for good.
-func TestARepeatThatMeetsALastingRefusal(t *testing.T) {
-	c := nodetest.Start(t, 1)
-	var broken error
-	for range 2 { // as a proxy sends a PUT that has no key
-		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Layout.Nodes[0].URL()+"/v1/records/k", strings.NewReader(`{"value":1}`))
-		req.Header.Set("Authorization", "Bearer "+c.Token)
-		resp, err := nodetest.Patient(t).Do(req) // which gives each attempt a key of its own
-		if err != nil {
-			t.Fatal(err)
+// sendBare has "METHOD /path BODY" judged once, with just the given headers, and returns the reply's body.
+func sendBare(t *testing.T, c *nodetest.Cluster, request string, header ...string) (reply string) {
+	_ = nodetest.Repeat(t, func() error { // the caller judges the last reply
+		if reply = sendOnce(t, c, request, header); strings.Contains(reply, "unavailable") {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s", reply)
 		}
-		if _ = resp.Body.Close(); resp.StatusCode == http.StatusConflict {
-			broken = errors.New("a creation that was applied is reported as exists")
+		return nil
+	})
+	return reply
+}
+
+func sendOnce(t *testing.T, c *nodetest.Cluster, request string, header []string) string {
+	parts := strings.SplitN(request, " ", 3)
+	req, _ := http.NewRequestWithContext(t.Context(), parts[0], c.Layout.Nodes[0].URL()+parts[1], strings.NewReader(parts[2]))
+	req.Header.Set("Authorization", "Bearer "+c.Token)
+	for pair := range slices.Chunk(header, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := io.ReadAll(resp.Body)
+	if err := errors.Join(err, resp.Body.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestARepeatWithNoKeyIsToldThatItMetItsOwnWrite(t *testing.T) {
+	const hint = "may be an earlier attempt"
+	c, version := nodetest.Start(t, 1), ""
+	for _, step := range []struct{ request, unlike, code string }{
+		{`PUT /v1/records/k {"value":{"n":1}}`, `PUT /v1/records/k {"value":{"n":7}}`, "exists"},
+		{`PUT /v1/records/k {"value":{"n":2},"if_version":"V"}`, `PUT /v1/records/k {"value":{"n":7},"if_version":"V"}`, "version_mismatch"},
+		{`PATCH /v1/records/k {"patch":{"n":3},"if_version":"V"}`, `PATCH /v1/records/k {"patch":{"n":7},"if_version":"V"}`, "version_mismatch"},
+		{`DELETE /v1/records/k {"overwrite":true}`, `PATCH /v1/records/k {"patch":{},"unconditional":true}`, "not_found"},
+	} {
+		atVersion := strings.NewReplacer(`"V"`, `"`+version+`"`).Replace
+		var first struct{ Version string }
+		if reply := sendBare(t, c, atVersion(step.request)); json.Unmarshal([]byte(reply), &first) != nil || first.Version == "" {
+			t.Fatalf("%s: %s", step.request, reply)
+		}
+		version = first.Version
+		want := func(hinted bool, request string, header ...string) {
+			t.Helper()
+			if got := sendBare(t, c, atVersion(request), header...); !strings.Contains(got, `"code":"`+step.code) || strings.Contains(got, hint) != hinted {
+				t.Errorf("%s %q: %s", request, header, got)
+			}
+		}
+		want(true, step.request)
+		want(false, step.request, "Recant-Actor", "another")
+		want(false, step.request, "Idempotency-Key", step.request)
+		want(false, step.unlike)
+	}
+}
+
+func TestANodeCanRefuseHTTPWritesWithNoKey(t *testing.T) {
+	c := nodetest.StartWith(t, 1, node.Init, func(o *node.Options) { o.RequireIdempotencyKeys = true })
+	const put, refused = `PUT /v1/records/a {"value":1}`, `"code":"invalid","message":"this node requires an idempotency key`
+	for _, request := range []string{put, `PATCH /v1/records/a {"patch":1,"unconditional":true}`, `DELETE /v1/records/a {"overwrite":true}`,
+		`POST /v1/write {"writes":[{"op":"put","key":"a","value":2,"idempotency_key":"i"},{"op":"put","key":"b","value":1}]}`} {
+		if got := sendBare(t, c, request); !strings.HasPrefix(got, `{"error":{`+refused) {
+			t.Errorf("%s: %s", request, got)
 		}
 	}
-	knownbug.Shows(t, "repeat-meets-lasting-refusal", broken)
+	for _, request := range [][]string{
+		{put, "Idempotency-Key", "once"},
+		{`POST /v1/write {"writes":[{"op":"put","key":"b","value":1}]}`, "Idempotency-Key", "once"},
+		{`POST /v1/write {"writes":[{"op":"put","key":"c","value":1,"idempotency_key":"i"}]}`},
+	} {
+		if first, again := sendBare(t, c, request[0], request[1:]...), sendBare(t, c, request[0], request[1:]...); strings.Contains(first, "error") || again != first {
+			t.Errorf("%q: %s, and then %s", request, first, again)
+		}
+	}
 }

@@ -56,6 +56,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	joining.bind(cmd)
 	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour")
 	flags.StringSliceVar(&o.UpgradeWithout, "upgrade-without", nil, "in the upgrade from release 0.1.0, do not wait for these absent `nodes`")
+	flags.BoolVar(&o.RequireIdempotencyKeys, "require-idempotency-keys", false, "refuse HTTP writes that have no idempotency key, as a proxy may repeat them")
 	flags.BoolVar(&o.TrustClock, "trust-clock", false, "if no running node has kept the time, take it from this machine's clock, and do not wait for others")
 	offset := clockOffsetFlag(cmd)
 	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")

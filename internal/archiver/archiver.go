@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,12 +24,8 @@ import (
 
 const (
 	// Rounds that find nothing to do are an eighth of the time that history stays local apart, within these bounds.
-	// The floor is raised at that pace too, but for the upper bound, since that reads all the heads.
 	roundsPerKeep               = 8
 	shortestPause, longestPause = 250 * time.Millisecond, 30 * time.Second
-	longestBetweenFloors        = 6 * time.Hour
-	// raisingShare keeps a replica from spending more than that part of its time on raising its floor.
-	raisingShare = 3
 	// answerWithin is how long a replica has to say what it has read back, and a commit to succeed.
 	answerWithin = 2 * time.Second
 )
@@ -39,6 +34,7 @@ const (
 type Archiver struct {
 	host     *replica.Host
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
+	listed   *route.Method[*archiverpb.BundleKeys, *archiverpb.BundleNames]
 
 	// Only the scrub uses these.
 	markerChecked time.Time
@@ -51,8 +47,8 @@ type Archiver struct {
 // progress is what is remembered of one replica.
 type progress struct {
 	// Only the goroutine that moves history uses these.
-	work      *store.Archiving
-	nextFloor time.Time
+	work    *store.Archiving
+	raising raising
 	// Only the scrub uses this.
 	rechecked time.Time
 
@@ -62,10 +58,11 @@ type progress struct {
 	moveError, scrubError error
 }
 
-// New registers its method with the router.
+// New registers its methods with the router.
 func New(rt *route.Router, host *replica.Host) *Archiver {
 	a := &Archiver{host: host, progress: map[*replica.Replica]*progress{}}
 	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
+	a.listed = route.Register(rt, "archiver.Listed", route.Leader, serveListed)
 	return a
 }
 
@@ -96,7 +93,7 @@ func (a *Archiver) loop(ctx context.Context, class budget.Class, do task, outcom
 		again := false
 		for _, r := range a.host.Replicas() {
 			p := a.progressOf(r)
-			if !a.host.Clock.Known() || r.Store().Damaged() || r.Store().Disowned() != nil || !r.Store().Whole() {
+			if !a.host.Clock.Known() || !workable(r.Store()) {
 				continue
 			}
 			more, err := do(ctx, job, r, p)
@@ -116,6 +113,8 @@ func (a *Archiver) loop(ctx context.Context, class budget.Class, do task, outcom
 		}
 	}
 }
+
+func workable(g *store.Group) bool { return !g.Damaged() && g.Disowned() == nil && g.Whole() }
 
 func (a *Archiver) pause() time.Duration {
 	return min(max(a.host.Layout().Archive.KeepLocal/roundsPerKeep, shortestPause), longestPause)
@@ -158,9 +157,12 @@ func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica
 	if leads {
 		more, uploadErr = a.upload(ctx, job, r, p, before)
 	}
-	floorErr := a.raiseFloor(job, g, p, min(before, g.Applied().Stamp))
-	floor := min(g.Floor(), before)
-	readBack, readErr := p.work.ReadBack(ctx, job, floor)
+	before = min(before, g.Applied().Stamp)
+	readUpTo := before
+	if !p.raising.due() { // a reading would be too old by then
+		readUpTo = min(g.Floor(), before)
+	}
+	readBack, readErr := p.work.ReadBack(ctx, job, readUpTo)
 	job.Pause()
 	a.mu.Lock()
 	more, p.readBack, p.marker = more || readBack != p.readBack, readBack, p.work.Marker()
@@ -168,9 +170,10 @@ func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica
 	if leads {
 		releaseErr = a.release(ctx, r, p, readBack)
 	}
-	evictErr := p.work.Evict(floor)
-	err := cmp.Or(uploadErr, floorErr, readErr, releaseErr, evictErr)
-	return more && err == nil, err
+	raised, floorErr := a.raiseFloor(job, g, p, before)
+	evictErr := p.work.Evict(min(g.Floor(), before))
+	err := cmp.Or(uploadErr, readErr, releaseErr, floorErr, evictErr)
+	return (more || raised) && err == nil, err
 }
 
 func (a *Archiver) upload(ctx context.Context, job archive.Job, r *replica.Replica, p *progress, before hlc.Timestamp) (more bool, _ error) {
@@ -185,24 +188,6 @@ func commit(ctx context.Context, r *replica.Replica, fn func(*store.Writer) erro
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	return r.Update(ctx, replica.Essential, fn)
-}
-
-// raiseFloor raises it if that lets a segment go. It also does so, and at once, for a replica that has
-// lost its live state, and so needs the archive for current values.
-func (a *Archiver) raiseFloor(job archive.Job, g *store.Group, p *progress, to hlc.Timestamp) error {
-	if floor := g.Floor(); floor < g.LocalFrom() {
-		to = max(to, g.LocalFrom())
-	} else if to <= floor || time.Now().Before(p.nextFloor) {
-		return nil
-	} else if awaits, err := p.work.Awaits(floor, to); !awaits || err != nil {
-		return err
-	}
-	began := time.Now()
-	if err := g.RaiseFloor(to, job.Step); err != nil {
-		return fmt.Errorf("copying current values out of old history: %w", err)
-	}
-	p.nextFloor = time.Now().Add(max(min(a.host.Layout().Archive.KeepLocal/roundsPerKeep, longestBetweenFloors), raisingShare*time.Since(began)))
-	return nil
 }
 
 // release commits what every member, and every node that is about to be one, has read back.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/archiver/archiverpb"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -29,9 +31,38 @@ func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replic
 		}
 	}
 	every := min(max(a.host.Layout().Archive.KeepLocal, shortestBetweenPasses), longestBetweenPasses)
-	found, err := r.Store().ScrubArchive(ctx, job, hlc.FromTime(a.host.Clock.Agreed()), every)
+	found, err := r.Store().ScrubArchive(ctx, job, hlc.FromTime(a.host.Clock.Agreed()), every, a.neighbours(ctx, job, r))
 	err = cmp.Or(a.record(ctx, job, r, found), err)
 	return found.More && err == nil, cmp.Or(err, a.checkMarker(ctx, job, r))
+}
+
+// neighbours returns a way to ask which bundles the group before this one lists, or nil if it can list none of the same.
+// The heirs that share a bundle have adjacent shards, so each leaves it to the one before, and only the first reads it. One
+// that gets no answer from a leader there reads it too.
+func (a *Archiver) neighbours(ctx context.Context, job archive.Job, r *replica.Replica) func(keys [][]byte) []string {
+	layout := a.host.Layout()
+	own := layout.RangeOf(r.ID())
+	if own.First == own.Stored().First || layout.ActiveFormat() < cluster.Format3 {
+		return nil
+	}
+	return func(keys [][]byte) []string {
+		job.Pause()
+		ctx, cancel := context.WithTimeout(ctx, answerWithin)
+		defer cancel()
+		if reply, err := a.listed.Call(ctx, layout.Ranges.Holding(own.First-1).Group, &archiverpb.BundleKeys{Keys: keys}); err == nil {
+			return reply.Names
+		}
+		return nil
+	}
+}
+
+// serveListed lists nothing for a leader that is healing, as that does not scrub.
+func serveListed(_ context.Context, r *replica.Replica, req *archiverpb.BundleKeys) (*archiverpb.BundleNames, error) {
+	if !workable(r.Store()) {
+		return &archiverpb.BundleNames{}, nil
+	}
+	names, err := r.Store().BundleNames(req.Keys)
+	return &archiverpb.BundleNames{Names: names}, err
 }
 
 // checkMarker looks once in a round for the whole node. Otherwise a lost marker would show only when history next has to leave.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -68,9 +69,23 @@ func (g *Group) BadBundles() (bad []Bundle, _ error) {
 	return bad, nil
 }
 
-// ScrubArchive reads the next few bundles whole, if a pass is under way or the last began long enough ago.
-// Even with an error, it returns what it has learned.
-func (g *Group) ScrubArchive(ctx context.Context, job archive.Job, now hlc.Timestamp, every time.Duration) (*ArchiveFindings, error) {
+// BundleNames returns the names of those bundles that the group lists under some keys.
+func (g *Group) BundleNames(keys [][]byte) (names []string, _ error) {
+	for _, key := range keys {
+		found, err := g.bundlesFrom(string(key), 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) > 0 && found[0].key() == string(key) {
+			names = append(names, found[0].Name())
+		}
+	}
+	return names, nil
+}
+
+// ScrubArchive reads the next few bundles whole, if a pass is under way or the last began long enough ago. Even with an
+// error, it returns what it has learned. Unless it is nil, elsewhere gives the BundleNames of a group to which those are left.
+func (g *Group) ScrubArchive(ctx context.Context, job archive.Job, now hlc.Timestamp, every time.Duration, elsewhere func(keys [][]byte) []string) (*ArchiveFindings, error) {
 	f := &ArchiveFindings{}
 	row, err := g.Row(Archive, scrubRow)
 	var began hlc.Timestamp
@@ -89,7 +104,15 @@ func (g *Group) ScrubArchive(ctx context.Context, job archive.Job, now hlc.Times
 	if len(bundles) == 0 {
 		return f, err
 	}
-	done, err := g.checkBundles(ctx, job, bundles[:min(len(bundles), segmentsPerCall)], f)
+	batch, left := bundles[:min(len(bundles), segmentsPerCall)], []string(nil)
+	if elsewhere != nil {
+		keys := make([][]byte, len(batch))
+		for i, b := range batch {
+			keys[i] = []byte(b.key())
+		}
+		left = elsewhere(keys)
+	}
+	done, err := g.checkBundles(ctx, job, batch, left, f)
 	if done > 0 {
 		if from, f.More = "", done < len(bundles); f.More {
 			from = bundles[done].key()
@@ -104,15 +127,18 @@ func (g *Group) RecheckArchive(ctx context.Context, job archive.Job) (*ArchiveFi
 	f := &ArchiveFindings{}
 	bundles, err := g.BadBundles()
 	if err == nil {
-		_, err = g.checkBundles(ctx, job, bundles, f)
+		_, err = g.checkBundles(ctx, job, bundles, nil, f)
 	}
 	return f, err
 }
 
 // checkBundles stops if the whole archive is out of use. It goes on past a bundle that alone cannot be read, which
 // is not uploaded again: a locked bucket would keep each such upload, and refuse it too.
-func (g *Group) checkBundles(ctx context.Context, job archive.Job, bundles []Bundle, f *ArchiveFindings) (done int, _ error) {
+func (g *Group) checkBundles(ctx context.Context, job archive.Job, bundles []Bundle, except []string, f *ArchiveFindings) (done int, _ error) {
 	for done, b := range bundles {
+		if slices.Contains(except, b.Name()) {
+			continue
+		}
 		found := g.store.opts.Archive.Check(ctx, job, b.Bundle)
 		unreadable := errors.Is(found, archive.ErrUnreadable)
 		if found != nil && !unreadable && !errors.Is(found, archive.ErrBad) {

@@ -356,13 +356,13 @@ func TestTheScrubFindsBadBundlesAndSeesThemPutBack(t *testing.T) {
 		}
 	}
 	for more := true; more; {
-		found := must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Hour), time.Minute))(t)
+		found := must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Hour), time.Minute, nil))(t)
 		record(found)
 		more = found.More
 	}
 	same(t, "the bad bundles, which are those that it could not upload again", bad(), slices.Sorted(slices.Values(gone)))
-	same(t, "no new pass is due", must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Hour+time.Second), time.Minute))(t).Empty(), true)
-	same(t, "one is due once the time is set back", must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Minute), time.Minute))(t).Empty(), false)
+	same(t, "no new pass is due", must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Hour+time.Second), time.Minute, nil))(t).Empty(), true)
+	same(t, "one is due once the time is set back", must(m.ScrubArchive(t.Context(), unpaced, hlc.Timestamp(time.Minute), time.Minute, nil))(t).Empty(), false)
 
 	// A cluster that is restored from a backup has the same segments, and so uploads the same bundles.
 	restored, changes := a.open(newDisk(t)), must2(a.author.History(Range{UpTo: a.author.Applied().Stamp}, 1e6, 1e9, noStep))

@@ -5,13 +5,15 @@ package store
 // A sealed segment leaves the replicas in four steps, of which each is safe to repeat or to abandon:
 //
 //  1. The leader uploads it as a bundle, reads that back, and commits its description: it is archived.
-//  2. Each replica raises its floor past it, and then reads the bundle back whole and compares it with its own file.
+//  2. Each replica reads the bundle back whole, and compares it with its own file.
 //  3. Once all of them have, the leader commits that it is released.
-//  4. Each replica takes a checkpoint that leaves it out, and only then deletes the file.
+//  4. Each replica raises its floor past it, takes a checkpoint that leaves it out, and only then deletes the file.
 //
 // Step 3 is what makes a copy safe. A copy carries only what its source still has, so without it one replica
 // whose folder no other machine can see could pass its gaps on to all the rest. A reading counts only
 // where the marker of cluster.Archive is, so replicas that each have a folder of their own never all agree.
+//
+// Raising a floor takes room. It comes last, so that the room is repaid with no wait for the archive or for another node.
 //
 // Invariant: for each column, evicted <= released <= archived, in every checkpoint. So the stored rows describe
 // every segment that a reader can miss.

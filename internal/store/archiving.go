@@ -18,7 +18,7 @@ import (
 const (
 	// segmentsPerCall bounds, for each column, the work of one call, and so the work that a crash wastes.
 	segmentsPerCall = 16
-	// maxReadAhead is how far past the released segments a replica reads back.
+	// maxReadAhead is how far past its evicted segments a replica reads back.
 	maxReadAhead = 256
 	// readBackLasts is how long a reading vouches for a bundle. One that has waited longer for its release is repeated.
 	readBackLasts = time.Hour
@@ -183,26 +183,8 @@ func (l *firstLender) record(dst []byte, _ int, version hlc.Timestamp) ([]byte, 
 	return dst, errLenderFound
 }
 
-// Awaits reports whether the next archived segment of some column could leave with a floor at to, and not with one at from.
-func (a *Archiving) Awaits(from, to hlc.Timestamp) (awaits bool, err error) {
-	a.expire()
-	marks, err := a.group.ArchiveMarks()
-	if err != nil || marks.Archived == a.readBack {
-		return false, err
-	}
-	from, fromErr := a.group.leaveLimit(from)
-	to, err = a.group.leaveLimit(to)
-	for col, next := range a.readBack {
-		err = errors.Join(err, a.segmentsBefore(col, next, min(next+1, marks.Archived[col]), to, func(e column.Entry) error {
-			awaits = awaits || e.Next > from
-			return nil
-		}))
-	}
-	return awaits, errors.Join(fromErr, err)
-}
-
-// ReadBack compares the next few archived segments that a floor lets go with their bundles. It returns how many
-// of each column's this replica could do without, even with an error.
+// ReadBack compares the next few archived segments that a floor would let go with their bundles. It returns how many
+// of each column's this replica has compared or evicted, even with an error.
 func (a *Archiving) ReadBack(ctx context.Context, job archive.Job, floor hlc.Timestamp) (SegmentCounts, error) {
 	a.expire()
 	g := a.group
@@ -215,7 +197,7 @@ func (a *Archiving) ReadBack(ctx context.Context, job archive.Job, floor hlc.Tim
 		return a.readBack, err
 	}
 	for col, next := range a.readBack {
-		to := min(next+segmentsPerCall, marks.Archived[col], marks.Released[col]+maxReadAhead)
+		to := min(next+segmentsPerCall, marks.Archived[col], g.columns[col].Evicted()+maxReadAhead)
 		err = errors.Join(err, a.segmentsBefore(col, next, to, before, func(e column.Entry) error {
 			if err := a.compare(ctx, job, col, e); err != nil {
 				return err

@@ -152,7 +152,7 @@ func (g *Group) fetchKits(peer Peer) error {
 	}
 	floor := g.live.files.Floor()
 	heads = within(heads, Range{floor, at.Stamp})
-	sample := sampleOf(heads)
+	sample := sampleOf(heads, sampledKits)
 	var sampleBytes int64
 	err = peer.kits(at, sample, func(_ hlc.Timestamp, kit []byte) error { sampleBytes += int64(len(kit)); return nil })
 	if err != nil || kitsWorth*sampleBytes*int64(len(heads)) > g.MissingBytes()*int64(len(sample)) {

@@ -28,9 +28,9 @@ func (g *Group) spareBytes() int64 {
 	return max((g.columns[metaColumn].StoredBytes()+g.columns[dataColumn].StoredBytes())/spareDivisor, leastSpareBytes)
 }
 
-// sampleOf returns up to sampledKits of some versions, evenly spread.
-func sampleOf(versions []hlc.Timestamp) (sample []hlc.Timestamp) {
-	for some := range slices.Chunk(versions, len(versions)/sampledKits+1) {
+// sampleOf returns up to a number of some versions, evenly spread.
+func sampleOf(versions []hlc.Timestamp, most int) (sample []hlc.Timestamp) {
+	for some := range slices.Chunk(versions, len(versions)/most+1) {
 		sample = append(sample, some[0])
 	}
 	return sample
@@ -38,7 +38,7 @@ func sampleOf(versions []hlc.Timestamp) (sample []hlc.Timestamp) {
 
 // affords reports whether the kits of some ascending versions would fit in the spare bytes.
 func (g *Group) affords(versions []hlc.Timestamp) (bool, error) {
-	sample := sampleOf(versions)
+	sample := sampleOf(versions, sampledKits)
 	var found kitBatch
 	err := g.collectKits(sample, &found)
 	return int64(len(found.memory))*int64(len(versions)) <= g.spareBytes()*int64(len(sample)), err

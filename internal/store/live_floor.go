@@ -4,15 +4,28 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"syscall"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/live"
+	"github.com/harbor-mutual/recant/internal/store/room"
 )
+
+// Disk measures the store's volume. One that cannot be measured is taken to have room.
+func (s *Store) Disk() room.Disk {
+	usage, err := s.DiskUsage()
+	if err != nil {
+		return room.Disk{Free: math.MaxInt64 / 2}
+	}
+	return room.Of(usage)
+}
 
 // RaiseFloor durably makes Floor at least an applied time, so that the history up to it may leave
 // the disk. It reads every head, and the change records since that time. It calls step often, and stops at its error.
+// If the disk runs short, it deletes what it has written, and its error wraps syscall.ENOSPC.
 func (g *Group) RaiseFloor(to hlc.Timestamp, step func() error) error {
 	g.live.sweeping.take()
 	defer g.live.sweeping.give()
@@ -24,7 +37,18 @@ func (g *Group) RaiseFloor(to hlc.Timestamp, step func() error) error {
 	case to <= g.Floor():
 		return nil
 	}
-	return g.notice(g.raiseFloor(to, step))
+	limit := g.store.Disk().Limit()
+	err := g.raiseFloor(to, func() error {
+		// What follows the raise itself only frees space.
+		if free := g.store.Disk().Free; free < limit && g.Floor() < to {
+			return fmt.Errorf("given up with %d MiB free, before there is %w", free>>20, syscall.ENOSPC)
+		}
+		return step()
+	})
+	if errors.Is(err, syscall.ENOSPC) {
+		err = errors.Join(err, g.live.files.Drop(g.Floor(), to, g.proof))
+	}
+	return g.notice(err)
 }
 
 // raiseFloor also replaces the bad parts below the floor.
@@ -68,7 +92,8 @@ func (g *Group) raiseFloor(to hlc.Timestamp, step func() error) error {
 	if err := g.live.files.SetFloor(to, g.proof); err != nil {
 		return err
 	}
-	return g.rewrite(&sweep{span: Range{UpTo: from}, fillUpTo: from, wanted: wanted, share: busyShare}, g.live.files.Parts(), step)
+	share := min(max(g.store.Disk().WantedShare(int64(g.store.LiveBytes())), busyShare), quietShare)
+	return g.rewrite(&sweep{span: Range{UpTo: from}, fillUpTo: from, wanted: wanted, share: share}, g.live.files.Parts(), step)
 }
 
 func union(a, b []hlc.Timestamp) []hlc.Timestamp {

@@ -34,12 +34,12 @@ func (s *Store) columnOfEach(i int) (columns []*column.Column) {
 }
 
 // receiveLivePart shares a part's file with another group, since heirs keep their parent's parts below the floor.
-func (g *Group) receiveLivePart(path string, write func() error) error {
+func (g *Group) receiveLivePart(path string, like live.Likeness, write func() error) error {
 	s := g.store
 	return s.linker.Receive(path, write, func() (paths []string) {
 		for _, other := range s.Groups() {
 			if other != g {
-				paths = append(paths, live.FilesIn(s.fs, other.dir)...)
+				paths = append(paths, other.live.files.FilesLike(like)...)
 			}
 		}
 		return paths

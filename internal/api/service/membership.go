@@ -117,7 +117,11 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, w, "the change of settings", func() (*recantpb.Settings, error) {
+		// No setting soon mends the shard that would hold the record, so the caller is not kept waiting for that.
+		recording, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		return recorded(recording, s, c, w, "the change of settings", func() (*recantpb.Settings, error) {
+			defer time.AfterFunc(2*recordBeforeFor, giveUp)
 			return s.deps.Membership.Configure(ctx, c.request(), req, marker)
 		})
 	})

@@ -66,7 +66,7 @@ func (x *ReadBackRequest) GetMarker() string {
 	return ""
 }
 
-// ReadBack says, for each column, how many segments a replica could do without.
+// ReadBack says, for each column, how many segments a replica has compared with their bundles.
 type ReadBack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segments      []uint32               `protobuf:"varint,1,rep,packed,name=segments,proto3" json:"segments,omitempty"`
@@ -111,6 +111,96 @@ func (x *ReadBack) GetSegments() []uint32 {
 	return nil
 }
 
+// BundleKeys asks a group which bundles it lists under some keys of its rows.
+type BundleKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleKeys) Reset() {
+	*x = BundleKeys{}
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleKeys) ProtoMessage() {}
+
+func (x *BundleKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleKeys.ProtoReflect.Descriptor instead.
+func (*BundleKeys) Descriptor() ([]byte, []int) {
+	return file_internal_archiver_archiverpb_archiver_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BundleKeys) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// BundleNames answers BundleKeys.
+type BundleNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleNames) Reset() {
+	*x = BundleNames{}
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleNames) ProtoMessage() {}
+
+func (x *BundleNames) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleNames.ProtoReflect.Descriptor instead.
+func (*BundleNames) Descriptor() ([]byte, []int) {
+	return file_internal_archiver_archiverpb_archiver_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BundleNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_internal_archiver_archiverpb_archiver_proto protoreflect.FileDescriptor
 
 const file_internal_archiver_archiverpb_archiver_proto_rawDesc = "" +
@@ -119,7 +209,12 @@ const file_internal_archiver_archiverpb_archiver_proto_rawDesc = "" +
 	"\x0fReadBackRequest\x12\x16\n" +
 	"\x06marker\x18\x01 \x01(\tR\x06marker\"&\n" +
 	"\bReadBack\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\rR\bsegmentsB>Z<github.com/harbor-mutual/recant/internal/archiver/archiverpbb\x06proto3"
+	"\bsegments\x18\x01 \x03(\rR\bsegments\" \n" +
+	"\n" +
+	"BundleKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"#\n" +
+	"\vBundleNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05namesB>Z<github.com/harbor-mutual/recant/internal/archiver/archiverpbb\x06proto3"
 
 var (
 	file_internal_archiver_archiverpb_archiver_proto_rawDescOnce sync.Once
@@ -133,10 +228,12 @@ func file_internal_archiver_archiverpb_archiver_proto_rawDescGZIP() []byte {
 	return file_internal_archiver_archiverpb_archiver_proto_rawDescData
 }
 
-var file_internal_archiver_archiverpb_archiver_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_archiver_archiverpb_archiver_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_archiver_archiverpb_archiver_proto_goTypes = []any{
 	(*ReadBackRequest)(nil), // 0: recant.archiver.ReadBackRequest
 	(*ReadBack)(nil),        // 1: recant.archiver.ReadBack
+	(*BundleKeys)(nil),      // 2: recant.archiver.BundleKeys
+	(*BundleNames)(nil),     // 3: recant.archiver.BundleNames
 }
 var file_internal_archiver_archiverpb_archiver_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -157,7 +254,7 @@ func file_internal_archiver_archiverpb_archiver_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_archiver_archiverpb_archiver_proto_rawDesc), len(file_internal_archiver_archiverpb_archiver_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

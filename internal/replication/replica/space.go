@@ -13,13 +13,11 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/store/room"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	// A disk is full once less than the reserve is free: a tenth of it, or at most maxReserveBytes.
-	// The reserve pays for writes in flight, checkpoints, elections, the barriers that reads need, and essential writes.
-	maxReserveBytes = 1 << 30
 	// barrierBytes is more than an entry of barriers takes, and less than one with a change.
 	barrierBytes = 48
 	measureEvery = 2 * tickEvery
@@ -29,7 +27,7 @@ type volume struct{ free, reserve atomic.Uint64 }
 
 func (v *volume) set(usage vfs.DiskUsage) {
 	v.free.Store(usage.AvailBytes)
-	v.reserve.Store(min(usage.TotalBytes/10, maxReserveBytes))
+	v.reserve.Store(uint64(room.Of(usage).Reserve))
 }
 
 func (v *volume) leaves(share float64, bytes uint64) bool { return v.shortfall(share, bytes) == 0 }

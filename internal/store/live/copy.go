@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/direct"
@@ -87,7 +84,7 @@ type Arrival struct {
 }
 
 // Receive stores what Send emitted, which next returns piece by piece. It has create run the writing of each file.
-func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path string, write func() error) error) (*Arrival, error) {
+func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path string, like Likeness, write func() error) error) (*Arrival, error) {
 	encoded, err := next()
 	if err != nil {
 		return nil, err
@@ -98,7 +95,8 @@ func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path
 		f := d.newFile(d.lastNumber.Add(1))
 		f.size.Store(p.file.size.Load())
 		a.list.parts = append(a.list.parts, part{p.after, p.upTo, f})
-		if err := create(f.path, func() error { return f.receive(bypass, next) }); err != nil {
+		d.arrived.Store(f, true)
+		if err := create(f.path, f.likeness(), func() error { return f.receive(bypass, next) }); err != nil {
 			a.Discard()
 			return nil, err
 		}
@@ -106,13 +104,31 @@ func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path
 	return a, nil
 }
 
-// FilesIn returns the paths of the parts in a Dir's folder, listed or not. It returns none if it cannot read the folder.
-func FilesIn(files vfs.FS, dir string) (paths []string) {
-	names, _ := files.List(dir)
-	for _, name := range names {
-		if strings.HasPrefix(name, filePrefix) {
-			paths = append(paths, files.PathJoin(dir, name))
+// Likeness is the same for files with the same bytes. It covers the index, which names versions, so other files hardly ever share it.
+type Likeness struct {
+	records  int
+	end      int64
+	indexSum uint32
+}
+
+func (f *file) likeness() Likeness {
+	s := f.size.Load()
+	return Likeness{s.records, s.end, s.indexSum}
+}
+
+// FilesLike returns the paths of the finished files with a likeness, among them an Arrival's. It reads nothing.
+func (d *Dir) FilesLike(like Likeness) (paths []string) {
+	offer := func(f *file) {
+		if f.size.Load().finished && f.likeness() == like {
+			paths = append(paths, f.path)
 		}
+	}
+	// In this order, a file that is being installed is not missed.
+	for f := range d.arrived.Range {
+		offer(f.(*file)) //nolint:forcetypeassert // the map holds nothing else
+	}
+	for _, p := range d.list.Load().parts {
+		offer(p.file)
 	}
 	return paths
 }
@@ -148,7 +164,7 @@ func (a *Arrival) Proof() []byte { return a.list.proof }
 func (a *Arrival) Install(proof []byte) error {
 	err := a.dir.change(func() []byte { return proof }, func(*list) (*list, error) { return a.list, nil })
 	if err == nil {
-		a.list = &list{}
+		a.end()
 	}
 	return err
 }
@@ -157,6 +173,13 @@ func (a *Arrival) Install(proof []byte) error {
 func (a *Arrival) Discard() {
 	for _, p := range a.list.parts {
 		p.file.remove()
+	}
+	a.end()
+}
+
+func (a *Arrival) end() {
+	for _, p := range a.list.parts {
+		a.dir.arrived.Delete(p.file)
 	}
 	a.list = &list{}
 }

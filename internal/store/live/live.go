@@ -20,6 +20,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,6 +46,8 @@ type Dir struct {
 	// opened has the numbers of the files that Open found in the list, and lastOpened is the highest.
 	opened     map[uint64]bool
 	lastOpened uint64
+	// arrived has each *file of the Arrivals that have not ended.
+	arrived sync.Map
 }
 
 // list is replaced and never changed.
@@ -176,6 +179,13 @@ func (l *list) with(added part) (*list, error) {
 // SetFloor durably notes a time, to which the Dir gives no meaning.
 func (d *Dir) SetFloor(floor hlc.Timestamp, proof func() []byte) error {
 	return d.change(proof, func(l *list) (*list, error) { return &list{parts: l.parts, floor: floor}, nil })
+}
+
+// Drop durably deletes the parts that lie within a range. Like a Builder, it must have that range to itself.
+func (d *Dir) Drop(after, upTo hlc.Timestamp, proof func() []byte) error {
+	return d.change(proof, func(l *list) (*list, error) {
+		return &list{parts: slices.DeleteFunc(slices.Clone(l.parts), func(p part) bool { return p.after >= after && p.upTo <= upTo }), floor: l.floor}, nil
+	})
 }
 
 // Clear durably forgets everything.

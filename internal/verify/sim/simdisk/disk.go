@@ -27,6 +27,8 @@ type Disk struct {
 	rng         *rand.Rand
 	data, tmpfs *vfs.MemFS
 	free        uint64
+	// holding, unless it is zero, is the size of the files when free was set. Free space then follows them.
+	holding, leastFree uint64
 	// volumes has the free space of each folder that is a volume of its own.
 	volumes  map[string]uint64
 	syncTime time.Duration
@@ -221,7 +223,40 @@ func (d *Disk) Remove(name string) {
 func (d *Disk) SetFree(bytes uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.free = bytes
+	d.free, d.holding = bytes, 0
+}
+
+// SetRoom is SetFree, but from now on the files take that space and give it back. A file with several names counts for each.
+func (d *Disk) SetRoom(bytes uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.free, d.leastFree, d.holding = bytes, bytes, d.used()
+}
+
+// LeastFree returns the least free space that has been reported since SetRoom.
+func (d *Disk) LeastFree() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.leastFree
+}
+
+// freeNow and used need mu.
+func (d *Disk) freeNow() uint64 {
+	if d.holding == 0 {
+		return d.free
+	}
+	free := d.free + d.holding - min(d.used(), d.free+d.holding)
+	d.leastFree = min(d.leastFree, free)
+	return free
+}
+
+func (d *Disk) used() (total uint64) {
+	for _, name := range d.files("/") {
+		info, err := d.data.Stat(name)
+		must(err)
+		total += uint64(info.Size())
+	}
+	return total
 }
 
 // SetVolume makes a folder a volume of its own, with so much free space. It cannot be renamed, and no link leads out of it.

@@ -146,7 +146,7 @@ func (m *mount) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	defer m.disk.mu.Unlock()
 	free, own := m.disk.volumes[m.disk.volumeOf(dir)]
 	if !own {
-		free = m.disk.free
+		free = m.disk.freeNow()
 	}
 	return vfs.DiskUsage{AvailBytes: free, TotalBytes: Capacity, UsedBytes: Capacity - free}, nil
 }

@@ -160,15 +160,18 @@ func (a *Audits) readRows(ctx context.Context, r *replica.Replica, page pageSize
 
 // prefetch has an export wait for a scarce disk outside its turn. A small page on cold data may be classed as an export
 // too, and must wait neither for that disk nor for those turns.
-func prefetch(ctx context.Context, job *budget.Job, g *store.Group, size pageSize, versions []hlc.Timestamp) error {
+func prefetch(ctx context.Context, job *budget.Job, g *store.Group, size pageSize, versions []hlc.Timestamp, befores bool) error {
 	if size == smallPage || job.Class() != budget.Export || !g.DiskScarce(versions[0]) {
-		g.PrefetchValues(versions)
+		g.PrefetchChanges(versions, befores)
 		return nil
 	}
 	job.Pause()
 	g.PrefetchSpare(versions)
 	return job.Step(ctx)
 }
+
+// firstArchivedRows are fetched before any row's size is known. What does not fit would cross the archive's link for nothing.
+const firstArchivedRows = 32
 
 // likelyToFit returns about how many rows a request has room for after the first few. A page's first round may
 // ask for ten times that, and to prefetch them all would read the disk for nothing.
@@ -193,12 +196,16 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 			return nil, err
 		}
 		if i == prefetched {
-			versions := make([]hlc.Timestamp, min(likelyToFit(req, i, size), store.PrefetchBatch, len(req.Versions)-i))
+			most := store.PrefetchBatch
+			if i == 0 && hlc.Timestamp(req.Versions[0]) < g.LocalFrom() {
+				most = firstArchivedRows
+			}
+			versions := make([]hlc.Timestamp, min(likelyToFit(req, i, size), most, len(req.Versions)-i))
 			prefetched += len(versions)
 			for j := range versions {
 				versions[j] = hlc.Timestamp(req.Versions[i+j])
 			}
-			if err := prefetch(ctx, job, g, page, versions); err != nil {
+			if err := prefetch(ctx, job, g, page, versions, req.Before || req.Fields); err != nil {
 				return nil, err
 			}
 		}

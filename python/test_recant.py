@@ -169,6 +169,14 @@ class Calm(WithClient):
             for path in "/v1/verify", "/v1/checkpoints":
                 self.assertEqual(client.call("POST", path, {"checkpoint": "x" * (17 << 20)}), {})
 
+    def test_a_gap_gives_a_warning(self):
+        gap = {"epoch": 1, "first_shard": 0, "last_shard": 84, "from": "2027-01-08T17:48:50Z", "to": "2027-01-08T17:49:50Z"}
+        page = json.dumps({"as_of": "0000000000000001", "changes": [], "records": [], "cursor": "c", "gaps": [gap]}).encode()
+        with proxy(lambda _: (200, {"Recant-After": "0000000000000001"}, page)) as url, recant.Client(url, "t") as client:
+            for ask in lambda: next(client.feed())[0], lambda: client.read(["k"]):
+                with self.assertWarnsRegex(recant.GapWarning, "recovery 1 .* shards 0-84"):
+                    self.assertEqual(ask().gaps, [gap])
+
     def test_no_retry_follows_a_long_suspension(self):
         attempts, wall = [], time.time
 

@@ -102,7 +102,13 @@ func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.Audi
 		return nil, err
 	}
 	defer done()
-	return route.Replan(func() (*recantpb.AuditResponse, error) { return a.nextPage(ctx, by, req) })
+	for {
+		before := bearingsIn(a.router.Layout())
+		page, err := route.Replan(func() (*recantpb.AuditResponse, error) { return a.nextPage(ctx, by, req) })
+		if err != nil || bearingsIn(a.router.Layout()) == before { // or else its cursor's are not true
+			return page, err
+		}
+	}
 }
 
 func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
@@ -134,11 +140,11 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 		var places []cursor.Cursor
 		if places, ends = q.lookAhead(ctx, position, stride); req.LookAhead {
 			for i, place := range places {
-				resp.Ahead, resp.AheadRows = append(resp.Ahead, encodeCursor(place, ends[i+1:], queryBytes)), uint32(stride)
+				resp.Ahead, resp.AheadRows = append(resp.Ahead, bearingsIn(q.layout).addTo(encodeCursor(place, ends[i+1:], queryBytes))), uint32(stride)
 			}
 		}
 	}
-	resp.Cursor = encodeCursor(position, ends, queryBytes)
+	resp.Cursor = bearingsIn(q.layout).addTo(encodeCursor(position, ends, queryBytes))
 	return resp, nil
 }
 
@@ -169,7 +175,14 @@ func (q inquiry) page(ctx context.Context, position cursor.Cursor, ends pageEnds
 func (q inquiry) start(ctx context.Context, after hlc.Timestamp, query []byte) (cursor.Cursor, pageEnds, error) {
 	clock := q.router.Clock()
 	if q.req.Cursor != "" {
-		position, ends, err := decodeCursor(q.req.Cursor, query)
+		text, known, err := cutBearings(q.req.Cursor, q.layout)
+		if err != nil {
+			return cursor.Cursor{}, nil, err
+		}
+		position, ends, err := decodeCursor(text, query)
+		if err == nil && known != bearingsIn(q.layout) {
+			ends, err = nil, q.checkNothingBehind(ctx, position, known)
+		}
 		if err != nil {
 			return position, nil, err
 		}

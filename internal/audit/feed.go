@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/cursor"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -28,6 +29,7 @@ type feed struct {
 	name []byte
 	// position moves only once a look has succeeded.
 	position cursor.Cursor
+	bearings bearings
 }
 
 // Feed returns the next matches after a cursor, and always a cursor to go on from.
@@ -41,37 +43,67 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 	query.Limit, query.Before, query.Fields = req.Audit.Limit, req.Audit.Before, req.Audit.Fields
 	f := &feed{Audits: a, by: by, query: query, name: append(name, "feed"...), position: cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}}
 
-	var changes []*recantpb.Change
+	layout, resp := a.router.Layout(), &recantpb.AuditResponse{}
+	if req.Audit.Cursor != "" {
+		resp.Changes, resp.Gaps, err = f.resume(ctx, req.Audit.Cursor, layout)
+	} else {
+		err = f.begin(ctx, req.FromNow, layout)
+	}
 	switch patience := time.Duration(req.WaitMs) * time.Millisecond; {
-	case req.Audit.Cursor != "":
-		text, _, _ := strings.Cut(req.Audit.Cursor, endsMark) // one from format 2 may have a tail, which only spared it older changes
-		if f.position, err = cursor.Decode(text, f.name); err != nil {
-			return nil, err
-		}
-		if err := a.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
-			return nil, err
-		}
-		fallthrough
-	case !req.FromNow:
-		changes, err = f.await(ctx, patience)
-	default:
-		changes, err = f.fromNow(ctx, patience)
+	case err != nil || len(resp.Gaps) > 0:
+	case req.Audit.Cursor != "" || !req.FromNow:
+		resp.Changes, resp.Gaps, err = f.advance(ctx, patience, layout)
+	case patience > 0: // it must not fail now, as a repeat of the call would start later
+		ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
+		defer cancel()
+		resp.Changes, resp.Gaps, _ = f.advance(ctx, patience, layout)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &recantpb.AuditResponse{AsOf: uint64(f.position.AsOf), Changes: changes, Cursor: cursor.Encode(f.position, f.name)}, nil
+	resp.AsOf, resp.Cursor = uint64(f.position.AsOf), f.bearings.addTo(cursor.Encode(f.position, f.name))
+	return resp, nil
 }
 
-// fromNow skips the changes up to a cut. Once it has that it does not fail, as a repeat of the call would start later.
-func (f *feed) fromNow(ctx context.Context, patience time.Duration) ([]*recantpb.Change, error) {
-	if _, err := f.look(ctx, true); err != nil || patience == 0 {
-		return nil, err
+// begin starts a feed that has no cursor. One from now skips the changes up to a cut.
+func (f *feed) begin(ctx context.Context, fromNow bool, layout *cluster.Layout) (err error) {
+	if fromNow {
+		_, err = f.look(ctx, true)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
-	defer cancel()
-	changes, _ := f.await(ctx, patience)
-	return changes, nil
+	f.bearings = bearingsIn(layout)
+	f.bearings.start = f.position.Version
+	return err
+}
+
+// resume goes to a cursor, and returns what catchUp does.
+func (f *feed) resume(ctx context.Context, text string, layout *cluster.Layout) (_ []*recantpb.Change, _ []*recantpb.Gap, err error) {
+	if text, f.bearings, err = cutBearings(text, layout); err != nil {
+		return nil, nil, err
+	}
+	text, _, _ = strings.Cut(text, endsMark) // one from format 2 may have a tail, which only spared it older changes
+	if f.position, err = cursor.Decode(text, f.name); err != nil {
+		return nil, nil, err
+	}
+	if parted := f.bearings.cross(layout); f.position.AsOf > parted {
+		if f.position.AsOf = parted; lastPassed(f.position) > parted {
+			f.position.Version, f.position.Key = max(parted+1, f.bearings.start), ""
+		}
+	}
+	if err := f.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
+		return nil, nil, err
+	}
+	return f.catchUp(ctx, layout)
+}
+
+// advance is await, with the gaps that it passes. If a recovery or a gap comes meanwhile it stays where it was, as its bearings are from before.
+func (f *feed) advance(ctx context.Context, patience time.Duration, layout *cluster.Layout) ([]*recantpb.Change, []*recantpb.Gap, error) {
+	from := f.position
+	changes, err := f.await(ctx, patience)
+	if bearingsIn(f.router.Layout()) != bearingsIn(layout) {
+		f.position = from
+		return nil, nil, err
+	}
+	return changes, layout.GapsBetween(from.Version, lastPassed(f.position), f.query.Keys), err
 }
 
 // await looks until there is a match, or its patience is spent.

@@ -1,11 +1,151 @@
 package audit
 
 import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/cursor"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// A recovery can put changes behind a cursor in two ways. It commits the end of a surviving log, which may have a write that
+// the lost replicas had refused. And a cursor from the fenced side may be past the recovery's stamp. So cursors carry their bearings.
+
+// bearings are what a cursor's last page knew of recoveries. They are zero, and take no room, until there has been one.
+type bearings struct {
+	epoch uint64
+	// gaps counts those of the layout that it has dealt with.
+	gaps int
+	// start is a feed's first version, and again the one from which it reads the next gap again.
+	start, again hlc.Timestamp
+}
+
+const (
+	bearingsMark = "!"
+	bearingsForm = "%x.%x.%x.%x"
+)
+
+func bearingsIn(layout *cluster.Layout) bearings {
+	return bearings{epoch: layout.LastRecovery().Epoch, gaps: len(layout.Gaps)}
+}
+
+func (b bearings) addTo(text string) string {
+	if b.epoch == 0 && b.gaps == 0 {
+		return text
+	}
+	return text + bearingsMark + fmt.Sprintf(bearingsForm, b.epoch, b.gaps, uint64(b.start), uint64(b.again))
+}
+
+func cutBearings(text string, layout *cluster.Layout) (rest string, b bearings, _ error) {
+	rest, suffix, found := strings.Cut(text, bearingsMark)
+	if !found {
+		return rest, b, nil
+	}
+	if _, err := fmt.Sscanf(suffix, bearingsForm, &b.epoch, &b.gaps, &b.start, &b.again); err != nil {
+		return "", b, errDamagedCursor
+	}
+	if b.epoch > layout.LastRecovery().Epoch {
+		return "", b, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the cursor is from after recovery %d, of which this node has not heard; ask another node", b.epoch)
+	}
+	if b.epoch != 0 && !slices.ContainsFunc(layout.Recoveries, func(r cluster.Recovery) bool { return r.Epoch == b.epoch }) {
+		return "", b, recantpb.Invalidf("the cursor is from epoch %d, whose history has been given up for that of fenced disks; start again without it, from before that epoch's gaps", b.epoch)
+	}
+	return rest, b, nil
+}
+
+// cross brings the bearings into a layout's epoch. It returns the last version that the two epochs can share.
+func (b *bearings) cross(layout *cluster.Layout) hlc.Timestamp {
+	next := slices.IndexFunc(layout.Recoveries, func(r cluster.Recovery) bool { return r.Epoch > b.epoch })
+	if next < 0 {
+		return hlc.Max
+	}
+	shared := layout.InheritedGaps
+	for shared < len(layout.Gaps) && layout.Gaps[shared].Epoch <= b.epoch {
+		shared++
+	}
+	if b.epoch = layout.LastRecovery().Epoch; shared <= b.gaps {
+		b.gaps, b.again = shared, 0
+	}
+	return layout.Recoveries[next].At
+}
+
+// unknown returns the gaps that it has yet to deal with.
+func (b bearings) unknown(layout *cluster.Layout) []cluster.Gap {
+	return layout.Gaps[min(b.gaps, len(layout.Gaps)):]
+}
 
 // gapsUpTo returns the gaps that the filter overlaps, up to a cut.
 func (q inquiry) gapsUpTo(cut hlc.Timestamp) []*recantpb.Gap {
 	return q.router.Layout().GapsBetween(hlc.Timestamp(q.req.From), cut, q.req.Keys)
+}
+
+// pageOfGap returns the matches that are left in a gap, from a version up to a position.
+func (q inquiry) pageOfGap(ctx context.Context, gap cluster.Gap, from hlc.Timestamp, passed cursor.Cursor) (changes []*recantpb.Change, more bool, err error) {
+	span := cursor.Cursor{Version: max(from, gap.After+1), AsOf: min(gap.UpTo, lastPassed(passed))}
+	if span.Version > span.AsOf || !q.layout.HasKeysIn(gap, q.req.Keys) {
+		return nil, false, nil
+	}
+	q.req = proto.CloneOf(q.req)
+	q.req.Keys = slices.DeleteFunc(q.req.Keys, func(key string) bool { return !q.layout.HasKeysIn(gap, []string{key}) })
+	changes, err = route.Replan(func() (changes []*recantpb.Change, err error) {
+		q.layout = q.router.Layout()
+		q.groups = slices.DeleteFunc(filterOf(q.req).Compile().Groups(q.layout), func(g cluster.GroupID) bool { return !gap.Meets(q.layout.ShardRange(g)) })
+		changes, more, err = q.page(ctx, span, nil)
+		return changes, err
+	})
+	return changes, more, err
+}
+
+// lastPassed returns the last version of which a position has passed any change.
+func lastPassed(position cursor.Cursor) hlc.Timestamp {
+	if position.Key != "" {
+		return position.Version
+	}
+	return max(position.Version, 1) - 1
+}
+
+// checkNothingBehind refuses an audit's cursor if a recovery may have put a match behind it. An audit's rows are in order, so it cannot go back for those.
+func (q inquiry) checkNothingBehind(ctx context.Context, position cursor.Cursor, b bearings) error {
+	behind := lastPassed(position) > b.cross(q.layout)
+	for _, gap := range b.unknown(q.layout) {
+		left, _, err := q.pageOfGap(ctx, gap, 0, position)
+		if err != nil {
+			return err
+		}
+		behind = behind || len(left) > 0
+	}
+	if behind {
+		return recantpb.Invalidf("the cursor is from before recovery %d, and has passed changes that may since have been lost or kept in a gap; start again without it", b.epoch)
+	}
+	return nil
+}
+
+// catchUp names the gaps that the feed has passed without knowing, and returns a page of what is left of them.
+func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (changes []*recantpb.Change, gaps []*recantpb.Gap, err error) {
+	unknown := f.bearings.unknown(layout)
+	for _, gap := range unknown {
+		if gap.Overlaps(f.bearings.start, lastPassed(f.position)) && layout.HasKeysIn(gap, f.query.Keys) {
+			gaps = append(gaps, gap.Proto())
+		}
+	}
+	for _, gap := range unknown {
+		var more bool
+		if changes, more, err = f.inquire(f.by, f.query).pageOfGap(ctx, gap, max(f.bearings.start, f.bearings.again), f.position); err != nil {
+			return nil, nil, err
+		} else if more {
+			f.bearings.again = hlc.Timestamp(changes[len(changes)-1].Version) + 1
+			break
+		}
+		if f.bearings.gaps, f.bearings.again = f.bearings.gaps+1, 0; len(changes) > 0 {
+			break
+		}
+	}
+	return changes, gaps, nil
 }

@@ -31,16 +31,21 @@ func digestOf(token string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// VoidAll has p refuse every token so far, as any of them may have been revoked. It notes the one that asks for that.
-func (s *Signer) VoidAll(p *Policy, token string) (err error) {
-	by, now := s.Recoverer(token), s.now().UTC()
-	if by == nil {
-		if by, err = s.Verify(token); err != nil {
-			return err
+// VerifyRecovering is Verify, but for the token that may still finish its recovery it returns claims, and as void why it is otherwise refused.
+func (s *Signer) VerifyRecovering(token string) (claims *Claims, void, err error) {
+	if claims, void = s.Verify(token); void != nil {
+		if claims = s.Recoverer(token); claims == nil {
+			return nil, nil, void
 		}
 	}
+	return claims, void, nil
+}
+
+// VoidAll has p refuse every token so far, as any of them may have been revoked. It notes the one that asks for that.
+func (s *Signer) VoidAll(p *Policy, token string, by *Claims) error {
+	now := s.now().UTC()
 	p.Rotate(s.Stamp())
-	err = p.Retire(now)
+	err := p.Retire(now)
 	p.RestoredAt, p.Signing.Recoverer = later(p.RestoredAt, now), &Recoverer{digestOf(token), by.Subject, by.Roles, by.Expires.UTC(), now}
 	return err
 }

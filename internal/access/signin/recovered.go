@@ -65,8 +65,17 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.N
 	if err != nil {
 		return nil, false, err
 	}
-	if voids = mayLackChange(p, layout, whole); voids {
-		if err := signer.VoidAll(p, token); err != nil {
+	// The node that was called may be an empty one, which knows of no revocation. An epoch that is given up has operators of its own.
+	givesUpEpoch := layout.LastRecovery().Epoch > formerEpoch(layout)+1
+	by, _, err := signer.VerifyRecovering(token)
+	if err == nil && !givesUpEpoch {
+		err = p.Refuses(by)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if voids = givesUpEpoch || mayLackChange(p, layout, whole); voids {
+		if err := signer.VoidAll(p, token, by); err != nil {
 			return nil, false, err
 		}
 		newest.Version = layout.LastRecovery().At
@@ -86,11 +95,8 @@ func formerEpoch(layout *cluster.Layout) uint64 {
 	return 0
 }
 
-// mayLackChange is false if no epoch is given up, and the record's shard has lost nothing or most of the keepers have forgotten nothing.
+// mayLackChange is false if the record's shard has lost nothing, or most of the keepers have forgotten nothing.
 func mayLackChange(p *auth.Policy, layout *cluster.Layout, whole []cluster.NodeID) bool {
-	if layout.LastRecovery().Epoch > formerEpoch(layout)+1 {
-		return true
-	}
 	sets, shard := setsOf(p.Signing.Keepers, layout), recantpb.ShardOf(auth.PolicyKey, layout.Shards)
 	keepers := sets[len(sets)-1]
 	return 2*len(cluster.Without(keepers, whole...)) >= len(keepers) &&
@@ -108,6 +114,18 @@ func (f *Follower) Restart(start json.RawMessage) error {
 
 // Repair is the repair.Step that writes the node's policy over the record, if that is older.
 func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
+	// A node that the plan does not list may lack its policy. It lists most holders of each group.
+	holders, answers := shards.Layout.Wanted(shards.Layout.GroupOf(auth.PolicyKey)), 0
+	for _, id := range holders {
+		soon, cancel := context.WithTimeout(ctx, askLimit)
+		if 2*answers <= len(holders) && !f.host.Peers.Silent(id) && f.askKeeper(soon, id) == nil {
+			answers++
+		}
+		cancel()
+	}
+	if 2*answers <= len(holders) {
+		return errors.New("most holders of the sign-in policy have yet to answer")
+	}
 	var stored hlc.Timestamp
 	err := shards.Records(ctx, auth.PolicyKey, func(page []*recantpb.Record) error {
 		stored = hlc.Timestamp(page[0].Version)
@@ -120,7 +138,7 @@ func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
 }
 
 // Replace returns a new token for the one that applied a recovery and was made void by it, and otherwise "".
-// Like a cluster's first it is not on record, so that a read-only cluster can issue it.
+// Like a cluster's first it is not on record, so that a read-only cluster can issue it. Nor does it wait for the keepers, most of which may be gone.
 func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
 	for {
 		if err := f.await(ctx, time.Now(), 0, patient); err != nil {
@@ -142,6 +160,6 @@ func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
 		}
 		f.signer.SignWith(key)
 		successor, _, err := f.signer.Issue(p.Successor(f.signer.Now()))
-		return successor, errors.Join(err, f.Spread(ctx))
+		return successor, err
 	}
 }

@@ -45,6 +45,9 @@ func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 			for i, shared := range append(c.others, revoking) {
 				copies[cluster.NodeID(i+1)], _ = json.Marshal(shared)
 			}
+			if _, _, err := Recovered(signer, layout, copies, tokens["ann"]); err == nil && c.epoch == 1 {
+				t.Error("a node that has not heard of her revocation lets ann recover")
+			}
 			var start sharedCopy
 			text, voids, err := Recovered(signer, layout, copies, tokens["olga"])
 			if err != nil || voids != c.voids || json.Unmarshal(text, &start) != nil || signer.Adopt(start.Version, start.Value) != nil {

@@ -50,11 +50,9 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 	if err != nil {
 		return Caller{}, err
 	}
-	claims, void := s.deps.Signer.Verify(token)
-	if void != nil {
-		if claims = s.deps.Signer.Recoverer(token); claims == nil {
-			return Caller{}, void
-		}
+	claims, void, err := s.deps.Signer.VerifyRecovering(token)
+	if err != nil {
+		return Caller{}, err
 	}
 	actor, errActor := atMostOne(header, HeaderActor)
 	after, errAfter := atMostOne(header, HeaderAfter)

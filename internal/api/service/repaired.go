@@ -18,7 +18,8 @@ func (s *Service) finishRecovery(ctx context.Context, c Caller) (token string, e
 		token, err = s.deps.SignIn.Replace(ctx, c.token)
 	}
 	if err != nil {
-		return "", recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the recovery is committed, and has yet to finish (%v); repeat the command, with the same token", err)
+		return "", recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the recovery is committed, and has yet to finish (%v); "+
+			"repeat the command with the same token; if the status asks for a recovery, as after another reboot, make a new plan", err)
 	}
 	return token, nil
 }

@@ -80,6 +80,34 @@ func TestEveryReplyThatOverlapsAGapNamesIt(t *testing.T) {
 	})
 }
 
+func TestAGapThatAFencedDiskShowsIsRecordedAndTraced(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		var lost *recantpb.Ref
+		var before, since string
+		_, preferFenced := s.vouchWrongly(func() {
+			lost = s.machines[0].overwrite("ann", "policy/lost")
+			_, _, before = s.drainFeed(s.machines[0], "")
+		}, func() {
+			s.machines[0].overwrite("bob", "invoice/1", lost)
+			var gaps int
+			if _, gaps, since = s.drainFeed(s.machines[0], before); gaps > 0 {
+				t.Error("a vouch has no gap")
+			}
+		})
+		s.requireConflicts("rb-recovery-1", "invoice/1")
+		if versions := answer(s, api.Audit, &recantpb.AuditRequest{Keys: []string{"_recovery/1"}}).Changes; len(versions) != 2 || !bytes.Contains(versions[1].Value, []byte("up_to")) {
+			t.Errorf("the record should gain the gap: %v", versions)
+		}
+		if keys, gaps, _ := s.drainFeed(s.machines[0], since); gaps == 0 || len(keys) != 10 {
+			t.Errorf("a feed that had passed it has %d gaps and %q", gaps, keys)
+		}
+		preferFenced() // which brings back changes that are behind the cursor
+		if page, err := call(s.machines[0], api.Feed, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Prefix: "policy/", Cursor: since}}); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+			t.Errorf("a feed of the epoch that was given up goes on with %v, %v", page, err)
+		}
+	})
+}
+
 // drainFeed returns the keys and the gaps that a feed has after a cursor, a change at a time.
 func (s *scenario) drainFeed(via *machine, cursor string) (keys []string, gaps int, next string) {
 	s.t.Helper()

@@ -63,6 +63,7 @@ func (s *scenario) vouchWrongly(lost, since func()) (fenced *machine, preferFenc
 	time.Sleep(time.Second) // so that its layout and what is committed are on disk
 	fenced.kill()
 	for i, image := range images {
+		holders[i].losePower(100) // or its mark would show that the disk is old
 		holders[i].swapDisk(image)
 	}
 	for i := range images {

@@ -175,11 +175,12 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 		r := reports[id-1].GetReplicas()[uint32(g)]
 		if r == nil {
 			r = &recantpb.ReplicaStatus{Node: layout.Node(id).Name, State: "left"}
-			if reports[id-1].GetNode().GetFenced() != "" {
+			switch report := reports[id-1]; {
+			case report.GetNode().GetFenced() != "":
 				r.State = "fenced"
-			} else if reports[id-1].GetLayoutVersion() == 0 {
+			case report.GetLayoutVersion() == 0:
 				r.State = "down"
-			} else if slices.Contains(layout.Wanted(g), id) {
+			case slices.Contains(layout.Wanted(g), id):
 				r.State = "joining"
 			}
 		}

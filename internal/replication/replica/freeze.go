@@ -153,8 +153,8 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 				o.Logged = append(o.Logged, outlineOf(m.Membership))
 			}
 			if e.GetIndex() > committed.Index {
-				earlier := slices.DeleteFunc(o.Log.Tail, func(last recovery.Entry) bool { return last.Term == e.GetTerm() })
-				o.Log.Tail = append(earlier, recovery.Entry{Term: e.GetTerm(), Index: e.GetIndex()})
+				o.Log.Tail = slices.DeleteFunc(o.Log.Tail, func(last recovery.Entry) bool { return last.Term == e.GetTerm() })
+				o.Log.Tail = append(o.Log.Tail, recovery.Entry{Term: e.GetTerm(), Index: e.GetIndex()})
 			}
 		}
 	}

@@ -30,7 +30,6 @@ const (
 	dataDir     = "data"
 	storeDir    = dataDir + "/store"
 	logDir      = dataDir + "/log"
-	vouchesFile = dataDir + "/vouches"
 	// damagedDir keeps a store with damaged rows until its replacement is whole.
 	damagedDir = dataDir + "/store.damaged"
 	// divergedDir keeps, until an operator deletes it, each history that differed from the other replicas'.

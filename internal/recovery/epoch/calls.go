@@ -144,6 +144,9 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 	if err != nil {
 		return reply{Error: err.Error()}
 	}
+	if from.State == cluster.Removed && r.Presence.Start != nil {
+		r.Presence.Start.Plan = nil // it has the sign-in policy
+	}
 	return r
 }
 

@@ -62,7 +62,13 @@ type fence struct {
 // OpenFolder reads both files.
 func OpenFolder(stateFile, fenceFile File) (*Folder, error) {
 	f := &Folder{stateFile: stateFile, fenceFile: fenceFile}
-	return f, errors.Join(read(stateFile, &f.state), read(fenceFile, &f.fence))
+	if err := errors.Join(read(stateFile, &f.state), read(fenceFile, &f.fence)); err != nil {
+		return nil, err
+	}
+	if up, s := f.fence, f.state.Start; up != nil && up.By != nil && up.Next == nil && s != nil && s.Layout.Epoch == up.By.Epoch {
+		return f, f.setFence(nil) // the right data may have been put back; if not, its terms give it away again
+	}
+	return f, nil
 }
 
 func read(file File, into any) error {

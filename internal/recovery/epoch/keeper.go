@@ -98,10 +98,12 @@ func New(c Config) (*Keeper, error) {
 	return k, nil
 }
 
-// checkData fences data from before the node's epoch, as on a volume that has been put back by itself.
+// checkData fences data that is known to be contradicted, or is from before the node's epoch, as on a volume that has been put back by itself.
 func (k *Keeper) checkData() error {
 	layout, found := k.Layout(), k.Host.EpochsAtStart()
 	switch own := epochOf(layout); {
+	case len(k.Host.Contradictions()) > 0:
+		return k.putUpFence(&fence{Why: <-k.Host.Contradictions()})
 	case len(found) == 0 || k.unfinished():
 	case slices.Max(found) > own.Number():
 		return fmt.Errorf("this node's data is from epoch %d, of which the rest of its folder knows nothing. Nothing has been lost. Put back %s, or copy another node's file named layout",

@@ -50,8 +50,9 @@ func (h *Host) Thaw(ctx context.Context) error {
 	})
 }
 
-// SetFenced says whether the stores must serve nothing, not even the past.
+// SetFenced says whether the stores must serve nothing, not even the past. A fenced host also takes no part until Thaw.
 func (h *Host) SetFenced(fenced bool) {
+	h.frozen.CompareAndSwap(false, fenced)
 	for _, r := range h.Replicas() {
 		r.store.SetDisputed(fenced)
 	}

@@ -129,17 +129,28 @@ func TestDataFromBeforeARecoveryIsFenced(t *testing.T) {
 				s.recover(via)
 				s.write(via, 5)
 				killSettled(old)
-				old.wait()
-				for _, folder := range folders {
-					old.disk.RestoreFolder(image, folder)
+				current := old.disk.Snapshot()
+				putBack := func(image simdisk.Image) {
+					old.kill()
+					old.wait()
+					for _, folder := range folders {
+						old.disk.RestoreFolder(image, folder)
+					}
+					old.start()
 				}
-				old.start()
+				putBack(image)
 				s.requireNoService(old, via)
 				if advice := s.adviceOf(via); !strings.Contains(advice, old.name+" is fenced") {
 					t.Fatalf("the advice is %q", advice)
 				}
-				giveUpHistoryOf(dead)
-				s.acceptLostMajority(via)
+				putBack(current)
+				time.Sleep(5 * time.Second)
+				if plan := s.recover(via); plan.Loses { // the old data has taken its mark
+					t.Errorf("with the right data back, the plan is %v", plan)
+				}
+				dead.start()
+				s.awaitHealth()
+				putBack(image)
 				s.awaitHealth()
 				s.requireEpoch(2)
 			})

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -23,7 +24,7 @@ var ErrWorse = recantpb.Invalidf("the nodes changed while they were being frozen
 func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	ctx = context.WithoutCancel(ctx)
 	nodes := agreed.Nodes()
-	frozen, err := each(ctx, nodes, freezeWithin, d.Nodes.Freeze)
+	frozen, err := d.freeze(ctx, nodes)
 	var final Draft
 	if err == nil {
 		final, err = d.draft(ctx, frozen)
@@ -45,6 +46,20 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	}
 	_ = d.commit(ctx, final.Plan, nodes[1:]) // one that does not hear takes the plan from a peer
 	return final, nil
+}
+
+// freeze asks again once all have answered, to show that they were frozen at one time. A node that had been
+// given an older disk in between could have left doubt with the help of one that was yet to freeze.
+func (d Driver) freeze(ctx context.Context, nodes []cluster.NodeID) ([]recovery.Report, error) {
+	frozen, err := each(ctx, nodes, freezeWithin, d.Nodes.Freeze)
+	if err != nil {
+		return frozen, err
+	}
+	again, err := each(ctx, nodes, freezeWithin, d.Nodes.Report)
+	if slices.ContainsFunc(again, func(r recovery.Report) bool { return !r.Frozen }) {
+		err = ErrWorse
+	}
+	return frozen, err
 }
 
 func (d Driver) commit(ctx context.Context, plan *recovery.Plan, nodes []cluster.NodeID) error {

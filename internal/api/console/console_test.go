@@ -113,16 +113,25 @@ func TestMillionConflictsArePaged(t *testing.T) {
 	}
 }
 
-func TestClusterSaysWhenToVouch(t *testing.T) {
+func TestClusterSaysWhenToRecoverAndShowsThePlan(t *testing.T) {
 	b := openScripted(t, "/cluster", map[string]func(*http.Request) object{
 		"GET /v1/status": func(*http.Request) object {
 			replicas := []object{{"node": "n1", "state": "doubtful", "waiting_for": []string{"n3"}}}
-			return object{"shards": 512, "shards_available": 0, "advice": []string{"Run recant cluster vouch --all."},
-				"nodes":  []object{{"name": "n3", "zone": "n3", "waiting_for_time": "the clocks differ"}},
+			return object{"shards": 512, "shards_available": 0, "epoch": 2, "advice": []string{"Run recant cluster recover."},
+				"nodes": []object{
+					{"name": "n3", "zone": "n3", "waiting_for_time": "the clocks differ"},
+					{"name": "n2", "zone": "n2", "up": true, "fenced": "left out", "state": "active", "clock_offset_ms": 0, "stored_bytes": 0, "disk_free_bytes": 0},
+				},
 				"groups": []object{{"first_shard": 0, "last_shard": 511, "replicas": replicas}}}
 		},
+		"POST /v1/recovery/plan": func(*http.Request) object {
+			return object{"id": "5f1c", "epoch": 3, "nodes": []string{"n1", "n4"}, "fenced": []string{"n2", "n3"}, "loses": true,
+				"groups": []object{{"first_shard": 0, "last_shard": 511, "verdict": "gap", "source": "n1", "why": "a write may have reached only n2, n3"}}}
+		},
 	})
-	b.see("recant cluster vouch --all", "n1 doubtful, waiting for n3", "n3 waits for the time the clocks differ")
+	b.see("recant cluster recover", "n1 doubtful, waiting for n3", "n3 waits for the time the clocks differ", "n2 fenced", "one for each recovery")
+	b.click("Plan a recovery…")
+	b.see("Acknowledged writes may be lost", "n1, n4", "gap n1 From the start, as a write may have reached only n2, n3", "--apply 5f1c --accept-loss")
 }
 
 func TestScripts(t *testing.T) {

@@ -93,7 +93,6 @@ var calls = map[string]proto.Message{
 	`GET /v1/suspensions`:                                &pb.ListSuspensionsRequest{},
 	`PUT /v1/suspensions/job%2F7 {"reason":"bad"}`:       &pb.SetSuspensionRequest{Actor: "job/7", Suspended: true, Reason: "bad"},
 	`DELETE /v1/suspensions/job`:                         &pb.SetSuspensionRequest{Actor: "job"},
-	`POST /v1/nodes/n1/vouch`:                            &pb.VouchRequest{Node: "n1"},
 	`GET /v1/status`:                                     &pb.StatusRequest{},
 }
 

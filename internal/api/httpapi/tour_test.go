@@ -120,8 +120,11 @@ func visitOperations(t *tour) {
 	t.call(`PUT /v1/suspensions/job {"reason":"wrong rates"}`)
 	t.call("GET /v1/suspensions")
 	t.call("DELETE /v1/suspensions/job")
-	t.call("POST /v1/nodes/n3/vouch")
+	if vouched := t.call("POST /v1/nodes/n3/vouch")["nodes"]; fmt.Sprint(vouched) != "[n3]" {
+		t.Errorf("the vouch was for %v", vouched)
+	}
 	t.call("POST /v1/vouch")
+	t.call(`POST /v1/recovery {"plan":%q,"reason":"a rehearsal"}`, t.call("POST /v1/recovery/plan")["id"])
 	for _, path := range []string{"/v1/status", "/v1/routes", "/healthz", "/readyz", "/metrics"} {
 		t.call("GET %s", path)
 	}

@@ -67,6 +67,8 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{"operator", "p/", `POST /v1/tokens {"subject":"new","roles":["reader"],"prefixes":["p/"]}`,
 			&pb.IssueTokenRequest{Subject: "new", Roles: []string{"reader"}, Prefixes: []string{"p/"}}},
 		{"operator", "", "POST /v1/nodes/n3/vouch", &pb.VouchRequest{Node: "n3"}},
+		{"operator", "", "POST /v1/recovery/plan", &pb.PlanRecoveryRequest{}},
+		{"operator", "", `POST /v1/recovery {"plan":"stale"}`, &pb.RecoverRequest{Plan: "stale"}},
 		{"operator", "", `POST /v1/revocations {"subject":"leaver"}`, &pb.RevokeRequest{Subject: "leaver"}},
 		{"operator", "", "POST /v1/signin/rotate", &pb.RotateKeysRequest{}},
 		{"operator", "", "POST /v1/signin/retire", &pb.RetireKeysRequest{}},

@@ -64,10 +64,10 @@ func TestVouchIsAlwaysRecordedOrSaysSo(t *testing.T) {
 				var events []string
 				b := servicetest.New(func(_ context.Context, req proto.Message) (proto.Message, error) {
 					if _, isStatus := req.(*pb.StatusRequest); isStatus {
-						return nil, nil
+						return &pb.StatusResponse{Groups: []*pb.GroupStatus{{Replicas: []*pb.ReplicaStatus{{Node: "n1", NeedsVouch: true}}}}}, nil
 					}
 					code, event := c.before, "recorded"
-					if _, isVouch := req.(*pb.VouchRequest); isVouch {
+					if _, isVouch := req.(*pb.RecoverRequest); isVouch {
 						code, event = ok, "vouched"
 					} else if slices.Contains(events, "vouched") {
 						code = c.after

@@ -44,7 +44,7 @@ func (a access) onceAdmitted() string {
 	switch {
 	case strings.Contains(a.http, "/resolve "):
 		return "version_mismatch"
-	case strings.Contains(a.http, "/resolutions/") && strings.HasSuffix(a.http, "/cancel"):
+	case strings.Contains(a.http, "/resolutions/") && strings.HasSuffix(a.http, "/cancel"), strings.Contains(a.http, "/recovery "):
 		return "invalid"
 	}
 	return ""

@@ -43,6 +43,8 @@ type modelDisk struct {
 	replicas        map[cluster.GroupID]*modelReplica
 	// swapped says that the node has been given another disk in this epoch, so an operator would be wrong to vouch for it.
 	swapped bool
+	// rebooted says that it has done so since it last froze.
+	rebooted bool
 }
 
 // truth is what has really happened in one epoch.
@@ -305,7 +307,7 @@ func (w *world) divide(d *modelDisk, g cluster.GroupID, r *modelReplica) {
 }
 
 func (w *world) drop(d *modelDisk, g cluster.GroupID, r *modelReplica) {
-	if !slices.Contains(d.layout.GroupsOn(d.node), g) && d.layout.Version >= r.known.Layout && w.IntN(3) == 0 {
+	if !slices.Contains(d.layout.GroupsOn(d.node), g) && d.layout == w.truths[d.epoch].layout && w.IntN(3) == 0 {
 		*r = modelReplica{dropped: true, known: r.known}
 		for _, other := range w.disks {
 			if leader := other.replicas[g]; leader != nil {
@@ -350,6 +352,7 @@ func (w *world) amend(d *modelDisk) {
 }
 
 func (w *world) reboot(d *modelDisk) {
+	d.rebooted = true
 	for _, r := range d.replicas {
 		r.standing, r.match = min(r.standing, Rebooted), nil
 	}

@@ -17,7 +17,7 @@ import (
 //
 //  1. A plan keeps every acknowledged write, or has it in a gap, unless it names a disk to vouch for that was swapped.
 //  2. After a plan with no gap, its old epoch acknowledges nothing that the plan lacks.
-//  3. Of two plans with no gap that end one epoch, at most one leads to an acknowledged write.
+//  3. Of two plans with no gap that end one epoch, at most one leads to an acknowledged write, unless a newcomer has the best log.
 //  4. A plan's layout is sound, and its listed nodes can elect each group's source.
 //  5. Nodes that have only rebooted, with none missing, get no gap.
 
@@ -45,7 +45,8 @@ type operator struct {
 type modelPlan struct {
 	*Plan
 	// whole has the shards with no gap and no wrong vouch, and served those for which the new epoch has acknowledged a write.
-	whole, served map[uint32]bool
+	// Of the whole ones, sole has those whose source is a voter already.
+	whole, sole, served map[uint32]bool
 }
 
 type model struct {
@@ -166,7 +167,7 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 	if m.mistake.plan != nil {
 		m.mistake.plan(made, reports)
 	}
-	p := &modelPlan{made, map[uint32]bool{}, map[uint32]bool{}}
+	p := &modelPlan{made, map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}}
 	disks, next := map[cluster.NodeID]*modelDisk{}, &truth{layout: p.Layout, committed: map[cluster.GroupID][]*modelEntry{}}
 	for _, d := range p.Disks {
 		disks[d.Node] = diskOf(d)
@@ -180,6 +181,7 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 		wrong := slices.ContainsFunc(g.Trusted, func(id cluster.NodeID) bool { return disks[id].swapped })
 		for shard := g.Range.First; shard <= g.Range.Last; shard++ {
 			p.whole[shard] = g.Verdict != Gap && !wrong
+			p.sole[shard] = p.whole[shard] && slices.Contains(disks[g.Source].replicas[g.From].applied().Voters, g.Source)
 		}
 		for _, e := range m.truths[p.From].acked {
 			switch inGap := func(gap cluster.Gap) bool { return gap.HasShard(e.shard) && gap.Spans(e.stamp) }; {
@@ -221,7 +223,7 @@ func (m *model) freeze(d *modelDisk) Report {
 	if d.nonce == 0 || !m.keepsNonce {
 		d.nonce = m.Uint64()
 	}
-	m.frozen[d.nonce] = d.clone()
+	m.frozen[d.nonce], d.rebooted = d.clone(), false
 	report := m.reportOf(d)
 	if m.staysRunning {
 		d.nonce = 0
@@ -263,6 +265,9 @@ func (m *model) take(d *modelDisk, p *modelPlan) {
 		}
 		log := m.truths[d.epoch].committed[g.Range.Group][:g.Log.End().Index+1]
 		r := &modelReplica{term: p.Term, standing: Current}
+		if d.rebooted { // it may be a copy that was taken while the node was frozen
+			r.standing, r.wentBack = Rebooted, d.swapped
+		}
 		if old := d.replicas[g.Range.Group]; old != nil {
 			r.log, r.commit = old.log, old.commit
 		}
@@ -295,7 +300,7 @@ func (m *model) checkAck(epoch Epoch, e *modelEntry) {
 		if p.From == epoch && p.whole[e.shard] && !slices.Contains(m.truths[p.Epoch()].committed[p.Holding(e.shard).Range.Group], e) {
 			m.fail("epoch %q acknowledges a write after a plan of nodes %v that had no gap", epoch, p.Nodes())
 		}
-		if own != nil && p != own && p.After == own.After && p.whole[e.shard] && own.whole[e.shard] && p.served[e.shard] {
+		if own != nil && p != own && p.After == own.After && p.sole[e.shard] && own.sole[e.shard] && p.served[e.shard] {
 			m.fail("the plans of nodes %v and %v had no gap, and both serve shard %d", p.Nodes(), own.Nodes(), e.shard)
 		}
 	}

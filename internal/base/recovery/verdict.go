@@ -43,7 +43,7 @@ func (s *survey) lineOf(r cluster.Range) (*line, error) {
 
 	// A log with a later term may still be a dead end, that lacks an entry which was committed afterwards.
 	furthest := slices.MaxFunc(l.logs, func(a, b trace) int { return cmp.Compare(a.Log.Committed.Index, b.Log.Committed.Index) })
-	l.source = slices.MaxFunc(filter(l.logs, func(t trace) bool { return t.Log.Holds(furthest.Log.Committed) }), l.compare)
+	l.source = l.best(filter(l.logs, func(t trace) bool { return t.Log.Holds(furthest.Log.Committed) }))
 	for _, t := range l.logs {
 		if !l.source.Log.Holds(t.Log.Committed) {
 			return nil, refuse("%s and %s hold different histories of %s; leave out the node whose history is not to go on", s.names(l.source.node), s.names(t.node), r)
@@ -52,11 +52,15 @@ func (s *survey) lineOf(r cluster.Range) (*line, error) {
 	return l, nil
 }
 
-// compare prefers, of equal logs, a whole one, and then one on the node that the layout wants most.
-func (l *line) compare(a, b trace) int {
-	wanted := slices.Clone(l.layout.Wanted(l.shards.Group))
+// best prefers, of equal logs, a voter's, then a whole one, and then the one on the node that the layout wants most.
+func (l *line) best(logs []trace) trace {
+	voters, wanted := l.committedMembers().Voters, slices.Clone(l.layout.Wanted(l.shards.Group))
 	slices.Reverse(wanted)
-	return cmp.Or(a.Log.End().Compare(b.Log.End()), cmp.Compare(b.Lacks, a.Lacks), cmp.Compare(slices.Index(wanted, a.node), slices.Index(wanted, b.node)))
+	votes := func(t trace) int { return min(0, slices.Index(voters, t.node)) }
+	return slices.MaxFunc(logs, func(a, b trace) int {
+		return cmp.Or(a.Log.End().Compare(b.Log.End()), cmp.Compare(votes(a), votes(b)), cmp.Compare(b.Lacks, a.Lacks),
+			cmp.Compare(slices.Index(wanted, a.node), slices.Index(wanted, b.node)))
+	})
 }
 
 func (l *line) judge() Group {
@@ -96,7 +100,7 @@ func (l *line) supplier() (trace, bool) {
 
 // committedMembers returns the newest membership of the source's group that any listed disk knows to be committed.
 func (l *line) committedMembers() (newest Members) {
-	for _, t := range l.traces[l.source.Group] {
+	for _, t := range l.traces[l.logs[0].Group] {
 		// The first has been applied, and a change is proposed only once the last is committed.
 		committed := t.Logged[:min(len(t.Logged), max(1, len(t.Logged)-1))]
 		for _, m := range append([]Members{t.Known}, committed...) {

@@ -45,7 +45,11 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 
 func (a *app) printCluster(status *recantpb.StatusResponse, all bool) error {
 	return a.result(status, func() {
-		a.printf("Cluster %s: %d of %d shards have a leader\n\n", status.Cluster, status.ShardsAvailable, status.Shards)
+		name := status.Cluster
+		if status.Epoch > 0 {
+			name += fmt.Sprint(", epoch ", status.Epoch)
+		}
+		a.printf("Cluster %s: %d of %d shards have a leader\n\n", name, status.ShardsAvailable, status.Shards)
 		a.printTable(nodeTable(status.Nodes))
 		if rows := groupTable(status, all); len(rows) > 1 {
 			a.printf("\n")
@@ -119,6 +123,10 @@ func nodeState(n *recantpb.NodeStatus) string {
 		state = "dead"
 	case !n.Up:
 		state = "down"
+	case n.Fenced != "":
+		state = "fenced"
+	case n.Frozen:
+		state = "frozen"
 	case n.DiskFull:
 		state = "disk full"
 	}

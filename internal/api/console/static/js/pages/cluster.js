@@ -6,6 +6,7 @@ import { bytes, count, words } from '../lib/format.js';
 import { live } from '../ui/load.js';
 import { badge, card, figures, heading, notice, table } from '../ui/parts.js';
 import { legend, shardGrid, shardRange } from '../ui/shards.js';
+import { planButton } from './recovery.js';
 import { waits } from './waits.js';
 
 /** An offset beyond this is worth an operator's attention, though it cannot reorder history. */
@@ -20,19 +21,20 @@ const signedMs = (ms) => `${ms <= -0.05 ? '−' : '+'}${Math.abs(ms).toFixed(1)}
 
 export const clusterPage = () => [heading('Cluster'), live((limit) => api.get('/v1/status', {}, limit), health, () => 2000), waits()];
 
-function health({ shards, shards_available: available, nodes, groups, advice = [] }) {
+function health({ shards, shards_available: available, nodes, groups, epoch, advice = [] }) {
   const up = nodes.filter((node) => node.up);
   const worst = up.map((node) => node.clock_offset_ms).reduce((a, b) => (Math.abs(b) > Math.abs(a) ? b : a), 0);
   const troubled = groups.filter((group) => groupTone(group) !== 'good').sort((a, b) => Boolean(a.leader) - Boolean(b.leader));
   const look = (group) => ({ tone: groupTone(group), title: group?.leader ? `led by ${group.leader}` : 'no leader' });
   return [
-    advice.map((sentence) => notice('warn', 'This needs an operator', h('p', sentence))),
+    advice.map((sentence) => notice('warn', 'This needs an operator', h('p', sentence), sentence.includes('recant cluster recover') && planButton())),
     nodes.filter((node) => node.waiting_for_time).map((node) => notice('warn', `${node.name} waits for the time`, h('p', node.waiting_for_time))),
     figures([
       { name: 'Shards available', value: available, note: `of ${count(shards)}`, tone: available < shards ? 'bad' : 'good' },
       { name: 'Nodes up', value: up.length, note: `of ${count(nodes.length)}`, tone: up.length < nodes.length ? 'warn' : 'good' },
       { name: 'Largest clock offset', value: signedMs(worst), note: 'from the agreed time', tone: Math.abs(worst) > NOTABLE_OFFSET_MS && 'warn' },
       { name: 'Stored', value: bytes(up.reduce((sum, node) => sum + node.stored_bytes, 0)), note: 'on the nodes that are up' },
+      ...(epoch ? [{ name: 'Epoch', value: epoch, note: 'one for each recovery' }] : []),
     ]),
     card('Shards', h('div.padded', shardGrid(shards, groups, look, `${available} of ${shards} shards available`)),
       legend([['good', 'Healthy'], ['warn', 'A replica is missing'], ['bad', 'Unavailable']])),
@@ -48,7 +50,7 @@ function nodeTable(nodes, scaleMs) {
     [h('span.offset', { '--fraction': (ms / scaleMs).toFixed(2), 'data-tone': Math.abs(ms) > NOTABLE_OFFSET_MS ? 'warn' : 'busy' }), signedMs(ms)];
   return table([
     { title: 'Node', cell: ({ name, zone }) => [h('strong', name), zone !== name && h('span.muted', ' ', zone)] },
-    { title: 'State', cell: (node) => [badge(!node.up ? 'down' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' && node.state)], style: 'tight' },
+    { title: 'State', cell: (node) => [badge(!node.up ? 'down' : node.fenced ? 'fenced' : node.frozen ? 'frozen' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' && node.state)], style: 'tight' },
     { title: 'Release', cell: ({ release }) => release ?? '–' },
     { title: 'Clock offset', cell: ifUp(offset), style: 'number' },
     { title: 'Shards held', cell: (node) => count(node.shards_held), style: 'number' },

@@ -32,7 +32,7 @@ type mistake struct {
 	report func(*Replica)
 	plan   func(*Plan, []Report)
 
-	staysRunning, keepsNonce, setsNoFloor, keepsUnseated, asksOnce bool
+	staysRunning, ignoresNonce, setsNoFloor, keepsUnseated, asksOnce bool
 }
 
 // operator is one run of the command.
@@ -220,9 +220,7 @@ func (m *model) operate(o *operator) {
 }
 
 func (m *model) freeze(d *modelDisk) Report {
-	if d.nonce == 0 || !m.keepsNonce {
-		d.nonce = m.Uint64()
-	}
+	d.nonce = m.Uint64()
 	m.frozen[d.nonce], d.rebooted = d.clone(), false
 	report := m.reportOf(d)
 	if m.staysRunning {
@@ -250,7 +248,7 @@ func (m *model) decide(o *operator) {
 
 // take commits a plan on one disk.
 func (m *model) take(d *modelDisk, p *modelPlan) {
-	if !p.Lists(Disk{d.node, d.nonce}) {
+	if !p.Lists(Disk{d.node, d.nonce}) && !(m.ignoresNonce && slices.Contains(p.Nodes(), d.node) && d.epoch == p.From) {
 		return
 	}
 	d.epoch, d.fencedBy, d.nonce, d.layout = p.Epoch(), "", 0, p.Layout
@@ -339,19 +337,19 @@ func TestTheModelLosesNothingInSilence(t *testing.T) {
 func TestTheModelFindsPlantedMistakes(t *testing.T) {
 	slow.Test(t)
 	for name, planted := range map[string]mistake{
-		"a rebooted disk is taken for proof":    {report: func(r *Replica) { r.Standing = min(2*r.Standing, Current) }},
-		"an empty disk is a witness":            {report: func(r *Replica) { r.Standing = max(r.Standing, Current-2*min(r.Standing, 1)) }},
-		"floors are ignored":                    {report: func(r *Replica) { r.Floor = Entry{} }},
-		"only applied memberships count":        {report: func(r *Replica) { r.Logged = r.Logged[:min(1, len(r.Logged))] }},
-		"a joint membership counts as the new":  {report: editMembers(func(m *Members) { m.Outgoing = nil })},
-		"a seal is ignored":                     {report: editMembers(func(m *Members) { m.Sealed = false })},
-		"a gap begins one write late":           {plan: shortenGaps},
-		"the layout's wanted nodes are seated":  {plan: finishMoves},
-		"a node that has reported goes on":      {staysRunning: true},
-		"a second freeze keeps the first nonce": {keepsNonce: true},
-		"a replica that has no seat goes on":    {keepsUnseated: true},
-		"nobody checks that all are frozen":     {asksOnce: true},
-		"a new voter is given no floor":         {setsNoFloor: true},
+		"a rebooted disk is taken for proof":   {report: func(r *Replica) { r.Standing = min(2*r.Standing, Current) }},
+		"an empty disk is a witness":           {report: func(r *Replica) { r.Standing = max(r.Standing, Current-2*min(r.Standing, 1)) }},
+		"floors are ignored":                   {report: func(r *Replica) { r.Floor = Entry{} }},
+		"only applied memberships count":       {report: func(r *Replica) { r.Logged = r.Logged[:min(1, len(r.Logged))] }},
+		"a joint membership counts as the new": {report: editMembers(func(m *Members) { m.Outgoing = nil })},
+		"a seal is ignored":                    {report: editMembers(func(m *Members) { m.Sealed = false })},
+		"a gap begins one write late":          {plan: shortenGaps},
+		"the layout's wanted nodes are seated": {plan: finishMoves},
+		"a node that has reported goes on":     {staysRunning: true, asksOnce: true},
+		"any disk of a listed node goes on":    {ignoresNonce: true},
+		"a replica that has no seat goes on":   {keepsUnseated: true},
+		"nobody checks that all are frozen":    {asksOnce: true},
+		"a new voter is given no floor":        {setsNoFloor: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -144,6 +144,8 @@ func (l *line) shortOfWitnesses(least Standing) []cluster.NodeID {
 
 // standingOf returns how good a witness a node is, going by its trace of the latest group in the line.
 //
+// A floor beyond the source's log matters only if the disk had forgotten something when it took that floor.
+//
 // A node that has only a parent says that it never started the heirs. But it could have, and then have been given an older
 // disk, whose parent leaves doubt as usual. So wherever there may be heirs, a parent's word is never proof.
 func (l *line) standingOf(node cluster.NodeID) Standing {
@@ -152,10 +154,12 @@ func (l *line) standingOf(node cluster.NodeID) Standing {
 		if i < 0 {
 			continue
 		}
-		switch t := l.traces[g][i]; {
-		case !t.hasLog() && t.Standing != Current, g == l.source.Group && l.source.Log.End().Compare(t.Floor) < 0:
+		t := l.traces[g][i]
+		unreached := g == l.source.Group && l.source.Log.End().Compare(t.Floor) < 0
+		switch {
+		case !t.hasLog() && (t.Standing != Current || unreached):
 			return Lost
-		case g != l.source.Group || l.source.lastMembers().Sealed:
+		case unreached || g != l.source.Group || l.source.lastMembers().Sealed:
 			return min(t.Standing, Rebooted)
 		default:
 			return t.Standing

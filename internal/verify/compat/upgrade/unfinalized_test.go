@@ -1,0 +1,44 @@
+package upgrade_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/node"
+)
+
+// A finalize needs every node, so without this there would be no way on.
+func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
+	slow.Test(t)
+	last, next := compileRelease(t, lastRelease), compile(t, root)
+	s := up(t, last)
+	s.run(last, "put", "before", "1")
+	s.run(last, "cluster", "status", "--wait-whole", "1m")
+	s.cutPower()
+	check(s.restart("n1", next))
+	check(s.restart("n2", next))
+	s.eventually("a vouch has begun an epoch", func() bool {
+		_, err := s.try(next, "cluster", "vouch", "--all", "--reason", "a power cut") // it does nothing until the replicas wait
+		status, _ := s.try(next, "cluster", "status")
+		return err == nil && strings.Contains(status, "epoch 1: 512 of 512")
+	})
+	s.run(next, "put", "since", "2")
+	s.wantRefusedByPeers("n3", last)
+	check(s.restart("n3", next))
+	s.run(next, "cluster", "status", "--wait-whole", "1m")
+	s.awaitWhole(s.dial(s.Token), 3)
+	if before, since := s.run(next, "get", "before"), s.run(next, "get", "since"); before != "1" || since != "2" {
+		t.Errorf("the records are %s and %s", before, since)
+	}
+}
+
+// cutPower kills every node, and takes away the marks that a reboot would.
+func (s site) cutPower() {
+	s.killAll()
+	for _, mark := range must(filepath.Glob("/dev/shm/recant-" + must(node.KnownLayout(filepath.Join(s.Dir, "n1"))).ID + "-*.mark")) {
+		check(os.Remove(mark))
+	}
+}

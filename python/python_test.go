@@ -62,6 +62,11 @@ func TestTheClient(t *testing.T) {
 	check(t, cmd.Run())
 }
 
+func TestRecovering(t *testing.T) {
+	_, cmd := unittest(t, "Recovering")
+	check(t, cmd.Run())
+}
+
 func TestEditsWhileNodesCrash(t *testing.T) {
 	cluster, cmd := unittest(t, "WhileNodesCrash")
 	stdin, err := cmd.StdinPipe()

@@ -502,6 +502,15 @@ class Client:
                 raise
         return self.get(key)
 
+    def plan_recovery(self, *leave_out: str) -> dict:
+        """Say how the cluster would go on from the nodes that answer, less any that are named. It changes nothing."""
+        return self.call("POST", "/v1/recovery/plan", {"leave_out": leave_out}, changes=False)
+
+    def recover(self, plan_id: str, *leave_out: str, accept_loss: bool = False, reason: str = "") -> dict:
+        """Apply a plan. It is safe to repeat. If the reply has a "token", this client's own is void."""
+        body = {"plan": plan_id, "leave_out": leave_out, "accept_loss": accept_loss, "reason": reason}
+        return self.call("POST", "/v1/recovery", body)
+
     def call(self, method: str, path: str, body: dict | None = None, *, query: dict | None = None,
              idempotency_key: str | None = None, changes: bool | None = None) -> dict:
         """Make any call of the API, with retries. Unless changes says otherwise, all but GET may have an effect."""

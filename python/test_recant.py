@@ -473,6 +473,18 @@ class Calm(WithClient):
         self.assert_fails("unavailable", recant.Client(url, token, retry_for=0).get, "tls")
 
 
+class Recovering(WithClient):
+    def test_a_plan_is_applied_once(self):
+        self.client.put("before", 1)
+        self.assert_fails("not_found", self.client.plan_recovery, "n9")
+        plan = self.client.plan_recovery()
+        self.assertEqual((plan["epoch"], plan["fenced"], plan["loses"]), (1, [], False))
+        self.assert_fails("invalid", self.client.recover, "another")
+        for _ in range(2):
+            self.assertEqual(self.client.recover(plan["id"], reason="a rehearsal")["plan"]["epoch"], 1)
+        self.assertEqual(self.client.get("before").value, 1)
+
+
 class WhileNodesCrash(WithClient):
     def test_no_edit_is_lost_or_doubled(self):
         self.client.put("counter", 0)

@@ -114,6 +114,23 @@ func TestAHealingSourceKeepsAWholeReplicaOrSaysWhatIsMissing(t *testing.T) {
 	equal(t, []any{int(short.Groups[0].Lacks), short.Loses(), short.WorseThan(p)}, []any{80, true, true})
 }
 
+// The heirs may have been started, on disks that have since been swapped for these.
+func TestASealedParentIsNoProof(t *testing.T) {
+	r := atRest(3, 3)[:2]
+	seal := r[0].Replicas[0].Known
+	seal.Version, seal.Entry, seal.Sealed = 2, Entry{2, 10}, true
+	r[0].Replicas[0].Logged = []Members{seal}
+	equal(t, mustMake(t, r...).Trusted(), nodes{1, 2})
+}
+
+func TestAFloorBeyondEveryLogTakesTheOperatorsWord(t *testing.T) {
+	r := atRest(3, 3)[:2]
+	r[1].Replicas[0].Floor = Entry{2, 11}
+	equal(t, mustMake(t, r...).Trusted(), nodes{2})
+	r[1].Replicas[0].Log = Log{}
+	equal(t, mustMake(t, r...).Groups[0].Verdict, Gap)
+}
+
 func TestASpareNodeMakesUpAMajority(t *testing.T) {
 	r := atRest(5, 3)
 	p := mustMake(t, r[0], r[3], r[4])

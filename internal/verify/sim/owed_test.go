@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,15 +13,24 @@ func TestAVouchIsRecordedThoughItsNodeRestartsFirst(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		dead, others := s.powerCut()
 		time.Sleep(5 * time.Second)
-		s.vouchFor(others[0], others[0])
+		began := make(chan struct{})
+		closeOnce := sync.OnceFunc(func() { close(began) })
+		s.diary.watch(func(line string) {
+			if strings.Contains(line, "began a new epoch") {
+				closeOnce()
+			}
+		})
+		go func() { _, _ = call(others[0], api.Vouch, &recantpb.VouchRequest{All: true}) }() // it is cut off
+		<-began
 		others[0].kill()
 		others[0].start()
 		dead.start()
 		s.awaitHealth()
-		s.requireVouchesOnRecord(others[0], others[:1])
-		history := answer(s, recantpb.RecantClient.Audit, &recantpb.AuditRequest{Prefix: "_vouch/"}).Changes
-		if len(history) != 1 || history[0].Actor != "admin" {
-			t.Errorf("history has %v", history)
+		s.requireVouchesOnRecord(others[0], others)
+		for prefix, count := range map[string]int{"_vouch/": 2, "_recovery/": 1} {
+			if history := answer(s, api.Audit, &recantpb.AuditRequest{Prefix: prefix}).Changes; len(history) != count || history[0].Actor != "admin" {
+				t.Errorf("history has %v", history)
+			}
 		}
 	})
 }

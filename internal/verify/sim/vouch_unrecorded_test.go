@@ -9,7 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-func TestAVouchForAllAnswersInTimeThoughItsRecordsShardIsDown(t *testing.T) {
+func TestAVouchForAllAnswersInTimeThoughItsRecordsShardIsLost(t *testing.T) {
 	simulate(t, withGroups(oneGroup(3), 7, 7), func(w *world) {
 		s := &scenario{world: w}
 		groups := s.awaitRest().Groups
@@ -28,7 +28,7 @@ func TestAVouchForAllAnswersInTimeThoughItsRecordsShardIsDown(t *testing.T) {
 
 		began := time.Now()
 		reply, err := call(rebooted, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{All: true, Reason: "a power cut"})
-		if took := time.Since(began); took > 10*time.Second || err == nil || !strings.Contains(err.Error(), "took effect, but is not yet in history") {
+		if took := time.Since(began); took > 10*time.Second || err == nil || !strings.Contains(err.Error(), "no node in reach has a copy") {
 			t.Errorf("after %v, the vouch gave %v, %v", took, reply, err)
 		}
 	})

@@ -6,20 +6,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A wrong vouch lets two replicas go on without writes that the third holds. It must keep them, whether
-// it is sent entries or offered a copy, and whether they are in its store or only in its log.
-func TestAContradictedReplicaKeepsItsHistory(t *testing.T) {
+// A wrong vouch lets two replicas go on without writes that the third holds. It must keep them, however
+// far the others have gone on, and whether they are in its store or only in its log.
+func TestAFencedNodeKeepsItsHistory(t *testing.T) {
 	for name, c := range map[string]struct {
 		laterWrites int
 		end         func(*machine)
 	}{
-		"entries, after a crash": {1, (*machine).kill},
-		"entries, after a stop":  {60, (*machine).stop},
-		"a copy, after a crash":  {300, (*machine).kill},
+		"one write, after a crash": {1, (*machine).kill},
+		"some, after a stop":       {60, (*machine).stop},
+		"many, after a crash":      {300, (*machine).kill},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -40,14 +39,14 @@ func TestAContradictedReplicaKeepsItsHistory(t *testing.T) {
 				s.write(third, c.laterWrites)
 				for range 2 {
 					holder.start()
-					holder.awaitState("contradicted")
-					s.write(holder, 150) // the others serve, and its log goes on to other files
+					s.awaitKept(holder)
+					s.write(third, 150)
 					holder.kill()
 				}
 				holder.start()
-				holder.awaitState("contradicted")
-				if status, err := third.status(); err != nil || !strings.Contains(strings.Join(status.Advice, " "), holder.name+" holds committed") {
-					t.Errorf("the status gives the advice %q, %v", status.GetAdvice(), err)
+				s.awaitKept(holder)
+				if lost := s.requireSalvaged(third, holder, kept); lost != 10 {
+					t.Errorf("%d writes are lost", lost)
 				}
 				if reply, err := call(third, recantpb.RecantClient.Vouch, &recantpb.VouchRequest{All: true, Reason: "try"}); err != nil || len(reply.Nodes) > 0 {
 					t.Errorf("vouching for all gave %v, %v", reply, err)
@@ -60,7 +59,7 @@ func TestAContradictedReplicaKeepsItsHistory(t *testing.T) {
 				for _, m := range others {
 					m.start()
 				}
-				s.vouchFor(holder, holder)
+				s.acceptLostMajority(holder)
 				s.acked = kept
 			})
 		})
@@ -89,7 +88,7 @@ func (s *scenario) powerCut() (dead *machine, others []*machine) {
 func (s *scenario) requireAdviceToVouch(via *machine, wanted bool) {
 	s.t.Helper()
 	status, err := via.status()
-	if advice := strings.Join(status.GetAdvice(), " "); err != nil || strings.Contains(advice, "recant cluster vouch --all") != wanted {
+	if advice := strings.Join(status.GetAdvice(), " "); err != nil || strings.Contains(advice, "recant cluster recover") != wanted {
 		s.t.Fatalf("the status gives the advice %q, %v", advice, err)
 	}
 }
@@ -156,22 +155,36 @@ func TestOneVouchAlsoDropsFloorsThatNoDiskHolds(t *testing.T) {
 	})
 }
 
-func TestAVouchThatIsNotEnoughSaysSoAtOnce(t *testing.T) {
+func TestAVouchForOneNodeIsOneForAllThatWait(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		dead, others := s.powerCut()
 		time.Sleep(5 * time.Second)
-		reply, err := call(others[0], recantpb.RecantClient.Vouch, &recantpb.VouchRequest{Node: others[0].name, Reason: "a power cut"})
-		if err != nil || !slices.Equal(reply.StillWaiting, []string{others[1].name}) {
-			t.Fatalf("the first vouch gave %v, %v", reply, err)
+		reply := mustCall(others[0], api.Vouch, &recantpb.VouchRequest{Node: others[0].name, Reason: "a power cut"})
+		if len(reply.Nodes) != 2 || len(reply.StillWaiting) > 0 {
+			t.Fatalf("the vouch gave %v", reply)
 		}
-		time.Sleep(time.Minute)
-		s.vouchFor(others[1], others[1])
+		s.write(others[1], 1)
 		s.requireVouchesOnRecord(others[0], others)
 		dead.start()
 	})
 }
 
-// contradict has a wrong vouch leave the leader contradicted. It returns that, and the writes that it holds.
+func TestAVouchAppliesNoPlanThatHasAGap(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		dead, others := s.powerCut()
+		giveUpHistoryOf(others[1])
+		time.Sleep(5 * time.Second)
+		if _, err := call(others[0], api.Vouch, &recantpb.VouchRequest{All: true}); err == nil || !strings.Contains(err.Error(), recantpb.VouchWouldLose) {
+			t.Fatalf("the vouch gave %v", err)
+		}
+		s.requireNoService(others...)
+		dead.start()
+		s.awaitHealth()
+		s.requireVouchesOnRecord(dead, nil)
+	})
+}
+
+// contradict has a wrong vouch leave the leader fenced. It returns that, and the writes that it holds.
 func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held []*recantpb.Ref) {
 	holder, others := s.roles()
 	old, third := others[0], others[1]
@@ -189,11 +202,11 @@ func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held 
 	held, s.acked = s.acked, kept
 	s.write(third, 10)
 	holder.start()
-	holder.awaitState("contradicted")
+	s.awaitKept(holder)
 	return holder, held
 }
 
-func TestOneVouchKeepsTheHistoryOfAContradictedNodeThatHasRebooted(t *testing.T) {
+func TestOneRecoveryKeepsTheHistoryOfAFencedNodeThatHasRebooted(t *testing.T) {
 	reboot := func(m *machine) { m.losePower(0) }
 	rebootAndPoll := func(m *machine) { reboot(m); m.start(); time.Sleep(5 * time.Second); m.kill() }
 	for name, ends := range map[string][2]func(*machine){
@@ -211,27 +224,20 @@ func TestOneVouchKeepsTheHistoryOfAContradictedNodeThatHasRebooted(t *testing.T)
 				for _, m := range s.except(holder) {
 					m.start()
 				}
-				time.Sleep(5 * time.Second)
 				s.acked = held
-				s.vouchFor(holder, holder)
+				s.acceptLostMajority(holder)
 			})
 		})
 	}
 }
 
-// Its other groups go on, and must not be kept from dropping old log files.
-func TestAContradictedReplicaDoesNotFillTheDisk(t *testing.T) {
+func TestAFencedNodeDoesNotFillItsDisk(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		holder, _ := s.contradict((*machine).kill)
-
-		oldest := func(disk *simdisk.Disk) string {
-			return slices.Min(slices.DeleteFunc(disk.Files(logDir), func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+		before := holder.disk.Files("/")
+		if time.Sleep(100 * time.Second); len(holder.disk.Files("/")) > len(before) {
+			t.Errorf("its files were %v, and are %v", before, holder.disk.Files("/"))
 		}
-		before := oldest(holder.disk)
-		if time.Sleep(100 * time.Second); oldest(holder.disk) == before {
-			t.Errorf("%s is still needed", before)
-		}
-		holder.lose(dataDir)
-		holder.start()
+		giveUpHistoryOf(holder)
 	})
 }

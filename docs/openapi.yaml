@@ -728,12 +728,40 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Routes"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/recovery/plan:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: planRecovery
+      tags: [operations]
+      summary: Say how the cluster would go on from the nodes that answer
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/PlanRecovery"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/recovery:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: recover
+      tags: [operations]
+      summary: Apply a recovery's plan
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Recover"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovered"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/nodes/{node}/vouch:
     parameters: [{$ref: "#/components/parameters/node"}, {$ref: "#/components/parameters/after"}]
     post:
       operationId: vouch
       tags: [operations]
-      summary: Let a node's doubtful replicas stop waiting
+      summary: Vouch for a node, and for every other that waits
       parameters:
         - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
@@ -748,7 +776,7 @@ paths:
     post:
       operationId: vouchForAll
       tags: [operations]
-      summary: Vouch for every node that is up and waiting
+      summary: Recover at once, if some shards wait for that and it leaves no gap
       parameters:
         - $ref: "#/components/parameters/idempotency"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
@@ -1609,6 +1637,9 @@ components:
         waiting_for_time: {type: string, description: "Why it serves nothing yet, while it does not know the time."}
         archived_bytes: {type: integer, format: int64, description: "The archived history of the shards that it leads."}
         archive_problem: {type: string, description: "What is wrong with the archive, or with this node's work on it."}
+        epoch: {type: integer, format: int64, description: How many recoveries its data has been through.}
+        frozen: {type: boolean, description: It has stopped for a recovery that has yet to be committed.}
+        fenced: {type: string, description: "Why its disk may not serve, and what will become of its data."}
         shards_led: {type: integer, format: int64}
         disk_free_bytes: {type: integer, format: int64}
         disk_full: {type: boolean}
@@ -1656,6 +1687,7 @@ components:
         control: {$ref: "#/components/schemas/ControlStatus"}
         layout_version: {type: integer, format: int64}
         format: {type: integer, format: int64, description: The format that nodes write.}
+        epoch: {type: integer, format: int64, description: How many recoveries the cluster has been through.}
         settings: {$ref: "#/components/schemas/Settings"}
         advice: {type: array, items: {type: string}, description: What an operator must do.}
     NodeAddress:
@@ -1679,6 +1711,51 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupRoute"}}
         routes_epoch: {type: integer}
+    PlanRecovery:
+      type: object
+      additionalProperties: false
+      properties:
+        leave_out: {type: array, items: {type: string}, description: Nodes to fence although they answer.}
+    RecoveryPlan:
+      type: object
+      required: [id, epoch, nodes, fenced, loses, groups]
+      properties:
+        id: {type: string}
+        epoch: {type: integer, format: int64, description: The one that it begins.}
+        nodes: {type: array, items: {type: string}, description: Those whose disks go on.}
+        fenced: {type: array, items: {type: string}}
+        loses: {type: boolean, description: Applying it takes accept_loss.}
+        voids_tokens: {type: boolean}
+        finalizes: {type: boolean, description: It also ends an upgrade.}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupPlan"}}
+    GroupPlan:
+      type: object
+      required: [first_shard, last_shard, verdict, source, replicas]
+      properties:
+        first_shard: {type: integer, format: int64}
+        last_shard: {type: integer, format: int64}
+        verdict: {type: string, enum: [proved, vouched, gap]}
+        source: {type: string, description: The node whose log goes on.}
+        replicas: {type: array, items: {type: string}}
+        trusted: {type: array, items: {type: string}, description: The nodes whose disks must be intact.}
+        why: {type: string, description: The reason for a gap.}
+        kept_to: {$ref: "#/components/schemas/Version"}
+        lacks_history_to: {$ref: "#/components/schemas/Version"}
+    Recover:
+      type: object
+      additionalProperties: false
+      required: [plan]
+      properties:
+        plan: {type: string, description: The ID of a plan that was made with the same leave_out.}
+        leave_out: {type: array, items: {type: string}}
+        accept_loss: {type: boolean}
+        reason: {type: string}
+    Recovered:
+      type: object
+      required: [plan]
+      properties:
+        plan: {$ref: "#/components/schemas/RecoveryPlan"}
+        token: {type: string, description: "Replaces the caller's, if that is now void."}
     Vouched:
       type: object
       required: [shards]
@@ -1686,7 +1763,7 @@ components:
         shards: {type: integer, format: int64}
         risk: {type: string}
         nodes: {type: array, items: {type: string}}
-        still_waiting: {type: array, items: {type: string}, description: Nodes that still need a vouch.}
+        still_waiting: {type: array, items: {type: string}, deprecated: true, description: Never sent.}
     Probe:
       type: object
       required: [status]

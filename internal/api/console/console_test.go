@@ -130,7 +130,7 @@ func TestClusterSaysWhenToRecoverAndShowsThePlan(t *testing.T) {
 		},
 	})
 	b.see("recant cluster recover", "n1 doubtful, waiting for n3", "n3 waits for the time the clocks differ", "n2 fenced", "one for each recovery")
-	b.click("Plan a recovery…")
+	b.press("Plan a recovery…")
 	b.see("Acknowledged writes may be lost", "n1, n4", "gap n1 From the start, as a write may have reached only n2, n3", "--apply 5f1c --accept-loss")
 }
 

@@ -25,7 +25,7 @@ CGO_ENABLED=0 go test -c -trimpath -vet=off -overlay "$work/overlay.json" -o "$w
 
 # A collection would reorder goroutines. The limit only guards the machine against a runaway seed.
 # Any other variable would move addresses, and with them the schedule.
-export work settings='GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1'
+export work settings='RECANT_SLOW=1 GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1'
 # With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
 run() { timeout -s QUIT 20 env -i $settings "$work/sim.test" -test.run "^Test${MOVING:+Moving}${ARCHIVE:+Archive}${HEALING:+Healing}${SPLITTING:+Splitting}${RECOVERING:+Recovering}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
 if [ $# -eq 1 ]; then

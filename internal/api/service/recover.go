@@ -15,7 +15,7 @@ import (
 )
 
 // serveWithin is how long a call waits for the shards to serve under a plan that has been committed.
-const serveWithin = 10 * time.Second
+const serveWithin = 5 * time.Second
 
 // Recoveries is this node's part in them, and its way to the other nodes'.
 type Recoveries interface {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -34,7 +35,7 @@ type disasters struct {
 	rng *rand.Rand
 	// away has the machines whose disks have yet to return. Another may have the name meanwhile.
 	away []*machine
-	// misled is how many writes had been acknowledged when the operator last vouched for an old disk.
+	// misled is how many writes had been acknowledged by the last disaster after which the operator vouched for an old disk.
 	misled   int
 	salvaged string
 	verdicts map[string]int
@@ -68,7 +69,8 @@ func runRecoveringSeed(t *testing.T, seed uint64) {
 		for _, m := range d.machines {
 			d.requireAcked(m)
 		}
-		t.Logf("%d of %d writes served, verdicts %v, %.1f s, no fingerprint", len(d.acked), acked, d.verdicts, time.Since(w.began).Seconds())
+		t.Logf("%d of %d writes served, verdicts %v, %.1f s, fingerprint %016x",
+			len(d.acked), acked, d.verdicts, time.Since(w.began).Seconds(), fingerprint(w, &history.History{}))
 	})
 }
 
@@ -136,6 +138,10 @@ func (d *disasters) strike() (old *machine) {
 
 // recoverFrom is an operator who does what each refusal says, while nodes crash in the middle of it. It returns any new token.
 func (d *disasters) recoverFrom(old *machine) (token string) {
+	time.Sleep(time.Second) // for the last replies
+	d.mu.Lock()
+	struck := len(d.acked)
+	d.mu.Unlock()
 	var err error
 	for range 20 {
 		time.Sleep(time.Second)
@@ -149,13 +155,14 @@ func (d *disasters) recoverFrom(old *machine) (token string) {
 		}
 		d.logf("plan: %v", plan)
 		var reply *recantpb.RecoverResponse
-		if reply, err = d.apply(via, plan); err == nil {
+		reply, err = d.apply(via, plan)
+		// A call that fails may have committed the plan.
+		if old != nil && slices.ContainsFunc(plan.Groups, func(g *recantpb.GroupPlan) bool { return slices.Contains(g.Trusted, old.name) }) {
+			d.misled = struck
+		}
+		if err == nil {
 			for _, g := range reply.Plan.Groups {
-				if d.verdicts[g.Verdict]++; old != nil && slices.Contains(g.Trusted, old.name) {
-					d.mu.Lock()
-					d.misled = len(d.acked)
-					d.mu.Unlock()
-				}
+				d.verdicts[g.Verdict]++
 			}
 			return reply.Token
 		}
@@ -164,7 +171,7 @@ func (d *disasters) recoverFrom(old *machine) (token string) {
 	return ""
 }
 
-// apply repeats the command until it succeeds or is refused.
+// apply repeats the command a few times, unless it succeeds or is refused.
 func (d *disasters) apply(via *machine, plan *recantpb.RecoveryPlan) (reply *recantpb.RecoverResponse, err error) {
 	var crash sync.WaitGroup
 	if d.rng.IntN(2) == 0 {
@@ -177,7 +184,7 @@ func (d *disasters) apply(via *machine, plan *recantpb.RecoveryPlan) (reply *rec
 			}
 		})
 	}
-	for range 10 {
+	for range 3 {
 		reply, err = call(via, api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, AcceptLoss: plan.Loses})
 		d.logf("applying %s through %s: %v", plan.Id, via, err)
 		d.diary.watch(nil)

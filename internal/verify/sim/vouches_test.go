@@ -29,6 +29,7 @@ func TestAFencedNodeKeepsItsHistory(t *testing.T) {
 				s.write(holder, 10)
 				time.Sleep(time.Second)
 				old.swapDisk(image)
+				old.disk.LosePower(0) // and with it the mark that would give the disk away
 				c.end(holder)
 				kept := slices.Clone(s.acked)
 
@@ -59,7 +60,8 @@ func TestAFencedNodeKeepsItsHistory(t *testing.T) {
 				for _, m := range others {
 					m.start()
 				}
-				s.acceptLostMajority(holder)
+				time.Sleep(5 * time.Second)
+				s.recover(s.except(holder)[0])
 				s.acked = kept
 			})
 		})
@@ -193,6 +195,7 @@ func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held 
 	kept := slices.Clone(s.acked)
 	s.write(holder, 3)
 	old.swapDisk(image)
+	old.disk.LosePower(0) // and with it the mark that would give the disk away
 	_, _ = s.tryWrite(holder) // it stays in the log, and is never applied
 	end(holder)
 	old.start()
@@ -225,7 +228,8 @@ func TestOneRecoveryKeepsTheHistoryOfAFencedNodeThatHasRebooted(t *testing.T) {
 					m.start()
 				}
 				s.acked = held
-				s.acceptLostMajority(holder)
+				time.Sleep(5 * time.Second)
+				s.recover(s.except(holder)[0])
 			})
 		})
 	}
@@ -234,9 +238,13 @@ func TestOneRecoveryKeepsTheHistoryOfAFencedNodeThatHasRebooted(t *testing.T) {
 func TestAFencedNodeDoesNotFillItsDisk(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		holder, _ := s.contradict((*machine).kill)
-		before := holder.disk.Files("/")
-		if time.Sleep(100 * time.Second); len(holder.disk.Files("/")) > len(before) {
-			t.Errorf("its files were %v, and are %v", before, holder.disk.Files("/"))
+		logFiles := func() []string {
+			return slices.DeleteFunc(holder.disk.Files(logDir), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+		}
+		before := logFiles()
+		s.write(s.except(holder)[0], 150)
+		if time.Sleep(100 * time.Second); len(logFiles()) > len(before) {
+			t.Errorf("its log was %v, and is %v", before, logFiles())
 		}
 		giveUpHistoryOf(holder)
 	})

@@ -9,7 +9,7 @@ const TONES = {
   good: ['complete', 'resolved', 'reverted', 'up', 'leader'],
   busy: ['running', 'planning', 'revert', 'resolve'],
   warn: ['open', 'open_conflict', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
-  bad: ['down', 'delete', 'deleted', 'would delete', 'disk_full', 'contradicted', 'disputed'],
+  bad: ['down', 'delete', 'deleted', 'would delete', 'disk_full', 'fenced', 'frozen', 'disputed'],
 };
 
 /** A state or a kind, coloured by what it means. */

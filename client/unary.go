@@ -155,17 +155,17 @@ func (n *node) invoke(ctx context.Context, finalFrom time.Time, method string, r
 	}
 	ctx, done := l.enrol(ctx, finalFrom)
 	defer done()
-	var header metadata.MD
+	var header, trailer metadata.MD
 	if !l.expect() {
 		return l.failure(false)
 	}
 	token := n.client.After()
 	ctx, delivery := trackDelivery(n.client.withHeaders(ctx, token))
-	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header)}, opts...)...)
+	err := l.conn.Invoke(ctx, method, req, reply, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, opts...)...)
 	l.owed.Add(-1)
 	refusal := recantpb.AsError(err, CodeUnavailable)
 	n.client.after.dropIfRefused(uint64(token), refusal)
-	for _, text := range header.Get(afterHeader) {
+	for _, text := range append(header.Get(afterHeader), trailer.Get(afterHeader)...) {
 		if after, err := ParseVersion(text); err == nil {
 			n.client.after.heard(uint64(after))
 		}

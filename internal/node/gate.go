@@ -12,7 +12,7 @@ func (n *node) guard(ports *listeners) {
 	if most := shareFiles(n.OpenFiles).connections; gate.LimitTo(most) {
 		n.Log.Info("the limit on open files allows fewer client connections than usual", "files", n.OpenFiles, "connections", most)
 	}
-	ports.http, ports.grpc = gate.Listen(ports.http, false), gate.Listen(ports.grpc, true)
+	ports.http, ports.grpc = gate.Listen(ports.http), gate.Listen(ports.grpc)
 	n.metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "recant_connections", Help: "Open client connections."},
 			func() float64 { return float64(gate.Conns()) }),

@@ -29,7 +29,6 @@ type incoming struct {
 	message
 	// ticket is charged before the message is decoded. Whoever serves the message releases it.
 	ticket admit.Ticket
-	conn   *admit.Conn
 	size   int64
 	err    error
 }
@@ -38,7 +37,6 @@ type incoming struct {
 const decodedItemBytes = 64
 
 func (in *incoming) UnmarshalVT(data []byte) error {
-	in.conn.Took(len(data))
 	itemsLeft := maxListItems
 	if in.err = in.ticket.MayDecode(int64(len(data))); in.err == nil {
 		in.err = inspect(data, in.ProtoReflect().Descriptor(), &itemsLeft)

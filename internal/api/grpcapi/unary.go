@@ -79,8 +79,7 @@ func unary[Req any, PReq interface {
 			return nil, a.service.Refuse(err)
 		}
 		req := PReq(new(Req))
-		conn := connOf(wire)
-		in := incoming{message: req, ticket: a.service.Ticket(caller, conn), conn: conn}
+		in := incoming{message: req, ticket: a.service.Ticket(caller, connOf(wire))}
 		defer in.ticket.Release()
 		if err := in.ticket.Hold(0); err != nil {
 			return nil, a.service.Refuse(err)

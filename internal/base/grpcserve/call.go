@@ -48,6 +48,8 @@ type Call struct {
 	input      []byte
 	credit     int
 	inputEnded bool
+	// undelivered is what has yet to come of the request's content-length, or noLength.
+	undelivered int64
 	// receiving says that RecvMsg waits for a message. readable, if set, is to run once it would not.
 	receiving bool
 	readable  func()
@@ -64,8 +66,9 @@ type Call struct {
 	firstQueue  [1]message
 }
 
-func newCall(conn *conn, f *http2.MetaHeadersFrame) *Call {
-	c := &Call{conn: conn, id: f.StreamID, fields: f.Fields, credit: callWindowBytes, inputEnded: f.StreamEnded()}
+func newCall(conn *conn, f *http2.MetaHeadersFrame, length int64) *Call {
+	c := &Call{conn: conn, id: f.StreamID, fields: f.Fields, credit: callWindowBytes, inputEnded: f.StreamEnded(), undelivered: length}
+	conn.hold(c.fieldBytes())
 	c.changed.L, c.header, c.queue = &conn.mu, c.firstHeader[:0], c.firstQueue[:0]
 	var timeout time.Duration
 	if timeout, c.refusal = c.checkHeaders(); timeout == noTimeout {
@@ -108,13 +111,20 @@ func (c *Call) run() {
 	}
 	<-conn.handlers
 	conn.mu.Lock()
-	conn.dropInput(len(c.input))
+	conn.hold(-len(c.input))
 	c.finished, c.result, c.input = true, result, nil
-	c.headerDue = !c.headerSent && (c.headerDue || len(c.header) > 0)
+	c.headerDue = !c.headerSent && (c.headerDue || len(c.header) > 0 && !invitesRetry(result))
 	c.changed.Broadcast()
 	c.schedule()
 	conn.flushAndUnlock()
 	c.cancel()
+}
+
+// invitesRetry reports whether a result must come with no header before it, as gRPC's retry policies repeat no call that got one.
+// The header's fields then go in the trailer.
+func invitesRetry(result error) bool {
+	code := status.Code(result)
+	return code == codes.Unavailable || code == codes.ResourceExhausted
 }
 
 // abandon ends the call, and drops what it has queued. The lock is held.
@@ -129,7 +139,7 @@ func (c *Call) abandon() {
 		}
 	}
 	c.conn.owe(-c.queuedBytes)
-	c.conn.dropInput(len(c.input))
+	c.conn.hold(-len(c.input) - c.fieldBytes())
 	c.queue, c.queuedBytes, c.input = nil, 0, nil
 	clear(c.firstQueue[:])
 	c.cancel()
@@ -160,18 +170,23 @@ func (c *Call) wait() {
 	c.changed.Wait()
 }
 
-func (c *Call) takeData(f *http2.DataFrame) error {
+// takeInput takes the data of a frame that uses up so much of the window.
+func (c *Call) takeInput(data []byte, windowBytes uint32, last bool) error {
 	if c.inputEnded {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeStreamClosed}
 	}
-	if c.credit -= int(f.Length); c.credit < 0 {
+	if c.credit -= int(windowBytes); c.credit < 0 {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
-	if c.inputEnded = f.StreamEnded(); c.finished {
-		c.conn.dropInput(int(f.Length))
+	if c.undelivered != noLength {
+		if c.undelivered -= int64(len(data)); c.undelivered < 0 || last && c.undelivered > 0 {
+			return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeProtocol}
+		}
+	}
+	if c.inputEnded = last; c.finished {
 		return nil
 	}
-	data := f.Data()
+	c.conn.hold(len(data))
 	if len(data) > cap(c.input)-len(c.input) { // It grows with what has come, and not by what a prefix claims.
 		c.input = slices.Grow(c.input, len(c.input)+len(data))
 	}
@@ -268,6 +283,7 @@ func (c *Call) next() ([]byte, error) {
 			if c.input = c.input[len(data):]; missing == 0 {
 				c.input = nil
 			}
+			c.conn.hold(-len(data))
 			c.grant(0)
 			return data, nil
 		case c.inputEnded && len(c.input) == 0:
@@ -337,18 +353,4 @@ func (c *Call) queueMessage(m any) error {
 	conn.mu.Unlock()
 	conn.owe(next.left) // which may close connections
 	return nil
-}
-
-// dropInput tells a listener's connection, if it keeps count, of bytes that it has read and that no handler will take.
-func (c *conn) dropInput(size int) {
-	if counted, ok := c.raw.(interface{ Took(size int) }); ok && size != 0 {
-		counted.Took(size)
-	}
-}
-
-// owe tells a listener's connection, if it keeps count, of bytes that wait to be sent.
-func (c *conn) owe(size int) {
-	if counted, ok := c.raw.(interface{ Owe(size int) }); ok && size != 0 {
-		counted.Owe(size)
-	}
 }

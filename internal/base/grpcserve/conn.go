@@ -35,9 +35,12 @@ type conn struct {
 	// socket is raw, or TLS over it. It is nil until the handshake is over.
 	socket net.Conn
 	closed bool
+	// greeted says that the client has sent its settings.
+	greeted bool
 	// calls has those that are open: neither side has reset them, and their trailers have yet to be sent.
-	calls  map[uint32]*Call
-	lastID uint32
+	calls map[uint32]*Call
+	// lastID is the highest stream that the client has opened, and lastReset the highest that the server has reset.
+	lastID, lastReset uint32
 	output
 	life
 }
@@ -65,6 +68,8 @@ func (c *conn) serve() {
 	}
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.giveUp(http2.ErrCode(code))
+	} else if errors.Is(err, http2.ErrFrameTooLarge) {
+		c.giveUp(http2.ErrCodeFrameSize)
 	}
 }
 
@@ -102,28 +107,10 @@ func (c *conn) greet() (_ *http2.Framer, err error) {
 }
 
 // take acts on a frame. An error that is not a StreamError ends the connection.
-func (c *conn) take(frame http2.Frame) (err error) {
-	var opened *Call
+func (c *conn) take(frame http2.Frame) error {
 	c.mu.Lock()
 	c.heard = true
-	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		opened, err = c.open(f)
-	case *http2.DataFrame:
-		err = c.takeData(f)
-	case *http2.RSTStreamFrame:
-		if call := c.calls[f.StreamID]; call != nil {
-			call.abandon()
-		}
-	case *http2.WindowUpdateFrame:
-		err = c.widen(f)
-	case *http2.SettingsFrame:
-		err = c.takeSettings(f)
-	case *http2.PingFrame:
-		c.takePing(f)
-	case *http2.PushPromiseFrame:
-		err = http2.ConnectionError(http2.ErrCodeProtocol)
-	}
+	opened, err := c.dispatch(frame)
 	if err == nil {
 		err = c.flushSoon()
 	}
@@ -136,12 +123,46 @@ func (c *conn) take(frame http2.Frame) (err error) {
 	return err
 }
 
+// dispatch returns the call that a frame opens, if any. The lock is held.
+func (c *conn) dispatch(frame http2.Frame) (opened *Call, err error) {
+	if err := c.checkOrder(frame.Header()); err != nil {
+		return nil, err
+	}
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		if call := c.calls[f.StreamID]; call != nil && f.StreamEnded() && len(f.PseudoFields()) == 0 { // trailers, which gRPC does not use
+			return nil, call.takeInput(nil, 0, true)
+		}
+		return c.open(f)
+	case *http2.DataFrame:
+		err = c.takeData(f)
+	case *http2.RSTStreamFrame:
+		if call := c.calls[f.StreamID]; call != nil {
+			call.abandon()
+		}
+	case *http2.WindowUpdateFrame:
+		err = c.widen(f)
+	case *http2.SettingsFrame:
+		err = c.takeSettings(f)
+	case *http2.PingFrame:
+		c.takePing(f)
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			err = errProtocol
+		}
+	case *http2.PushPromiseFrame:
+		err = errProtocol
+	}
+	return nil, err
+}
+
 // open returns a new call, or nil if its client has been told that it will not start.
 func (c *conn) open(f *http2.MetaHeadersFrame) (*Call, error) {
 	id := f.StreamID
-	if id%2 == 0 || id <= c.lastID { // gRPC's clients send no trailers
-		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
+	if id%2 == 0 || id <= c.lastID {
+		return nil, errProtocol
 	}
+	length, ok := wellFormed(f.Fields)
 	switch c.lastID = id; {
 	case c.closed:
 		return nil, net.ErrClosed
@@ -149,10 +170,12 @@ func (c *conn) open(f *http2.MetaHeadersFrame) (*Call, error) {
 		return nil, nil
 	case f.Truncated:
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeFrameSize}
+	case !ok || f.Priority.StreamDep == id:
+		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	case len(c.calls) >= maxCallsPerConn:
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
-	call := newCall(c, f)
+	call := newCall(c, f, length)
 	c.calls[id] = call
 	return call, nil
 }
@@ -164,10 +187,12 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 		c.ungranted = 0
 	}
 	if call := c.calls[f.StreamID]; call != nil {
-		return call.takeData(f)
+		return call.takeInput(f.Data(), f.Length, f.StreamEnded())
 	}
-	c.dropInput(int(f.Length))
-	return nil
+	if f.StreamID <= c.lastReset || c.stage >= goneAway { // it may have been on its way
+		return nil
+	}
+	return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeStreamClosed}
 }
 
 func (c *conn) widen(f *http2.WindowUpdateFrame) error {
@@ -211,8 +236,14 @@ func (c *conn) refuse(failure http2.StreamError) error {
 	if call := c.calls[failure.StreamID]; call != nil {
 		call.abandon()
 	}
-	_ = c.controlFramer.WriteRSTStream(failure.StreamID, failure.Code)
+	c.lastID = max(c.lastID, failure.StreamID) // the framer refuses some headers before open sees them
+	c.reset(failure.StreamID, failure.Code)
 	return c.flushSoon()
+}
+
+func (c *conn) reset(id uint32, code http2.ErrCode) {
+	c.lastReset = max(c.lastReset, id)
+	_ = c.controlFramer.WriteRSTStream(id, code)
 }
 
 // close ends the connection at once, and cancels its calls.

@@ -54,6 +54,7 @@ func (c *Call) checkHeaders() (timeout time.Duration, _ *refusal) {
 	for _, f := range c.fields {
 		switch {
 		case f.Name == "grpc-encoding" && f.Value != "identity":
+			c.trailer = append(c.trailer, hpack.HeaderField{Name: "grpc-accept-encoding", Value: "identity"})
 			return refuse(http.StatusOK, codes.Unimplemented, "the encoding %.20q is not supported", f.Value)
 		case f.Name == "grpc-timeout":
 			if timeout = parseTimeout(f.Value); timeout == noTimeout {
@@ -81,8 +82,16 @@ func parseTimeout(text string) time.Duration {
 	return min(time.Duration(count), math.MaxInt64/unit) * unit
 }
 
-func decodeBinary(text string) ([]byte, error) {
-	return base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "="))
+// decodeBinary reads one value, or several that were joined with commas on their way.
+func decodeBinary(text string) (values []string, _ error) {
+	for part := range strings.SplitSeq(text, ",") {
+		data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(part), "="))
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, string(data))
+	}
+	return values, nil
 }
 
 // Metadata returns what the client sent under a name, in any case. Text that is not ASCII can travel only with
@@ -94,10 +103,11 @@ func (c *Call) Metadata(name string) (values []string) {
 			continue
 		}
 		if binary {
-			data, _ := decodeBinary(f.Value) // it has been checked
-			f.Value = string(data)
+			decoded, _ := decodeBinary(f.Value) // it has been checked
+			values = append(values, decoded...)
+		} else {
+			values = append(values, f.Value)
 		}
-		values = append(values, f.Value)
 	}
 	return values
 }

@@ -1,6 +1,7 @@
 package grpcserve
 
 import (
+	"io"
 	"math"
 	"time"
 
@@ -139,6 +140,14 @@ func (c *conn) endIfDrained() {
 func (c *conn) giveUp(code http2.ErrCode) {
 	defer time.AfterFunc(linger, c.close).Stop()
 	c.mu.Lock()
+	for _, call := range c.calls {
+		call.abandon()
+	}
 	_ = c.controlFramer.WriteGoAway(c.lastID, code, nil)
+	writes := !c.flushing
 	c.flushAndUnlock()
+	if half, ok := c.raw.(interface{ CloseWrite() error }); ok && writes {
+		_ = half.CloseWrite() // it fails only once closed
+	}
+	_, _ = io.Copy(io.Discard, c.raw) // see linger
 }

@@ -246,7 +246,7 @@ func (c *Call) emit(b *batch) {
 	if c.finished {
 		b.addHeaders(c.encodeTrailer(), http2.FlagHeadersEndStream, c.id)
 		if !c.inputEnded { // so that the client stops sending
-			_ = conn.controlFramer.WriteRSTStream(c.id, http2.ErrCodeNo)
+			conn.reset(c.id, http2.ErrCodeNo)
 		}
 		c.abandon()
 	}

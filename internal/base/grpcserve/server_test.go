@@ -105,7 +105,7 @@ func openStream(ctx context.Context, t *testing.T, conn *grpc.ClientConn) grpc.C
 // countingListener's connections write vectors, and count what is owed.
 type countingListener struct {
 	net.Listener
-	owed, writes, took *atomic.Int64
+	owed, writes, held *atomic.Int64
 }
 
 type countingConn struct {
@@ -120,7 +120,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 
 func (c *countingConn) Close() error  { return c.Conn.Close() }
 func (c *countingConn) Owe(size int)  { c.owed.Add(int64(size)) }
-func (c *countingConn) Took(size int) { c.took.Add(int64(size)) }
+func (c *countingConn) Hold(size int) { c.held.Add(int64(size)) }
 
 func (c *countingConn) Write(p []byte) (int, error) {
 	c.writes.Add(1)
@@ -322,16 +322,19 @@ func TestUploadsThatNoHandlerTakesAreNoLongerUnread(t *testing.T) {
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 		part := append([]byte{0, 0, 1, 0, 0}, make([]byte, 995)...) // of a message of 64 KiB
 		_, err = conn.Write(append([]byte(http2.ClientPreface), frames(func(f *http2.Framer, headers func(uint32, ...string)) {
-			headers(1, ":method", "POST", ":path", unaryPath, "content-type", "application/grpc")
+			headers(1, ":method", "POST", ":scheme", "http", ":path", unaryPath, "content-type", "application/grpc")
 			_ = f.WriteData(1, false, part)
 			_ = f.WriteRSTStream(1, http2.ErrCodeCancel)
 			_ = f.WriteData(1, false, part)
-			headers(3, ":method", "POST", ":path", "/test/Unknown", "content-type", "application/grpc")
+			headers(3, ":method", "POST", ":scheme", "http", ":path", "/test/Unknown", "content-type", "application/grpc")
 			_ = f.WriteData(3, false, part)
+			headers(5, callHeaders()...)
+			_ = f.WriteData(5, false, part)
 		})...))
 		check(t, err)
-		if synctest.Wait(); l.took.Load() != 3000 {
-			t.Errorf("%d of 3000 bytes were reported as dropped", l.took.Load())
+		const headerBytes = 194
+		if synctest.Wait(); l.held.Load() != headerBytes+1000 {
+			t.Errorf("%d bytes are held, and only the last call's wait", l.held.Load())
 		}
 	})
 }
@@ -379,7 +382,7 @@ func FuzzFrames(f *testing.F) {
 	for _, path := range []string{unaryPath, streamPath} {
 		for _, extra := range [][]string{nil, {"grpc-timeout", "1S"}, {"grpc-timeout", "x"}, {"a-bin", "!"}, {"grpc-encoding", "gzip"}} {
 			f.Add(frames(func(f *http2.Framer, headers func(uint32, ...string)) {
-				headers(1, append([]string{":method", "POST", ":path", path, "content-type", "application/grpc"}, extra...)...)
+				headers(1, append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", "application/grpc"}, extra...)...)
 				_ = f.WriteDataPadded(1, false, []byte{0, 0, 0, 0, 3, 10, 1, 7, 0, 0}, []byte{0})
 				_ = f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2}, http2.Setting{ID: http2.SettingHeaderTableSize})
 				_ = f.WriteData(1, true, []byte{0, 0, 0})

@@ -86,9 +86,13 @@ var otherRequests = []string{
 	"GET /r/a?b=c HTTP/1.1\r\nHost: h\r\n\r\n",
 	"DELETE /r/a HTTP/1.1\nHost: h\n\n",
 	"DELETE /r/a HTTP/1.1\r\nHost: h\r\nA: 1\r\nA: 2\r\n 3\r\n\r\n",
-	"PUT /r/a HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
 	"PUT /r/a HTTP/1.1\r\nHost: h\r\nContent-Length: 9000\r\n\r\n" + strings.Repeat("x", 9000),
 	"DELETE /r/a HTTP/1.1\r\nHost: h\r\nLong: " + strings.Repeat("x", 9000) + "\r\n\r\n",
+}
+
+var chunkedRequests = []string{
+	"PUT /r/a HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+	"PUT /r/a HTTP/1.1\r\nHost: h\r\nContent-Length: 41\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
 }
 
 func wantReply(t *testing.T, replies *bufio.Reader, request string) (quick bool) {
@@ -130,6 +134,25 @@ func TestAnyMixOfRequestsIsAnsweredInOrderHoweverItArrives(t *testing.T) {
 		for _, request := range plainRequests {
 			if _, _ = io.WriteString(conn, request); !wantReply(t, replies, request) {
 				t.Errorf("%.80q was left to net/http", request)
+			}
+		}
+	})
+}
+
+func TestNothingThatFollowsChunksIsTakenForARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, dial := start(t)
+		for _, chunked := range chunkedRequests {
+			for _, requests := range [][]string{{chunked}, {plainGet, chunked}} {
+				conn, replies := dial()
+				_, _ = io.WriteString(conn, strings.Join(requests, "")+plainGet)
+				for _, request := range requests {
+					wantReply(t, replies, request)
+				}
+				if rest, _ := io.ReadAll(replies); len(rest) > 0 {
+					t.Errorf("after %q came %.80q", requests, rest)
+				}
+				time.Sleep(time.Second) // net/http lingers
 			}
 		}
 	})
@@ -190,7 +213,7 @@ func TestShutdownAnswersWhatHasStartedAndWaitsForNothingElse(t *testing.T) {
 
 // A request that is taken for plain must mean the same to net/http, and end at the same byte.
 func FuzzParse(f *testing.F) {
-	for _, request := range slices.Concat(otherRequests[:5], plainRequests[:3]) {
+	for _, request := range slices.Concat(otherRequests[:4], chunkedRequests, plainRequests[:3]) {
 		f.Add([]byte(request + "GET"))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -211,5 +234,31 @@ func FuzzParse(f *testing.F) {
 		if left, _ := io.ReadAll(rest); len(left) != len(input)-size || want.Close {
 			t.Fatalf("it ends at %d, and for net/http at %d", size, len(input)-len(left))
 		}
+	})
+}
+
+// Whatever follows a plain request, in whatever pieces, the server goes on serving others, and stops cleanly.
+func FuzzConnection(f *testing.F) {
+	for i, request := range slices.Concat(otherRequests[:4], chunkedRequests, plainRequests[:3]) {
+		f.Add([]byte(request+plainGet), uint8(i*9))
+	}
+	f.Fuzz(func(t *testing.T, sent []byte, pieceBytes uint8) {
+		synctest.Test(t, func(t *testing.T) {
+			s, dial := start(t)
+			conn, replies := dial()
+			_, _ = io.WriteString(conn, plainGet)
+			wantReply(t, replies, plainGet)
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			for piece := range slices.Chunk(sent, 1+int(pieceBytes)) {
+				_, _ = conn.Write(piece)
+				synctest.Wait()
+			}
+			other, replies := dial()
+			_, _ = io.WriteString(other, plainGet)
+			wantReply(t, replies, plainGet)
+			if err := s.Shutdown(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }

@@ -10,14 +10,13 @@ import (
 // Conn is a connection behind a Gate. The methods that handlers call do nothing on a nil one.
 type Conn struct {
 	net.Conn
-	gate       *Gate
-	readsAhead bool
-	number     int64
-	owner      atomic.Pointer[string]
+	gate   *Gate
+	number int64
+	owner  atomic.Pointer[string]
 
 	mu sync.Mutex
 	// Invariant: neither is negative, and their sum is part of the gate's waiting bytes until closed.
-	// They are estimates: framing is allowed for generously, so a busy connection's drift toward zero.
+	// unsent is an estimate: framing counts as sent too, so a busy connection's drifts toward zero.
 	unread, unsent int64
 	closed         bool
 	// forgiven is the part of unsent that was there at forgivenAt.
@@ -58,27 +57,14 @@ func (c *Conn) caller() string {
 	return ""
 }
 
-// Took says that a handler has received a message of size bytes.
-func (c *Conn) Took(size int) {
-	const headerBytes, framingShare = 512, 128
-	if c != nil {
-		c.add(&c.unread, -int64(size+size/framingShare+headerBytes))
-	}
-}
+// Hold says that a server keeps size more bytes of requests that no handler has taken or, if it is negative, so many fewer.
+func (c *Conn) Hold(size int) { c.add(&c.unread, int64(size)) }
 
 // Owe says that size bytes are queued for the client or, if it is negative, that they have been dropped.
 func (c *Conn) Owe(size int) {
 	if c != nil {
 		c.add(&c.unsent, int64(size))
 	}
-}
-
-func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if c.readsAhead {
-		c.add(&c.unread, int64(n))
-	}
-	return n, err
 }
 
 func (c *Conn) Write(p []byte) (int, error) {

@@ -54,15 +54,14 @@ func (g *Gate) Conns() int64 {
 func (g *Gate) Shed() uint64 { return g.shed.Load() }
 
 // Listen puts a listener's connections behind the gate. A server that reads ahead of its handlers,
-// as gRPC does, must report to Conn.Took what they take.
-func (g *Gate) Listen(l net.Listener, readsAhead bool) net.Listener {
-	return listener{l, g, readsAhead}
+// as gRPC does, must report to Conn.Hold what it keeps for them.
+func (g *Gate) Listen(l net.Listener) net.Listener {
+	return listener{l, g}
 }
 
 type listener struct {
 	net.Listener
-	gate       *Gate
-	readsAhead bool
+	gate *Gate
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -71,7 +70,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	g := l.gate
-	c := &Conn{Conn: raw, gate: g, readsAhead: l.readsAhead}
+	c := &Conn{Conn: raw, gate: g}
 	g.mu.Lock()
 	g.accepted++
 	c.number, g.conns[c] = g.accepted, struct{}{}

@@ -1,13 +1,12 @@
 package admit
 
 import (
-	"io"
 	"log/slog"
 	"net"
 	"testing"
 )
 
-// pipes is a listener whose connections have a client that sends zeros and reads everything.
+// pipes is a listener whose connections have a client that reads everything.
 type pipes struct{ net.Listener }
 
 type pipe struct {
@@ -16,13 +15,12 @@ type pipe struct {
 }
 
 func (pipes) Accept() (net.Conn, error)   { return new(pipe), nil }
-func (*pipe) Read(p []byte) (int, error)  { return len(p), nil }
 func (*pipe) Write(p []byte) (int, error) { return len(p), nil }
 func (*pipe) RemoteAddr() net.Addr        { return &net.TCPAddr{} }
 func (p *pipe) Close() error              { p.closed = true; return nil }
 
 func accept(t *testing.T, g *Gate, caller string) *Conn {
-	conn, err := g.Listen(pipes{}, true).Accept()
+	conn, err := g.Listen(pipes{}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,17 +56,17 @@ func TestWaitingBytesAreCounted(t *testing.T) {
 	busy, first, second := accept(t, g, "staff"), accept(t, g, "job"), accept(t, g, "job")
 	message := make([]byte, 45_000)
 	for range 100 {
-		_, _ = io.ReadFull(busy, message)
-		busy.Took(len(message) - 100)
+		busy.Hold(len(message))
+		busy.Hold(-len(message))
 		busy.Owe(len(message) - 100)
 		_, _ = busy.Write(message)
 	}
 	first.Owe(25_000)
-	_, _ = second.Read(message[:35_000])
+	second.Hold(35_000)
 	if g.Shed() != 0 || g.waiting.Load() != 60_000 {
 		t.Fatalf("%d bytes wait, and %d connections were closed", g.waiting.Load(), g.Shed())
 	}
-	_, _ = busy.Read(message)
+	busy.Hold(len(message))
 	second.Owe(1)
 	if cut(busy) || cut(first) || !cut(second) || g.waiting.Load() != 70_000 {
 		t.Errorf("%d bytes wait; closed: %v %v %v", g.waiting.Load(), cut(busy), cut(first), cut(second))

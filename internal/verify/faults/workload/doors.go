@@ -77,9 +77,9 @@ func versionText(version uint64) string { return fmt.Sprintf("%016x", version) }
 func (r *run) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 	head := headersOf(ctx)
 	head.each(r.Token, func(name, value string) { ctx = metadata.AppendToOutgoingContext(ctx, name, value) })
-	var back metadata.MD
-	err := invoke(ctx, method, req, reply, conn, append(opts, grpc.Header(&back))...)
-	for _, token := range back.Get("recant-after") {
+	var header, trailer metadata.MD
+	err := invoke(ctx, method, req, reply, conn, append(opts, grpc.Header(&header), grpc.Trailer(&trailer))...)
+	for _, token := range metadata.Join(header, trailer).Get("recant-after") {
 		head.token, _ = strconv.ParseUint(token, 16, 64) // the checker objects to a missing token
 	}
 	return err

@@ -29,7 +29,10 @@ func TestScripts(t *testing.T) {
 			dir := filepath.Join(env.WorkDir, "cluster")
 			env.Setenv("RECANT_DIR", dir)
 			env.Defer(func() { killCluster(t, dir) })
-			return nil
+			// Ports that a command draws are reserved only while it runs, so a script that stops nodes uses these.
+			port, err := local.FreePorts(9)
+			env.Setenv("PORT", strconv.Itoa(port))
+			return err
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture, "freeports": freePorts, "synced": synced},
 		Condition: func(name string) (bool, error) {

@@ -15,8 +15,8 @@ const (
 	firstFreePort = 10_000
 	freePortSpan  = 6_000
 	freePortDraws = 100
-	// reserveFor outlasts the start of the nodes that bind the ports.
-	reserveFor = 30 * time.Second
+	// reserveFor outlasts a test or a drill, whose nodes leave their ports free while they are down. The process's end cuts it short.
+	reserveFor = time.Hour
 )
 
 // FreePorts returns the first of count consecutive ports that nothing on loopback listens on, or has just drawn.

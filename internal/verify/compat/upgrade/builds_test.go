@@ -62,7 +62,7 @@ type site struct {
 
 func up(t *testing.T, b build) site {
 	s := site{&local.Cluster{Dir: t.TempDir()}, t}
-	s.run(b, "local", "up", "--base-port", "0")
+	s.run(b, "local", "up", "--base-port", strconv.Itoa(must(local.FreePorts(9))))
 	s.Cluster = must(local.Open(s.Dir))
 	t.Cleanup(func() {
 		for _, n := range s.Nodes {

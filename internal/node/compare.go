@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,12 @@ import (
 //
 // Most folders may be another cluster's too, so numbers alone never settle a difference. The larger side goes on only if boot marks
 // show its logs to be its own, and not the others'. Otherwise all wait for an operator.
+//
+// All the folders may be another cluster's. So some node's history must be tied to this one: by its boot mark, by a record that
+// names the cluster, or by an operator's word. The others can then go by that node.
+
+// acceptDataFile is an operator's word that the data is this cluster's.
+const acceptDataFile = dataDir + "/accept-data"
 
 // witnesses is how many members are asked beside those that share a group, of which there may be none.
 const witnesses = 3
@@ -64,6 +71,13 @@ func (r *rollCall) compareWithPeers(ctx context.Context, certain bool) (err erro
 type inspection struct {
 	*replica.Inspection
 	log wal.Provenance
+	// named says that the store names this cluster, and accepted that there is an acceptDataFile.
+	named, accepted bool
+}
+
+// proved reports whether the data needs no peer to tie it to this cluster.
+func (in *inspection) proved() bool {
+	return in.log == wal.Marked || in.named || in.accepted || !in.HasHistory()
 }
 
 func (in *inspection) answer(ctx context.Context, samples []peer.Sample) (peer.Comparison, error) {
@@ -73,7 +87,8 @@ func (in *inspection) answer(ctx context.Context, samples []peer.Sample) (peer.C
 }
 
 func (r *rollCall) inspect(st *store.Store, into *inspection) error {
-	if id := otherClusterIn(st, r.view.Layout()); id != "" {
+	id := clusterIn(st, r.view.Layout())
+	if into.named = id == r.identity.Layout.ID; id != "" && !into.named {
 		return fmt.Errorf("%s holds the data of cluster %s, and %s names cluster %s. Its history is unchanged. Attach this node's own data, or give it an empty %s, which it fills from the other replicas",
 			r.FS.PathJoin(r.Dir, storeDir), id, identityFile, r.identity.Layout.ID, r.FS.PathJoin(r.Dir, dataDir))
 	}
@@ -85,10 +100,25 @@ func (r *rollCall) inspect(st *store.Store, into *inspection) error {
 	return nil
 }
 
-// otherClusterIn returns the cluster that a store names, if that cannot be the layout's. What cannot be read names nobody.
-func otherClusterIn(st *store.Store, layout *cluster.Layout) string {
-	if id := control.ClusterIn(st); id != "" && id != layout.ID {
+// clusterIn returns the cluster that a store is known to belong to, if any. What cannot be read names nobody.
+func clusterIn(st *store.Store, layout *cluster.Layout) string {
+	if id := control.ClusterIn(st); id != "" {
 		return id
+	}
+	var named []string
+	for _, g := range st.Groups() {
+		for key, err := range g.Keys(originKeyPrefix, "") {
+			if err == nil {
+				named = append(named, strings.TrimPrefix(key, originKeyPrefix))
+			}
+		}
+		var policy auth.Policy
+		if record, err := g.Record(auth.PolicyKey, hlc.Max); err == nil && json.Unmarshal(record.Value, &policy) == nil {
+			named = append(named, policy.Signing.Cluster)
+		}
+	}
+	if slices.Contains(named, layout.ID) {
+		return layout.ID
 	}
 	// A restored cluster has its ancestors' records as well, so those count only where its own is known to be absent.
 	ownOrigin := originKeyPrefix + layout.ID
@@ -99,18 +129,7 @@ func otherClusterIn(st *store.Store, layout *cluster.Layout) string {
 	if version, err := g.VersionAt(ownOrigin, hlc.Max); version != 0 || err != nil {
 		return ""
 	}
-	for _, g := range st.Groups() {
-		for key, err := range g.Keys(originKeyPrefix, "") {
-			if err == nil {
-				return strings.TrimPrefix(key, originKeyPrefix)
-			}
-		}
-		var policy auth.Policy
-		if record, err := g.Record(auth.PolicyKey, hlc.Max); err == nil && json.Unmarshal(record.Value, &policy) == nil && policy.Signing.Cluster != layout.ID {
-			return policy.Signing.Cluster
-		}
-	}
-	return ""
+	return cmp.Or(named...)
 }
 
 // ballot counts what the peers say of one part of the folder.
@@ -149,7 +168,7 @@ func (r *rollCall) ask(ctx context.Context, n cluster.Node, data *inspection) te
 	t := testimony{facts: g.Facts, answered: err == nil, holds: len(theirs.Samples) > 0, running: g.Process != 0, trusted: g.Process != 0 || theirs.Marked}
 	t.related = theirs.Related || ours.Related
 	// A first write that was never committed looks like another cluster's, so something else must show that it is not.
-	kin := t.related || t.trusted && data.log == wal.Marked
+	kin := t.related || t.trusted && (data.log == wal.Marked || data.accepted)
 	t.differs = theirs.Differs || ours.Differs || (theirs.Disputed || ours.Disputed) && !kin
 	return t
 }
@@ -165,10 +184,13 @@ func (in *inspection) settled(answers []testimony, missing int) bool {
 		differs, accepted = differs || t.differs, accepted || agrees
 		prevails = prevails || t.differs && (t.trusted || in.log != wal.Marked)
 	}
-	return in.log != wal.Displaced && !prevails && (missing == 0 || accepted && !differs)
+	return in.log != wal.Displaced && !prevails && (in.proved() || accepted) && (missing == 0 || accepted && !differs)
 }
 
 func (r *rollCall) compareOnce(ctx context.Context, data *inspection) (passed bool) {
+	_, err := r.FS.Stat(r.FS.PathJoin(r.Dir, acceptDataFile))
+	data.accepted = err == nil
+	proved := data.proved()
 	layout := r.view.Layout()
 	own, sharing := r.identity.Facts(layout), layout.PeersOf(r.self.ID)
 	var asked []cluster.Node
@@ -204,6 +226,9 @@ func (r *rollCall) compareOnce(ctx context.Context, data *inspection) (passed bo
 		}
 		if data.log == wal.Displaced {
 			text += "This is not the data that the node last ran with on this machine. Attach that or, if this is its own and its newest, delete " + r.markPathOf(r.identity) + " and start it again. "
+		}
+		if !proved && data.log != wal.Displaced {
+			text += "Nothing shows that this data is this cluster's, as after a reboot. Once you have checked that it is, create the file " + r.FS.PathJoin(r.Dir, acceptDataFile) + ". "
 		}
 		if identities.differ > 0 {
 			text += "The node that differs from the rest has a damaged " + identityFile + ": put back a copy of its own. "

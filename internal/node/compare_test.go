@@ -3,7 +3,6 @@ package node_test
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,7 +18,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -174,7 +172,9 @@ func TestNumbersAloneDoNotSettleWhoseDataIsForeign(t *testing.T) {
 				own.Stop(i)
 				wantNotUpgraded(t, own.NodeDir(i))
 			}
-			exchange()
+			if exchange(); c.reboot {
+				acceptData(t, own.NodeDir(0))
+			}
 			restartAll(own)
 			wantOwnValues(t, own)
 		})
@@ -228,6 +228,9 @@ func TestTheOthersFollowAnEmptiedNodeThatUpgradesWithoutAMember(t *testing.T) {
 		}
 	})
 	present := []int{0, 1, 3, 4}
+	for _, i := range present[1:] {
+		acceptData(t, c.NodeDir(i))
+	}
 	for _, i := range present {
 		c.Restart(i)
 	}
@@ -290,19 +293,37 @@ func TestALoneNodeFromFormat1RefusesDataThatNamesAnotherCluster(t *testing.T) {
 	}
 }
 
-// The node holds its shards' only replicas, its machine has rebooted, and no row or record names a cluster.
-func TestALoneNodeFromFormat1RefusesAnotherClustersWholeData(t *testing.T) {
-	own, _ := usedFolders(t)
-	foreign, _ := usedFolders(t)
-	asFromFormat1(t, own)
-	asFromFormat1(t, foreign)
-	swap(t, filepath.Join(own, "data"), filepath.Join(foreign, "data"))
-	var broken error
-	if startAndStop(own) == nil {
-		broken = errors.New("the node opened it")
+// The machines have rebooted, all the folders agree, and no row or record names a cluster.
+func TestDataThatNothingTiesToTheClusterWaitsForAnOperator(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			own, foreign := stoppedFormat1(t, nodes, 128<<20), stoppedFormat1(t, nodes, 128<<20)
+			marks := vfs.NewMem()
+			own.Tune(func(o *node.Options) { o.MarkFS = marks })
+			for range 2 { // with the other cluster's data, and then with its own
+				for i := range nodes {
+					own.Stop(i)
+					wantNotUpgraded(t, own.NodeDir(i))
+					swap(t, filepath.Join(own.NodeDir(i), "data"), filepath.Join(foreign.NodeDir(i), "data"))
+				}
+				restartAll(own)
+				for i := range nodes {
+					awaitRefusal(t, own, i, "create the file "+acceptDataPath(own.NodeDir(i)))
+				}
+			}
+			acceptData(t, own.NodeDir(0))
+			for i := range nodes {
+				own.AwaitReady(i)
+			}
+			wantOwnValues(t, own)
+		})
 	}
-	knownbug.Shows(t, "release-data-believed-once", broken)
 }
+
+func acceptDataPath(dir string) string { return filepath.Join(dir, "data", "accept-data") }
+
+func acceptData(t *testing.T, dir string) { succeed(t, os.WriteFile(acceptDataPath(dir), nil, 0o600)) }
 
 // damageIdentity edits a node.json that has no checksum.
 func damageIdentity(t *testing.T, dir string, damage func(identity map[string]any)) (mend func()) {

@@ -1,12 +1,8 @@
 package node_test
 
 import (
-	"errors"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,9 +11,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -38,9 +34,10 @@ func firstWrite(t *testing.T, id cluster.GroupID, value string) []byte {
 // logOnly gives a stopped node the data of a new one from format 1, whose log has these entries.
 func logOnly(t *testing.T, dir string, id cluster.GroupID, entries ...*wire.LogEntry) {
 	succeed(t, os.RemoveAll(node.StoreDir(dir)), os.RemoveAll(filepath.Join(dir, "data", "log")))
-	st, err := store.Open(vfs.Default, node.StoreDir(dir), []cluster.GroupID{id, cluster.ControlGroup}, store.Options{CacheBytes: 1 << 20})
+	identity, err := node.ReadIdentity(vfs.Default, dir)
 	succeed(t, err)
-	succeed(t, st.Group(id).Apply(1, 1, nil), st.Group(cluster.ControlGroup).Apply(1, 1, nil), st.Checkpoint(), st.Close())
+	members := func(g cluster.GroupID) []byte { return replica.FirstMembers(identity.Layout, g) }
+	succeed(t, store.Seed(vfs.Default, node.StoreDir(dir), []cluster.GroupID{id, cluster.ControlGroup}, members))
 	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Dir: filepath.Join(dir, "data", "log"), MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 1 << 20})
 	succeed(t, err)
 	last := entries[len(entries)-1]
@@ -67,6 +64,7 @@ func TestAFirstWriteThatWasNeverCommittedHoldsUpNoUpgrade(t *testing.T) {
 		logOnly(t, c.NodeDir(i), id, elected, &wire.LogEntry{Index: 2, Term: 2}, &wire.LogEntry{Index: 3, Term: 2, Data: own})
 	}
 	logOnly(t, c.NodeDir(2), id, elected, &wire.LogEntry{Index: 2, Term: 1, Data: firstWrite(t, id, `"maybe"`)})
+	acceptData(t, c.NodeDir(0))
 	marks := vfs.NewMem() // the machines have rebooted
 	c.Tune(func(o *node.Options) { o.MarkFS, o.UpgradeWithout = marks, []string{"n3"} })
 	for i := range 2 {
@@ -79,17 +77,11 @@ func TestAFirstWriteThatWasNeverCommittedHoldsUpNoUpgrade(t *testing.T) {
 		})
 	}
 	c.Restart(2)
-	var broken error
-	eventually(t, "n3 to be let in or refused", func() bool {
-		reply, err := http.Get(c.Layout.Nodes[2].URL() + "/readyz")
-		if err != nil {
-			return false
-		}
-		defer reply.Body.Close()
-		if text, _ := io.ReadAll(reply.Body); strings.Contains(string(text), "n1 holds a different history; n2 holds a different history") {
-			broken = errors.New(string(text))
-		}
-		return broken != nil || reply.StatusCode == http.StatusOK
-	})
-	knownbug.Shows(t, "upgrade-waits-on-uncommitted-first-write", broken)
+	awaitRefusal(t, c, 2, "create the file "+acceptDataPath(c.NodeDir(2))) // another cluster's data would look the same
+	acceptData(t, c.NodeDir(2))
+	c.AwaitReady(2)
+	record, err := c.Dial().Get(t.Context(), "policy/1")
+	if succeed(t, err); string(record.Value) != `"own"` {
+		t.Errorf("the record is %s", record.Value)
+	}
 }

@@ -242,7 +242,10 @@ func TestSwappedVolumesWithNoLabelsLoseNothing(t *testing.T) {
 		c.Restart(1)
 	}
 
-	swapVolumes(func(dir string) { asFromFormat1(t, dir) })
+	swapVolumes(func(dir string) {
+		asFromFormat1(t, dir)
+		acceptData(t, dir) // it is the cluster's, though not the node's
+	})
 	eventually(t, "the nodes to judge the replicas", func() bool { return log.has("keeps a replica") || log.has("dropping a replica") })
 	if log.has("dropping a replica") {
 		t.Fatal("a replica that no other node has was dropped")

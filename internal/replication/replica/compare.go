@@ -40,6 +40,9 @@ func Inspect(st *store.Store, logged map[cluster.GroupID]*wal.Group) *Inspection
 	return in
 }
 
+// HasHistory reports whether any group holds a change.
+func (in *Inspection) HasHistory() bool { return slices.ContainsFunc(in.samples, hasHistory) }
+
 // sampleWithLog adds to a sample what the entries after it show. If it has no history, some of them are applied to g.
 func sampleWithLog(g *store.Group, s peer.Sample, later []*wire.LogEntry) peer.Sample {
 	if !hasHistory(s) {

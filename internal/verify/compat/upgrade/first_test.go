@@ -62,6 +62,7 @@ func TestFromTheFirstRelease(t *testing.T) {
 		}
 	})
 	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, this) })
+	t.Run("an export under way", func(t *testing.T) { exportUnderWay(up(t, first), first, this) })
 	t.Run("without a node", func(t *testing.T) { withoutANode(up(t, first), first, this) })
 }
 

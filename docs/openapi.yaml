@@ -335,6 +335,18 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
         default: {$ref: "#/components/responses/failure"}
+    post:
+      operationId: queryConflicts
+      tags: [conflicts]
+      summary: The same, for a filter that is too long for a query
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConflictQuery"}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/rollbacks/{id}/groups:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
     get:
@@ -352,6 +364,18 @@ paths:
         - $ref: "#/components/parameters/mergeable"
         - $ref: "#/components/parameters/as_of"
         - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConflictGroups"}}}
+        default: {$ref: "#/components/responses/failure"}
+    post:
+      operationId: queryConflictGroups
+      tags: [conflicts]
+      summary: The same, for a filter that is too long for a query
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConflictGroupQuery"}}}
       responses:
         "200":
           description: Done
@@ -1363,6 +1387,7 @@ components:
         before_version: {$ref: "#/components/schemas/Version"}
         current: {$ref: "#/components/schemas/Value"}
         current_version: {$ref: "#/components/schemas/Version"}
+        open_conflicts: {type: array, items: {type: string}, description: "Those of the current value."}
         cursor: {$ref: "#/components/schemas/Cursor"}
         bad: {$ref: "#/components/schemas/Value"}
         bad_version: {$ref: "#/components/schemas/Version"}
@@ -1733,6 +1758,20 @@ components:
         field: {$ref: "#/components/schemas/Names"}
         match: {$ref: "#/components/schemas/Match"}
         mergeable: {type: boolean}
+    ConflictQuery:
+      type: object
+      properties:
+        filter: {$ref: "#/components/schemas/ConflictFilter"}
+        as_of: {$ref: "#/components/schemas/Bound"}
+        limit: {type: integer}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    ConflictGroupQuery:
+      type: object
+      properties:
+        filter: {$ref: "#/components/schemas/ConflictFilter"}
+        as_of: {$ref: "#/components/schemas/Bound"}
+        limit: {type: integer}
+        by: {type: array, items: {type: string, enum: [kind, state, prefix, actors, fields, target_fields, mergeable]}}
     ConflictGroup:
       type: object
       required: [count, example]

@@ -365,7 +365,8 @@ class Calm(WithClient):
         deadline = time.monotonic() + 60
         while not self.client.get("tax/policy").open_conflicts and time.monotonic() < deadline:
             time.sleep(0.05)  # the mark can lag
-        self.assertEqual(self.client.get("tax/policy").open_conflicts, (path.split("/")[-1],))
+        shown = [self.client.get("tax/policy"), *self.client.read(["tax/policy"]), *self.client.scan("tax/policy")]
+        self.assertEqual([record.open_conflicts for record in shown], 3 * [(path.split("/")[-1],)])
 
     def test_edits_of_a_busy_record_take_turns(self):
         self.client.put("busy/n", 0)

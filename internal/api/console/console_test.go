@@ -93,10 +93,16 @@ func TestProgressAndPause(t *testing.T) {
 func TestMillionConflictsArePaged(t *testing.T) {
 	var rowsSent atomic.Int64
 	b := openScripted(t, "/review?id=rb-1&state=open", map[string]func(*http.Request) object{
-		"GET /v1/rollbacks/rb-1/groups": func(*http.Request) object { return object{"total": 1_000_000} },
-		"GET /v1/rollbacks/rb-1/conflicts": func(r *http.Request) object {
-			from, _ := strconv.Atoi(r.FormValue("cursor"))
-			limit, _ := strconv.Atoi(r.FormValue("limit"))
+		"POST /v1/rollbacks/rb-1/groups": func(*http.Request) object { return object{"total": 1_000_000} },
+		"POST /v1/rollbacks/rb-1/conflicts": func(r *http.Request) object {
+			var asked struct {
+				Cursor int `json:"cursor,string"`
+				Limit  int `json:"limit"`
+			}
+			if err := json.UnmarshalRead(r.Body, &asked); err != nil {
+				t.Error(err)
+			}
+			from, limit := asked.Cursor, asked.Limit
 			var rows []object
 			for i := range limit {
 				rows = append(rows, object{"key": fmt.Sprint("k", from+i), "state": "open"})

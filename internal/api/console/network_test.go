@@ -34,6 +34,9 @@ type relay struct {
 }
 
 func changesSomething(r *http.Request) bool {
+	if strings.HasSuffix(r.URL.Path, "/conflicts") || strings.HasSuffix(r.URL.Path, "/groups") {
+		return false
+	}
 	return r.Method != http.MethodGet && (strings.HasPrefix(r.URL.Path, "/v1/rollbacks") || strings.HasPrefix(r.URL.Path, "/v1/suspensions"))
 }
 

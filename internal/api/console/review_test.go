@@ -1,14 +1,11 @@
 package console_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
-
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // plan makes a plan in the console, from the filter in a query, and returns its ID.
@@ -247,13 +244,8 @@ func TestAGroupWithManyFieldsIsReviewed(t *testing.T) {
 	s.signIn(b, "ann", "auditor", "operator", "resolver")
 	b.open("conflicts?by=kind,fields,mergeable&id=" + s.rollBack(b, "bad"))
 	b.press("Review 1")
-	var broken error
-	b.await("the group's conflict, or the reason for its absence", func() bool {
-		if strings.Contains(b.text(), "This filter is too long") {
-			broken = errors.New("the group's filter is too long for a request")
-		}
-		return broken != nil || strings.Contains(b.text(), policyKey(0)+" edited open")
-	})
-	b.lacks("cannot be reached")
-	knownbug.Shows(t, "wide-group-cannot-be-reviewed", broken)
+	b.see(policyKey(0)+" edited open", "Resolve all 1…")
+	b.press("Resolve all 1")
+	b.typeInto("reason", "why"+kb.Enter)
+	b.see("Would resolve 1")
 }

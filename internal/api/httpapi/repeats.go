@@ -17,8 +17,15 @@ const PerhapsRepeated = "a library or a proxy may have sent this request before,
 
 // readingPosts are the calls that change nothing, though their method is POST.
 var readingPosts = []string{
-	"/v1/read", "/v1/audit", "/v1/audit/feed", "/v1/audit/summary", "/v1/key-lists",
+	"/v1/read", "/v1/audit", "/v1/audit/feed", "/v1/audit/summary", "/v1/key-lists", "/v1/rollbacks/{id}/conflicts", "/v1/rollbacks/{id}/groups",
 	"/v1/checkpoints", "/v1/verify", "/v1/export", "/v1/backups", "/v1/backups/rows", "/v1/backups/history",
+}
+
+func isReadingPost(path string) bool {
+	return slices.ContainsFunc(readingPosts, func(pattern string) bool {
+		_, ok := match(pattern, path)
+		return ok
+	})
 }
 
 // mayRepeatAChange reports whether r changes something, and is of a kind that may be sent again unasked.
@@ -28,7 +35,7 @@ func mayRepeatAChange(r *http.Request) bool {
 		return true
 	case http.MethodPost, http.MethodPatch:
 		keyed := r.Header[service.HeaderIdempotencyKey] != nil || r.Header["X-Idempotency-Key"] != nil // net/http goes by either
-		return keyed && !slices.Contains(readingPosts, r.URL.Path)
+		return keyed && !isReadingPost(r.URL.Path)
 	}
 	return false
 }

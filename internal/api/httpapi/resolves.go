@@ -22,6 +22,8 @@ func (h *handler) resolveCalls() []route {
 	return []route{
 		bind(h, get, rollback+"/preview", fromURL(previewRequest), s.PreviewRollback),
 		bind(h, get, rollback+"/groups", fromURL(groupsRequest), s.GroupConflicts),
+		bind(h, post, rollback+"/groups", aboutRollback(apijson.DecodeGroupConflicts), s.GroupConflicts),
+		bind(h, post, rollback+"/conflicts", aboutRollback(apijson.DecodeListConflicts), s.ListConflicts),
 		bind(h, get, rollback+"/path/{name...}", fromURL(pathRequest), s.GetConflictPath),
 		bind(h, post, rollback+"/resolve", aboutRollback(apijson.DecodeResolve), h.resolve),
 		bind(h, post, rollback+"/resolutions", aboutRollback(apijson.DecodeCreateResolution), s.CreateResolution),

@@ -66,6 +66,11 @@ func visitRollbacks(t *tour) {
 func visitConflicts(t *tour, rollback string) {
 	t.call("GET %s/preview", rollback)
 	t.call("GET %s/groups?by=kind,state,prefix,actors,fields,target_fields,mergeable&actor=admin&match=only", rollback)
+	const derived = `"filter":{"kind":"derived","actor":["admin"],"mergeable":false},"limit":5`
+	listed, counted := t.call(`POST %s/conflicts {%s}`, rollback, derived), t.call(`POST %s/groups {%s,"by":["kind","actors"]}`, rollback, derived)
+	if len(listed["conflicts"].([]any)) != 1 || counted["total"] != 1.0 {
+		t.Errorf("a filter in the body passes %v, and counts %v; want one conflict", listed, counted)
+	}
 	t.call("GET %s/path/derived", rollback)
 	t.call(`POST %s/resolve {"key":"edited","action":"merge","if_version":%q,"reason":"checked"}`, rollback, t.call("GET /v1/records/edited")["version"])
 

@@ -70,6 +70,38 @@ func DecodeConflictFilter(body []byte) (*recantpb.ConflictFilter, error) {
 	return form.proto(), err
 }
 
+// conflictQuery is what a list of conflicts and a count of them have in common.
+type conflictQuery struct {
+	Filter conflictFilter `json:"filter"`
+	AsOf   instant        `json:"as_of"`
+	Limit  uint32         `json:"limit"`
+}
+
+// DecodeListConflicts decodes a request for a page of a rollback's conflicts.
+func DecodeListConflicts(id string, body []byte) (*recantpb.ListConflictsRequest, error) {
+	var form struct {
+		Query  conflictQuery `json:",embed"`
+		Cursor string        `json:"cursor"`
+	}
+	err := Decode(body, &form)
+	req := form.Query.Filter.proto().ListRequest(id)
+	req.AsOf, req.Limit, req.Cursor = uint64(form.Query.AsOf), form.Query.Limit, form.Cursor
+	return req, err
+}
+
+// DecodeGroupConflicts decodes a request to count a rollback's conflicts in groups.
+func DecodeGroupConflicts(id string, body []byte) (*recantpb.GroupConflictsRequest, error) {
+	var form struct {
+		Query conflictQuery            `json:",embed"`
+		By    []choice[recantpb.Facet] `json:"by"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.GroupConflictsRequest{
+		Id: id, Filter: form.Query.Filter.proto(), AsOf: uint64(form.Query.AsOf), Limit: form.Query.Limit,
+		By: mapped(form.By, func(c choice[recantpb.Facet]) recantpb.Facet { return c.value }),
+	}, err
+}
+
 // DecodeResolve decodes a request to settle one of a rollback's conflicts.
 func DecodeResolve(id string, body []byte) (*recantpb.ResolveRequest, error) {
 	var form struct {

@@ -152,6 +152,7 @@ func conflictDetailForm(d *recantpb.ConflictDetail) any {
 		BeforeVersion  version            `json:"before_version,omitzero"`
 		Current        jsontext.Value     `json:"current,omitzero"`
 		CurrentVersion version            `json:"current_version,omitzero"`
+		OpenConflicts  []string           `json:"open_conflicts,omitempty"`
 		Bad            jsontext.Value     `json:"bad,omitzero"`
 		BadVersion     version            `json:"bad_version,omitzero"`
 		Merged         jsontext.Value     `json:"merged,omitzero"`
@@ -161,7 +162,7 @@ func conflictDetailForm(d *recantpb.ConflictDetail) any {
 	}{
 		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
 		document(d.Before.GetValue()), version(d.Before.GetVersion()),
-		document(d.Current.GetValue()), version(d.Current.GetVersion()),
+		document(d.Current.GetValue()), version(d.Current.GetVersion()), d.Current.GetOpenConflicts(),
 		document(d.Bad.GetValue()), version(d.Bad.GetVersion()),
 		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields}, d.Cursor,
 	}

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"net/url"
 	"slices"
 )
 
@@ -38,4 +39,9 @@ func (w *world) checkOtherMarks(m *model) {
 		scanned = append(scanned, keys...)
 	}
 	same(w.T, "the marks in a scan", scanned, slices.DeleteFunc(m.open(), func(key string) bool { return w.log.newest(key).Value == nil }))
+
+	for _, key := range read[:min(len(read), 1)] {
+		detail := decode[markedRecord](w.call("GET", rollbackPath(m.id)+"/conflicts/"+url.PathEscape(key), nil).ok())
+		same(w.T, "the mark on a conflict's current value", slices.Contains(detail.OpenConflicts, m.id), true)
+	}
 }

@@ -79,6 +79,8 @@ function show(signedOutBecause) {
   const { params, all, page: asked } = current();
   const page = asked || homePage();
   const section = SECTIONS.find(({ pages }) => Object.hasOwn(pages, page));
+  // A search of every key would be refused.
+  if (all.size === 0 && !fromProvider()) params.prefix = claims().prefixes?.[0];
   const main = h('main', { tabindex: -1 }, (section?.pages[page] ?? unknownPage)(params, all));
   fill(document.body, sidebar(section), main, h('div.toasts', { role: 'status' }));
   // After a search the focus leaves its field, so that the shortcuts work on the results.

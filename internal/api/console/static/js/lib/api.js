@@ -102,3 +102,10 @@ export async function now() {
 
 /** A tag for paths, which encodes what is put in: path`/v1/rollbacks/${id}`. */
 export const path = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
+
+/** Lists a rollback's `conflicts`, or their `groups`. The filter goes in the body, as a group's names may be too long for an address. */
+export function askConflicts(id, what, filter, more, options) {
+  const given = Object.entries(filter).filter(([, value]) => value !== '' && value !== undefined)
+    .map(([name, value]) => [name, name === 'mergeable' ? { true: true, false: false }[value] ?? value : value]);
+  return ask(path`/v1/rollbacks/${id}/${what}`, { filter: Object.fromEntries(given), ...more }, options);
+}

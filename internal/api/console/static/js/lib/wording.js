@@ -32,4 +32,5 @@ export const reword = (message) =>
 
 /** A rollback's warnings name actors without quotes, so only whole phrases are replaced. */
 export const rewordWarning = (sentence) =>
-  sentence.replace("the selector's from", 'the From time').replace('an earlier from', 'an earlier From').replace('the selector', 'the selection');
+  sentence.replace("the selector's from", 'the From time').replace('an earlier from', 'an earlier From').replace('the selector', 'the selection')
+    .replace('their run or list them as changes', 'their run, or their actor, key and time');

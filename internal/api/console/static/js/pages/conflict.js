@@ -4,11 +4,12 @@ import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { fieldLabel, plural } from '../lib/format.js';
 import { typedDoc } from '../lib/json.js';
-import { versionLink } from '../ui/changes.js';
+import { hasRole } from '../lib/session.js';
+import { fetchChanges, runLink, versionLink } from '../ui/changes.js';
 import { dialog } from '../ui/dialog.js';
 import { load, paged } from '../ui/load.js';
-import { actions, actor, badge, button, card, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
-import { sideBySide } from '../ui/values.js';
+import { actions, actor, badge, button, card, facts, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
+import { briefFields, sideBySide } from '../ui/values.js';
 import { rollbackHeading, stateBadge, statusOf, undoneNotice, whyNoResolve } from './rollback.js';
 
 const KINDS = {
@@ -57,12 +58,27 @@ export function conflictDetail(id, key, status, onResolved) {
       state === 'open' && undoneNotice(rollback),
       card([recordLink(key), badge(conflict.kind), badge(state)],
         [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
+      state === 'resolved' && hasRole('auditor') && load(() => settlement(id, key), null),
       card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
       conflict.because && card('The path back to the bad change',
         paged('steps', (cursor) => fetchAbout(id, 'path', key, cursor), path, h('p.caption', 'None'))),
     ];
   });
   return region;
+}
+
+/** Who settled a conflict, why, and what that did to the record. */
+async function settlement(id, key) {
+  let resolve;
+  let page = {};
+  do {
+    page = await fetchChanges({ rollback: id, keys: [key] }, page.cursor);
+    resolve = page.changes.findLast(({ op }) => op === 'resolve') ?? resolve;
+  } while (page.cursor);
+  return card('How it was settled', !resolve ? h('p.caption', 'Another rollback undid the changes in question.') : facts([
+    ['Settled by', actor(resolve)], ['Time (UTC)', time(resolve.version)], ['Reason', resolve.reason], ['In bulk', resolve.run && runLink(resolve.run)],
+    ['Effect', resolve.fields || resolve.fields_omitted ? briefFields(resolve, { lines: 12, chars: 140 }) : 'Kept the value'],
+  ]));
 }
 
 function comparison(conflict) {

@@ -43,7 +43,7 @@ export function recordPage({ key = '', from, order }) {
       crumbs: [h('a', { href: href('records') }, 'Records')],
       controls: button('Open in Audit', () => go('audit', { key }), { role: 'auditor' }),
     }),
-    h('div.split',
+    h('div.split.record',
       timeline({ key, from, order }, async () => (await fetchNewest()).version),
       card('Current value', load(async () => currentValue(key, await fetchNewest())))),
   ];

@@ -5,7 +5,7 @@ import { h } from '../lib/dom.js';
 import { clip, count, fieldLabel, plural, words } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { dialog } from '../ui/dialog.js';
-import { live, paged } from '../ui/load.js';
+import { live, load, paged } from '../ui/load.js';
 import { badge, bar, button, card, choice, facts, field, figures, notice, table, terms, time } from '../ui/parts.js';
 import { ACTIONS, CAVEATS } from './conflict.js';
 import { STATUS_PATIENCE_MS, rollbackHeading } from './rollback.js';
@@ -53,6 +53,20 @@ function losses({ dry_run: dryRun, deleted, lost_actors: actors, lost_fields: fi
   ]));
 }
 
+/** The ID of a recent job that does what a dry run showed, unless it was cancelled. */
+async function runOf(dryRun) {
+  const work = ({ filter, action, as_of: asOf }) => JSON.stringify([filter, action, asOf]);
+  const { resolutions } = await api.get(jobsPath(dryRun.rollback), { limit: 50 });
+  return resolutions.find((job) => !job.dry_run && job.state !== 'cancelled' && work(job) === work(dryRun))?.id;
+}
+
+async function remainder({ rollback: id, filter }) {
+  const open = { ...filter, mergeable: filter?.mergeable?.toString(), state: 'open' };
+  const { total } = await api.askConflicts(id, 'groups', open, { by: ['state'] });
+  return notice(total ? 'warn' : undefined, `Its filter still has ${plural(total, 'open conflict')}`,
+    h('p', 'What it resolved before it was cancelled stays resolved. ', total > 0 && h('a', { href: href('review', { id, ...open }) }, 'Review what is left')));
+}
+
 export function resolutionPage({ id = '', job: jobID = '' }) {
   const jobPath = `${jobsPath(id)}/${encodeURIComponent(jobID)}`;
   const sendRun = api.sender();
@@ -72,9 +86,9 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
     const { counts } = job;
     const controls = [
       atWork(job) && button('Cancel…', cancel, { role: 'resolver' }),
-      job.state === 'planned' && button(`Resolve ${count(counts.resolved)}…`, () => run(job),
+      job.state === 'planned' && !job.ranAs && button(`Resolve ${count(counts.resolved)}…`, () => run(job),
         { style: 'primary', role: 'resolver', disabled: (!counts.resolved && 'It would resolve nothing') || (job.noneOpen && 'None of these is still open') }),
-      job.state === 'complete' && button('Back to the conflicts', () => go('conflicts', { id }), { style: 'primary' }),
+      ['complete', 'cancelled'].includes(job.state) && button('Back to the conflicts', () => go('conflicts', { id }), { style: 'primary' }),
     ];
     return [
       card([job.dry_run ? 'Dry run' : 'Bulk resolution', h('span.mono', job.id), badge(job.state)], facts([
@@ -83,6 +97,8 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
         ['Progress', h('span.progress', bar(job.shards_done / job.shards), `${count(job.shards_done)} of ${count(job.shards)} shards`)],
         ['History', !job.dry_run && h('a', { href: href('audit', { run: job.id }) }, 'Its changes in Audit')],
       ]), controls),
+      job.ranAs && notice(undefined, 'This has been run', h('p', 'See ', h('a.mono', { href: href('resolution', { id, job: job.ranAs }) }, job.ranAs), '.')),
+      job.state === 'cancelled' && !job.dry_run && load(() => remainder(job), 'Counting what is left…'),
       losses(job),
       figures([
         { name: 'Matched', value: counts.matched, note: 'open conflicts' },
@@ -96,8 +112,8 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
   async function fetchJob(limit) {
     const job = await api.get(jobPath, {}, limit);
     if (job.state !== 'planned') return job;
-    const { conflicts, cursor } = await api.get(api.path`/v1/rollbacks/${id}/conflicts`, { ...job.filter, mergeable: job.filter?.mergeable?.toString(), state: 'open', limit: 1 });
-    return { ...job, noneOpen: conflicts.length === 0 && !cursor };
+    const [{ conflicts, cursor }, ranAs] = await Promise.all([api.askConflicts(id, 'conflicts', { ...job.filter, state: 'open' }, { limit: 1 }), runOf(job)]);
+    return { ...job, ranAs, noneOpen: conflicts.length === 0 && !cursor };
   }
   const status = live(fetchJob, draw, (job) => (atWork(job) ? 500 : undefined), STATUS_PATIENCE_MS);
   return [rollbackHeading(id, 'conflicts'), status];

@@ -56,7 +56,7 @@ export function reviewPage(params, all) {
     return h('ul.picker', { onkeydown, 'aria-label': 'Conflicts' }, rows.map((row) => h('li', row)));
   }
 
-  const fetchPage = (cursor) => api.get(api.path`/v1/rollbacks/${id}/conflicts`, { ...filter, limit: 100, cursor });
+  const fetchPage = (cursor) => api.askConflicts(id, 'conflicts', filter, { limit: 100, cursor });
   return [
     rollbackHeading(id, 'conflicts', { beside: stateBadge(status) }),
     h('div.toolbar', h('a', { href: href('conflicts', { id }) }, '← Groups'), terms(filter), offer),
@@ -67,7 +67,7 @@ export function reviewPage(params, all) {
 /** The count fixes the moment that a bulk job works from, so it cannot take in what appears later. */
 async function bulkOffer(id, filter, status, signal) {
   const counted = { ...filter, state: filter.state ?? 'open' };
-  const { total = 0, as_of: asOf } = await api.get(api.path`/v1/rollbacks/${id}/groups`, { ...counted, by: 'state' }, { signal });
+  const { total = 0, as_of: asOf } = await api.askConflicts(id, 'groups', counted, { by: ['state'] }, { signal });
   if (counted.state !== 'open') return h('span.muted', plural(total, 'conflict'));
   if (total === 0) return h('span.muted', 'None of these is open');
   return actions(button(`Resolve all ${count(total)}…`, () => bulkDialog(id, counted, asOf), { role: 'resolver', disabled: whyNoResolve(await status) }));

@@ -27,7 +27,11 @@ export const neverStarted = ({ state, started_by: startedBy }) => state.startsWi
 export const statusOf = (id) => api.get(api.path`/v1/rollbacks/${id}`).catch(() => undefined);
 
 /** Why none of a rollback's conflicts can be resolved, if that is so. */
-export const whyNoResolve = (rollback) => rollback && neverStarted(rollback) && 'This is only a plan. Its conflicts can be resolved once it is started';
+export function whyNoResolve(rollback) {
+  if (!rollback) return undefined;
+  if (neverStarted(rollback)) return 'This is only a plan. Its conflicts can be resolved once it is started';
+  return ['running', 'paused'].includes(rollback.state) && `This rollback is ${rollback.state}. Its conflicts can be resolved once it is complete or cancelled`;
+}
 
 /** Says whether a page's outcomes are real or only planned. */
 export function stateBadge(status) {

@@ -26,11 +26,13 @@ const sameKeys = (a, b) => JSON.stringify([a.list, a.key ?? []]) === JSON.string
 /** Keys as text that reads back as the same keys. */
 const listText = (keys) => (keys.every((key) => /^\w[\w/.:@-]*$/.test(key) && !/^key$/i.test(key)) ? keys.join('\n') : JSON.stringify(keys));
 
-/** A single line cannot be a table, so its cells are the keys. */
+/** A single line cannot be a table, so its cells are the keys. So are cells that differ only in their digits. */
 function typedList(text) {
-  const line = text.trim();
-  const isRow = !/^[[{]|\n/.test(line) && /^([^"]|"[^"]*")*$/.test(line);
-  return new Blob([isRow ? (line.match(/("[^"]*"|[^,;\t"])+/g) ?? []).join('\n') : text]);
+  const typed = text.trim();
+  const cells = typed.match(/("[^"]*"|[^,;\t\n"])+/g) ?? [];
+  const shapes = new Set(cells.map((cell) => cell.trim().replace(/\d+/g, '0')).filter(Boolean));
+  const areKeys = !/^[[{]/.test(typed) && /^([^"]|"[^"]*")*$/.test(typed) && (!typed.includes('\n') || shapes.size === 1);
+  return new Blob([areKeys ? cells.join('\n') : text]);
 }
 
 async function base64(blob) {

@@ -20,6 +20,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
 | [restart-machine](restart-machine.md) | The restart rules as a state machine that the model calls |
+| [epochs](epochs.md) | Applying a recovery: frozen hosts, epochs in the handshake, fences and salvage |
 | [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
 | [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |
 | [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |

@@ -150,6 +150,8 @@ func TestDataFromBeforeARecoveryIsFenced(t *testing.T) {
 				}
 				dead.start()
 				s.awaitHealth()
+				old.stop()
+				old.acceptLoss() // the stamps would refuse those volumes by now
 				putBack(image)
 				s.awaitHealth()
 				s.requireEpoch(2)

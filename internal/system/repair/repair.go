@@ -26,7 +26,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
-// Prefix, and then the epoch that it began, is the key of a recovery's record.
+// Prefix begins the key of a recovery's record, which ends with its epoch.
 const Prefix = store.RecoveryPrefix
 
 const awaitPause = 20 * time.Millisecond

@@ -174,11 +174,12 @@ func (a *app) pathCommand() *cobra.Command {
 			columns: []string{"time", "version", "key", "actor", "op", "note"},
 			cells: func(s *recantpb.PathStep) []string {
 				note := "built on the next"
-				if s.Target {
+				switch {
+				case s.Target:
 					note = "the bad change"
-				} else if s.Lost {
+				case s.Lost:
 					note = "lost in a gap"
-				} else if s.Omitted > 0 {
+				case s.Omitted > 0:
 					note += ", through " + counted(s.Omitted, "more edit")
 				}
 				return []string{timeText(s.Version), readable.Version(s.Version), s.Key, s.Actor, apijson.Name(s.Op), note}

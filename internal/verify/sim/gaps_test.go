@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -26,6 +27,7 @@ func askEvidence[Req, Resp any](s *scenario, rpc func(recantpb.EvidenceClient, c
 }
 
 func TestEveryReplyThatOverlapsAGapNamesIt(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		s, key, elsewhere := r.scenario, r.keyIn(0, "policy/"), []string{r.keyIn(r.apart, "policy/")}
 		before := r.overwrite("ann", key, "1").Version
@@ -81,6 +83,7 @@ func TestEveryReplyThatOverlapsAGapNamesIt(t *testing.T) {
 }
 
 func TestAGapThatAFencedDiskShowsIsRecordedAndTraced(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		var lost *recantpb.Ref
 		var before, since string
@@ -176,6 +179,7 @@ func TestACursorFromBeforeARecoveryLearnsOfTheGapAndSkipsNothing(t *testing.T) {
 }
 
 func TestBackupsCheckpointsAndTheArchiveGoOnAfterAGap(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, archiveShape(), func(s *scenario) {
 		place, err := shelf.Open(t.TempDir(), shelf.S3Config{})
 		s.must(err)

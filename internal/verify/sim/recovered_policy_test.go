@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -86,6 +87,7 @@ func (s *scenario) vouchWrongly(lost, since func()) (fenced *machine, preferFenc
 
 // The history that is given up has the later change of the policy, and its nodes keep their files.
 func TestGoingBackToAFencedDiskLetsInNobodyWhomEitherHistoryRevoked(t *testing.T) {
+	slow.Test(t)
 	for name, keptRevokes := range map[string]bool{"both histories have a policy": true, "only the dropped one has": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -110,6 +112,7 @@ func TestGoingBackToAFencedDiskLetsInNobodyWhomEitherHistoryRevoked(t *testing.T
 
 // The other history has the later change of the policy, and has never heard that the first key was retired.
 func TestAFencedNodeGoesByItsOwnPolicy(t *testing.T) {
+	slow.Test(t)
 	for _, split := range []bool{false, true} {
 		t.Run(fmt.Sprint("split=", split), func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -147,6 +150,7 @@ func TestAFencedNodeGoesByItsOwnPolicy(t *testing.T) {
 }
 
 func TestARefilledNodeGoesByThePolicyOfTheNewEpoch(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		s.mustRevoke(s.machines[0], "ann")
 		retired := s.token
@@ -165,6 +169,7 @@ func TestARefilledNodeGoesByThePolicyOfTheNewEpoch(t *testing.T) {
 
 // The other history has replaced the only operator's token, with a signing key that the fenced node's does not list.
 func TestAFencedNodeAcceptsItsOwnOperatorsToken(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		newAdmin := func(via *machine) *recantpb.IssueTokenResponse {
 			issued := mustCall(via, api.IssueToken, &recantpb.IssueTokenRequest{Subject: "admin", Roles: []string{"writer", "operator", "auditor"}})
@@ -184,6 +189,7 @@ func TestAFencedNodeAcceptsItsOwnOperatorsToken(t *testing.T) {
 }
 
 func TestTheSettingsOfAnEpochThatIsGivenUpGoWithIt(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		answer(s, api.Configure, &recantpb.ConfigureRequest{ReplaceAfterS: 900})
 		_, preferFenced := s.vouchWrongly(func() {}, func() { answer(s, api.Configure, &recantpb.ConfigureRequest{ReplaceAfterS: 600}) })
@@ -198,6 +204,7 @@ func TestTheSettingsOfAnEpochThatIsGivenUpGoWithIt(t *testing.T) {
 
 // Most keepers hold no replica of the policy's group, and have the revocation that its old disks lack.
 func TestARevocationThatOnlyTheKeepersHaveOutlastsAWrongVouch(t *testing.T) {
+	slow.Test(t)
 	simulate(t, manyGroups(7), func(w *world) {
 		s := &scenario{world: w}
 		ann, cat := s.issue("ann", time.Hour), s.issue("cat", time.Hour)
@@ -212,6 +219,7 @@ func TestARevocationThatOnlyTheKeepersHaveOutlastsAWrongVouch(t *testing.T) {
 }
 
 func TestARecoveryThatMayHaveLostARevocationVoidsEveryToken(t *testing.T) {
+	slow.Test(t)
 	for _, readOnly := range []bool{false, true} {
 		t.Run(fmt.Sprint("readOnly=", readOnly), func(t *testing.T) {
 			runWithProvider(t, func(s *scenario, token func(time.Time) string, use func(string) error) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -19,6 +21,7 @@ func eachHome(t *testing.T, test func(r *lossAhead, home int)) {
 }
 
 func TestARecoveredShardObeysTheSuspensionsThatItsSurvivorMissed(t *testing.T) {
+	slow.Test(t)
 	eachHome(t, func(r *lossAhead, home int) {
 		lifted, stopped := "a"+r.nameIn(home, "_suspension/a"), "b"+r.nameIn(home, "_suspension/b")
 		suspend := func(actor string, on bool) {
@@ -62,6 +65,7 @@ func TestARecoveredShardObeysTheSuspensionsThatItsSurvivorMissed(t *testing.T) {
 }
 
 func TestARecoveredShardIsReadOnlyIfTheOthersAre(t *testing.T) {
+	slow.Test(t)
 	for _, on := range []bool{true, false} {
 		t.Run(fmt.Sprint(on), func(t *testing.T) {
 			runRevival(t, func(r *lossAhead) {
@@ -124,6 +128,7 @@ func (s *scenario) requireConflicts(id string, want ...string) {
 }
 
 func TestARollbackWhoseRevertsAreLostIsPausedAndResumesWithItsCut(t *testing.T) {
+	slow.Test(t)
 	eachHome(t, func(r *lossAhead, home int) {
 		lost, kept, mended := r.keyIn(0, "policy/"), r.keyIn(r.apart, "policy/"), r.keyIn(0, "mended/")
 		var derived []string
@@ -160,7 +165,47 @@ func TestARollbackWhoseRevertsAreLostIsPausedAndResumesWithItsCut(t *testing.T) 
 	})
 }
 
+func TestARepairOutlastsItsLeader(t *testing.T) {
+	slow.Test(t)
+	for _, syncs := range []int64{15, 30, 45} {
+		t.Run(fmt.Sprint("killed after ", syncs, " syncs"), func(t *testing.T) {
+			runRevival(t, func(r *lossAhead) {
+				for _, group := range []int{0, r.apart} {
+					r.overwrite("job", r.keyIn(group, "policy/"), "1")
+				}
+				id, actor := r.planAt(r.apart), r.nameIn(0, "_suspension/")
+				r.loseWhat(func() {
+					r.finishRollback(id, recantpb.RollbackAction_ROLLBACK_ACTION_START)
+					answer(r.scenario, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: actor, Suspended: true})
+				})
+				time.Sleep(10 * time.Second)
+				plan := answer(r.scenario, api.PlanRecovery, &recantpb.PlanRecoveryRequest{})
+				leader := r.machines[slices.IndexFunc(r.machines, func(m *machine) bool { return m.name == plan.Groups[r.layout.GroupOf("_recovery/")].Source })]
+				struck := leader.atSync(epochDraft, 3, syncs, leader.killAtOnce)
+				go func() { <-struck; leader.start() }()
+				r.await(func() error {
+					reply, err := call(r.except(leader)[0], api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, AcceptLoss: true})
+					r.token = cmp.Or(reply.GetToken(), r.token)
+					return err
+				})
+				<-struck
+				r.awaitHealth()
+				if status := r.rollback(id); status.State != recantpb.RollbackState_ROLLBACK_STATE_PAUSED || status.Counts.Reverted != 1 {
+					t.Errorf("the rollback is %v", status)
+				}
+				if code := put(r.left, &recantpb.Write{Key: r.keyIn(0, "late/"), Value: []byte("1"), Actor: actor}); code != recantpb.Code_CODE_ACTOR_SUSPENDED {
+					t.Errorf("the suspended actor gets %v", code)
+				}
+				if changes := answer(r.scenario, api.Audit, &recantpb.AuditRequest{Keys: []string{"_recovery/1", "_suspension/" + actor}}).Changes; len(changes) != 2 {
+					t.Errorf("each record should be written once: %v", changes)
+				}
+			})
+		})
+	}
+}
+
 func TestARollbackThatAGapDidNotTouchStaysComplete(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		bad := r.overwrite("job", r.keyIn(0, "rate/"), "1")
 		early := r.overwrite("bob", r.keyIn(0, "invoice/"), "1", bad).Key
@@ -176,6 +221,7 @@ func TestARollbackThatAGapDidNotTouchStaysComplete(t *testing.T) {
 }
 
 func TestARollbackThatLostItsWholeRecordCanStillBeUndone(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		bad := r.overwrite("job", r.keyIn(r.apart, "rate/"), "1")
 		derived := r.overwrite("bob", r.keyIn(r.apart, "invoice/"), "1", bad).Key
@@ -200,6 +246,7 @@ func TestARollbackThatLostItsWholeRecordCanStillBeUndone(t *testing.T) {
 }
 
 func TestABulkResolutionWhoseResolvesAreLostIsCancelled(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		bad := r.overwrite("job", r.keyIn(r.apart, "rate/"), "1")
 		id := r.machines[0].undoJob()
@@ -276,6 +323,7 @@ func TestWhatWasBuiltOnALostWriteIsListedAsAConflict(t *testing.T) {
 }
 
 func TestAPathThroughALostWriteEndsThere(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		bad := r.overwrite("job", r.keyIn(r.apart, "rate/"), "1")
 		id := r.planAt(r.apart)

@@ -61,6 +61,12 @@ func (s *scenario) recoverWithLoss(via *machine) *recantpb.RecoveryPlan {
 
 // whileAway runs missed with the survivor down, loses the other two, and recovers their groups.
 func (r *lossAhead) whileAway(missed func()) {
+	r.loseWhat(missed)
+	r.recoverWithLoss(r.left)
+	r.awaitHealth()
+}
+
+func (r *lossAhead) loseWhat(missed func()) {
 	r.awaitHealth()
 	r.left.stop()
 	time.Sleep(3 * time.Second)
@@ -68,8 +74,6 @@ func (r *lossAhead) whileAway(missed func()) {
 	r.destroy(r.lost...)
 	r.left.start()
 	r.standIn(r.left, r.lost...)
-	r.recoverWithLoss(r.left)
-	r.awaitHealth()
 }
 
 func TestARepeatedRollbackThatEndsAtTheFirstCutSparesTheMendedJob(t *testing.T) {

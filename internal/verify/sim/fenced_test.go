@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -78,6 +79,7 @@ func (s *scenario) requireOneLayout(groups int, replaceAfterS uint64) {
 }
 
 func TestANodeWithAnotherLayoutIsFencedUntilTheOperatorChooses(t *testing.T) {
+	slow.Test(t)
 	for name, changes := range map[string]uint64{"the returning node's version is higher": 1, "it is lower": 20} {
 		run := func(t *testing.T, choose func(parting)) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -176,6 +178,7 @@ func (s *scenario) vouchAfterPowerCut(ahead time.Duration, running ...*machine) 
 
 // The first two nodes go back to disks from before a true vouch, and get a wrong one. Neither epoch descends from the other.
 func TestSeparateRecoveriesRefuseEachOther(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		vouchedBefore bool
 		aheadAtFirst  time.Duration
@@ -222,6 +225,7 @@ func TestSeparateRecoveriesRefuseEachOther(t *testing.T) {
 }
 
 func TestRecoveringFromTheFencedSideFencesTheOther(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		p := s.part(func() {}, func() {})
 		s.awaitKept(p.third)

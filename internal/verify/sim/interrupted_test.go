@@ -121,6 +121,7 @@ func TestACopyOfAFrozenDiskDoesNotVote(t *testing.T) {
 }
 
 func TestDataFromBeforeARecoveryIsFenced(t *testing.T) {
+	slow.Test(t)
 	for _, folders := range [][]string{{dataDir}, {logDir, "/data/store"}} {
 		t.Run(strings.Join(folders, "+"), func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -198,6 +199,7 @@ func TestAFencedNodeSalvagesAndRefillsThroughAPowerCutAtAnySync(t *testing.T) {
 
 // Two nodes go back to machines that they had left, with marks that agree. Nothing tells them that they are old.
 func TestANodeThatIsContradictedWithNoRecoveryIsFenced(t *testing.T) {
+	slow.Test(t)
 	for _, laterWrites := range []int{1, 300} { // it is sent entries, or offered a copy
 		t.Run(fmt.Sprint(laterWrites), func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {

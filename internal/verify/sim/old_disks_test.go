@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -52,6 +53,7 @@ func (r revival) rejoin(holders ...*machine) {
 }
 
 func TestWritesSinceARecoveryOutlastAnEarlierSplit(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		groups, lostWrites int
 		restart            bool
@@ -86,6 +88,7 @@ func TestWritesSinceARecoveryOutlastAnEarlierSplit(t *testing.T) {
 }
 
 func TestWritesSinceARecoveryOutlastAnEarlierMove(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, twoTrios(), func(s *scenario) {
 		r := s.revive(12, func() {
 			for _, m := range s.machines[3:] {
@@ -99,6 +102,7 @@ func TestWritesSinceARecoveryOutlastAnEarlierMove(t *testing.T) {
 
 // The fenced nodes can end nobody's doubt, and have no helper until the shards serve.
 func TestARebootBesideFencedNodesTakesAnotherRecovery(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, twoTrios(), func(s *scenario) {
 		r := s.revive(12, func() {
 			s.splitInto(4)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -328,6 +329,7 @@ func TestStandInsReviveAGroupWhoseSurvivorMissedASplit(t *testing.T) {
 }
 
 func TestASecondRecoveryMakesMissedHeirsThroughAPowerCut(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
 		witness, first := s.machines[3], set(s.machines[0], s.machines[1])
 		time.Sleep(time.Second)

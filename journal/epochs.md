@@ -43,6 +43,7 @@ Its log's tail has to be applied to be read. So the node stops for the salvage, 
   having forgotten what it acknowledged. The freeze now also notes the log's lineage. If that has changed, as after any reboot, the replicas begin in doubt.
 - **Empty voters were first marked as having lost writes.** A source that then rebooted before they had their copies left the group waiting for a second recovery. They have lost nothing in the new epoch.
 - **A commit waited for its answer.** A machine that loses power closes no connection, so the operator's call took 20 s. It is now sent again after 2 s.
+- **A tail that is not known to be committed was taken for unacknowledged.** [It may be either](bugs/acknowledged-tail-leaves-no-gap.md).
 - **Tombstones seemed harmless.** One from an earlier epoch would spread that epoch's incarnations, and put every member in doubt. They are dropped.
 
 ## Costs

@@ -22,7 +22,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
       - alert: RecantNodeFenced
-        expr: recant_fenced > 0 or recant_parted_peers > 0
+        expr: recant_fenced > 0 or recant_salvage > 0 or recant_parted_peers > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} may hold writes that other nodes have gone on without. Keep its folder, and run recant cluster status."}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -62,4 +63,14 @@ func listOf(names []string) string {
 func mostlyUp(g *recantpb.GroupStatus) bool {
 	up := slices.DeleteFunc(slices.Clone(g.GetReplicas()), func(r *recantpb.ReplicaStatus) bool { return r.State == "down" || r.State == "fenced" })
 	return len(up) > len(g.GetReplicas())/2
+}
+
+func adviseOnSalvage(layout *cluster.Layout, reports []*wire.NodeReport) (advice []string) {
+	for i, report := range reports {
+		if report.GetHasSalvage() {
+			advice = append(advice, fmt.Sprintf("%s has salvaged changes that the cluster lacked when that node was fenced, and that may have been acknowledged. Import those that you want from %s/ in its folder, and then delete that.",
+				layout.Nodes[i].Name, salvageDir))
+		}
+	}
+	return advice
 }

@@ -7,11 +7,15 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/recovery/epoch"
 	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
@@ -109,4 +113,14 @@ func (p *process) empty(layout *cluster.Layout) error {
 	policy := (&node{Options: p.Options, identity: p.identity}).policyCopy()
 	_ = p.MarkFS.RemoveAll(policy.markPath) // with no file, a mark shows nothing to be whole
 	return errors.Join(p.FS.RemoveAll(stampPath(p.Options, damagedDir)), p.FS.RemoveAll(policy.path), saveLayout(p.Options, layout))
+}
+
+// watchSalvage notes that the folder has some until an operator deletes it. None is added while the node runs.
+func (n *node) watchSalvage(ctx context.Context) {
+	for awake := true; awake; awake = wait.Sleep(ctx, time.Second) {
+		names, _ := n.FS.List(n.FS.PathJoin(n.Dir, salvageDir)) // usually there is no such folder
+		if n.hasSalvage.Store(slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, ".") })); !n.hasSalvage.Load() {
+			return
+		}
+	}
 }

@@ -83,11 +83,12 @@ func newBackupMetric(finished *backupsource.Finished) prometheus.Collector {
 	}, func() float64 { return float64(finished.Newest().Time().Unix()) })
 }
 
-func registerEpochMetrics(registry *prometheus.Registry, k *epoch.Keeper) {
+func registerEpochMetrics(registry *prometheus.Registry, k *epoch.Keeper, hasSalvage func() bool) {
 	gauge := gaugesIn(registry)
 	gauge("epoch", "How many recoveries have led to this node's data.", func() float64 { return float64(k.Status().Epoch) })
 	gauge("frozen", "1 while this node waits for a recovery's plan.", func() float64 { return oneIf(k.Status().Frozen) })
 	gauge("fenced", "1 while this node serves nothing, as the cluster has gone on without its disk.", func() float64 { return oneIf(k.Status().Fenced != "") })
+	gauge("salvage", "1 while this node's folder has salvaged changes, which the cluster lacks.", func() float64 { return oneIf(hasSalvage()) })
 	gauge("parted_peers", "Running nodes whose epoch comes of a separate recovery.", func() float64 { return float64(len(k.Parted())) })
 }
 

@@ -41,22 +41,23 @@ const (
 
 type node struct {
 	Options
-	identity *cluster.Identity
-	view     *cluster.View
-	control  *control.Control
-	keeper   *epoch.Keeper
-	wall     *skewedClock
-	host     *replica.Host
-	router   *route.Router
-	service  *service.Service
-	tokens   *auth.Signer
-	signIn   *signin.Follower
-	watch    *evidence.Watch
-	backups  *backupsource.Source
-	archiver *archiver.Archiver
-	metrics  *prometheus.Registry
-	records  *records.Records
-	stamps   *stamper
+	identity   *cluster.Identity
+	view       *cluster.View
+	control    *control.Control
+	keeper     *epoch.Keeper
+	wall       *skewedClock
+	host       *replica.Host
+	router     *route.Router
+	service    *service.Service
+	tokens     *auth.Signer
+	signIn     *signin.Follower
+	watch      *evidence.Watch
+	backups    *backupsource.Source
+	archiver   *archiver.Archiver
+	metrics    *prometheus.Registry
+	records    *records.Records
+	stamps     *stamper
+	hasSalvage atomic.Bool
 	// origin is nil unless a restore has yet to be put on record.
 	origin atomic.Pointer[Origin]
 }
@@ -215,8 +216,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	if n.keeper, err = epoch.New(keeping); err != nil {
 		return err
 	}
-	registerEpochMetrics(n.metrics, n.keeper)
-	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
+	registerEpochMetrics(n.metrics, n.keeper, n.hasSalvage.Load)
+	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair)
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
@@ -253,6 +254,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { return n.keeper.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
+	tasks.Go(func() error { n.watchSalvage(inner); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { n.archiver.Run(inner); return nil })
 	tasks.Go(func() error { n.followClockOffset(inner); return nil })

@@ -32,11 +32,12 @@ const (
 // reporter answers for this node alone.
 type reporter struct {
 	wire.UnimplementedNodesServer
-	host     *replica.Host
-	keeper   *epoch.Keeper
-	archiver *archiver.Archiver
-	watch    *evidence.Watch
-	cpuTime  func() time.Duration
+	host       *replica.Host
+	keeper     *epoch.Keeper
+	hasSalvage func() bool
+	archiver   *archiver.Archiver
+	watch      *evidence.Watch
+	cpuTime    func() time.Duration
 }
 
 // Report implements wire.NodesServer.
@@ -58,6 +59,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	}
 	layout := h.Layout()
 	report := &wire.NodeReport{Node: status, LayoutVersion: layout.Version, LayoutBranches: layout.Branches, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
+	report.HasSalvage = s.hasSalvage() && layout.ActiveFormat() >= cluster.Format3
 	report.SplitShortfallBytes = h.SplitShortfall()
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)
@@ -93,8 +95,9 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 		o.control.CatchUpWith(ctx, newest)
 	}
 	layout := o.host.Layout()
-	status := combine(layout, collect(ctx, layout, reports, o.report))
-	status.Advice = append(adviseOnParting(layout, o.keeper.Parted()), status.Advice...)
+	reports = collect(ctx, layout, reports, o.report)
+	status := combine(layout, reports)
+	status.Advice = slices.Concat(adviseOnParting(layout, o.keeper.Parted()), status.Advice, adviseOnSalvage(layout, reports))
 	return status, nil
 }
 

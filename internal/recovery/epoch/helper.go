@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -30,8 +31,9 @@ const (
 // Due says that a fenced node has found a helper, and must stop so that Settle can have its store.
 type Due struct {
 	caller
-	helper cluster.Node
-	into   *start
+	helper    cluster.Node
+	into      *start
+	dataEpoch recovery.Epoch
 }
 
 func (d *Due) Error() string {
@@ -46,7 +48,7 @@ func (k *Keeper) awaitHelper() {
 		}
 		known := k.presence().Start.Layout
 		members := known.Members()
-		due := &Due{k.caller, members[int(uint32(turn))%len(members)], &start{Layout: known}}
+		due := &Due{k.caller, members[int(uint32(turn))%len(members)], &start{Layout: known}, k.shown.Load().dataEpoch}
 		if due.helper.ID == k.Host.Self || due.try(k.ctx, k.Host.Store, k.Layout()) != nil {
 			continue
 		}

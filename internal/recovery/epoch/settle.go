@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -47,8 +49,8 @@ func (o Outcome) describe(f *fence) string {
 	return f.Why + ", and it waits for the other nodes to show that they have its history"
 }
 
-// Settle exports the changes that the fenced node holds and the cluster lacks. If none of those is known to have been
-// committed, the folder is then due to be emptied. Otherwise the node keeps everything, and the cluster gets a gap.
+// Settle exports the changes that the fenced node holds and the cluster lacks. The cluster gets a gap for any that may
+// have been acknowledged. If none is known to have been committed, the folder is then due to be emptied. Otherwise the node keeps everything.
 func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Outcome {
 	kept, err := d.salvage(ctx, data)
 	if member := d.into.Layout.Node(data.Self.ID); kept == "" && (member.Name != data.Self.Name || member.Key != data.Self.Key) {
@@ -77,8 +79,8 @@ type surplus struct {
 	group    *store.Group
 	shards   cluster.Span
 	versions []hlc.Timestamp
-	// committed is the stamp up to which the replica knows its log to be committed.
-	committed hlc.Timestamp
+	// committed says that the replica knows some of them to be. It cannot know that of the last before a crash.
+	committed bool
 }
 
 // salvage returns the reason to keep the data, if there is one.
@@ -92,7 +94,7 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	number := epochOf(d.into.Layout).Number()
 	for _, s := range found {
 		first, last := s.versions[0], s.versions[len(s.versions)-1]
-		if newest = max(newest, last); first <= s.committed {
+		if newest = max(newest, last); s.committed || !d.proved(s.shards) {
 			gaps = append(gaps, cluster.Gap{Epoch: number, FirstShard: s.shards.First, LastShard: s.shards.Last, After: first - 1, UpTo: last})
 		}
 	}
@@ -100,14 +102,25 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	data.Log.Warn("salvaged changes that the cluster lacks", "file", path, "committed", len(gaps) > 0)
-	if len(gaps) == 0 {
-		return "", nil
-	}
-	if d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
+	data.Log.Warn("salvaged changes that the cluster lacks", "file", path, "gaps", len(gaps))
+	if len(gaps) > 0 && d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
 		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
 	}
-	return "it holds committed writes that the cluster lacks, which are in " + path, err
+	if slices.ContainsFunc(found, func(s surplus) bool { return s.committed }) {
+		kept = "it holds committed writes that the cluster lacks, which are in " + path
+	}
+	return kept, err
+}
+
+// proved reports whether the only plan since the data's epoch has proved that it keeps every acknowledged write to some shards.
+func (d *Due) proved(shards cluster.Span) bool {
+	plan := d.into.Plan
+	if plan == nil || plan.From != d.dataEpoch || plan.After != d.dataEpoch {
+		return false
+	}
+	return !slices.ContainsFunc(plan.Groups, func(g recovery.Group) bool {
+		return g.Verdict != recovery.Proved && g.Range.First <= shards.Last && shards.First <= g.Range.Last
+	})
 }
 
 func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ error) {
@@ -125,7 +138,7 @@ func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ er
 			if err != nil {
 				return nil, err
 			} else if len(versions) > 0 {
-				found = append(found, surplus{g, span, versions, committed})
+				found = append(found, surplus{g, span, versions, versions[0] <= committed})
 			}
 		}
 	}

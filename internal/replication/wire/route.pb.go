@@ -379,8 +379,10 @@ type NodeReport struct {
 	// How much more must be free before its groups are split.
 	SplitShortfallBytes uint64            `protobuf:"varint,4,opt,name=split_shortfall_bytes,json=splitShortfallBytes,proto3" json:"split_shortfall_bytes,omitempty"`
 	LayoutBranches      map[uint64]uint64 `protobuf:"bytes,5,rep,name=layout_branches,json=layoutBranches,proto3" json:"layout_branches,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Its folder has changes that it held when it was fenced, and the cluster lacked.
+	HasSalvage    bool `protobuf:"varint,6,opt,name=has_salvage,json=hasSalvage,proto3" json:"has_salvage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -448,6 +450,13 @@ func (x *NodeReport) GetLayoutBranches() map[uint64]uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetHasSalvage() bool {
+	if x != nil {
+		return x.HasSalvage
+	}
+	return false
+}
+
 var File_internal_replication_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_route_proto_rawDesc = "" +
@@ -480,14 +489,16 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\".\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xc5\x03\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xe6\x03\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.recant.v1.NodeStatusR\x04node\x12A\n" +
 	"\breplicas\x18\x02 \x03(\v2%.recant.wire.NodeReport.ReplicasEntryR\breplicas\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x122\n" +
 	"\x15split_shortfall_bytes\x18\x04 \x01(\x04R\x13splitShortfallBytes\x12T\n" +
-	"\x0flayout_branches\x18\x05 \x03(\v2+.recant.wire.NodeReport.LayoutBranchesEntryR\x0elayoutBranches\x1aU\n" +
+	"\x0flayout_branches\x18\x05 \x03(\v2+.recant.wire.NodeReport.LayoutBranchesEntryR\x0elayoutBranches\x12\x1f\n" +
+	"\vhas_salvage\x18\x06 \x01(\bR\n" +
+	"hasSalvage\x1aU\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.recant.v1.ReplicaStatusR\x05value:\x028\x01\x1aA\n" +

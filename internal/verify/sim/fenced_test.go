@@ -53,6 +53,7 @@ func (p parting) keepThird() {
 	giveUpHistoryOf(p.vouched...)
 	time.Sleep(4 * time.Second)
 	p.recover(p.vouched[0])
+	p.third.disk.Remove("/salvage")
 	p.acked = p.ofThird
 	p.awaitHealth()
 }

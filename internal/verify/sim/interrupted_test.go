@@ -189,12 +189,46 @@ func TestAFencedNodeSalvagesAndRefillsThroughAPowerCutAtAnySync(t *testing.T) {
 				if salvaged := leader.salvage(); !strings.Contains(salvaged, string(valueOf(key))) || strings.Count(salvaged, "\n") != 1 {
 					t.Errorf("the salvage should have only %s, and is %q", key, salvaged)
 				}
-				if gaps := mustCall(leader, api.Audit, &recantpb.AuditRequest{}).Gaps; len(gaps) > 0 {
-					t.Errorf("no acknowledged write is lost, and the gaps are %v", gaps)
+				if gaps := mustCall(leader, api.Audit, &recantpb.AuditRequest{}).Gaps; len(gaps) != 1 {
+					t.Errorf("had the vouch been wrong, that write would be lost, and the gaps are %v", gaps)
 				}
 			})
 		})
 	}
+}
+
+// The holder crashes before it has logged that the write is committed.
+func TestAWriteThatWasAcknowledgedJustBeforeACrashIsNotLostInSilence(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		holder, others := s.roles()
+		putBack := s.copyDisks(others...)
+		s.write(holder, 1)
+		holder.losePower(0)
+		lost := putBack()
+		s.startForVouch(others...)
+		s.recover(others[0])
+		holder.start()
+		s.awaitHealth()
+		if s.requireSalvaged(holder, holder, lost) != 1 || !strings.Contains(s.adviceOf(others[0]), holder.name+" has salvaged") {
+			t.Errorf("the advice is %q", s.adviceOf(others[0]))
+		}
+		holder.disk.Remove("/salvage")
+		s.awaitAdvice("")
+	})
+}
+
+func TestATailThatIsProvedUnacknowledgedLeavesNoGap(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		heal := s.isolate(leader)
+		key, _ := s.tryWrite(leader) // it has no majority
+		s.recover(others[0])
+		heal()
+		s.awaitHealth()
+		if gaps := mustCall(leader, api.Audit, &recantpb.AuditRequest{}).Gaps; len(gaps) > 0 || !strings.Contains(leader.salvage(), string(valueOf(key))) {
+			t.Errorf("the gaps are %v, and the salvage is %q", gaps, leader.salvage())
+		}
+	})
 }
 
 // Two nodes go back to machines that they had left, with marks that agree. Nothing tells them that they are old.

@@ -124,6 +124,7 @@ func (m *machine) salvage() string {
 func giveUpHistoryOf(machines ...*machine) {
 	for _, m := range machines {
 		m.lose(dataDir)
+		m.disk.Remove("/salvage")
 	}
 	startAll(machines...)
 }

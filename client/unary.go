@@ -33,6 +33,7 @@ var mutating = map[string]bool{
 	recantpb.Recant_RotateKeys_FullMethodName:      true,
 	recantpb.Recant_RetireKeys_FullMethodName:      true,
 	recantpb.Recant_SetProvider_FullMethodName:     true,
+	recantpb.Recant_Recover_FullMethodName:         true,
 	recantpb.Recant_Vouch_FullMethodName:           true,
 	recantpb.Recant_CreateJoinToken_FullMethodName: true,
 	recantpb.Recant_ChangeNode_FullMethodName:      true,

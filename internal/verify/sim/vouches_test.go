@@ -195,7 +195,7 @@ func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held 
 	kept := slices.Clone(s.acked)
 	s.write(holder, 3)
 	old.swapDisk(image)
-	old.disk.LosePower(0) // and with it the mark that would give the disk away
+	old.disk.LosePower(0)     // and with it the mark that would give the disk away
 	_, _ = s.tryWrite(holder) // it stays in the log, and is never applied
 	end(holder)
 	old.start()

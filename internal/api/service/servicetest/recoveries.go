@@ -10,7 +10,7 @@ import (
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
-// loneNode is a cluster of one node, which has rebooted. The commit of a plan reaches the backend as a RecoverRequest.
+// loneNode is a cluster of one node, which has rebooted while frozen. The commit of a plan reaches the backend as a RecoverRequest.
 type loneNode struct {
 	parts
 	layout *cluster.Layout
@@ -32,7 +32,7 @@ func (*loneNode) Thaw(context.Context, recovery.Disk) error        { return nil 
 func (n *loneNode) Report(_ context.Context, id cluster.NodeID) (recovery.Report, error) {
 	first := recovery.Members{Version: 1, Entry: recovery.Entry{Term: 1, Index: 1}, Voters: []cluster.NodeID{id}}
 	replica := recovery.Replica{Standing: recovery.Rebooted, Log: recovery.Log{Committed: first.Entry}, Logged: []recovery.Members{first}}
-	return recovery.Report{Node: id, Layout: n.layout, SignIn: []byte("{}"), Replicas: []recovery.Replica{replica}}, nil
+	return recovery.Report{Node: id, Frozen: true, Layout: n.layout, SignIn: []byte("{}"), Replicas: []recovery.Replica{replica}}, nil
 }
 
 func (n *loneNode) Freeze(ctx context.Context, id cluster.NodeID) (recovery.Report, error) {

@@ -1,0 +1,59 @@
+# One way to recover
+
+## The problem
+
+When a group had lost its majority, or could not show that it had one, an operator *vouched*. Each replica then overrode Raft on what it alone could see,
+and the disks that it overrode could come back. So every feature had to cope with two histories meeting: the layout grew branches, sign-in merged two policies, and splits were repeated late.
+
+That code caused 26 of the last 85 bugs, against 7 of the first 336. Nine known issues came of it, and each fix had added a case. Operators met ten notions, and a third of the runbook was about them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Go on fixing vouches | Not chosen. [One bug](bugs/move-hides-writes-since-partial-vouch.md) had no fix in which replicas decide alone |
+| Only restore from a backup | Not chosen. A power cut that kills one machine would lose every write since the backup, in all shards |
+| Recover one group at a time, and leave the healthy ones running | Only reasoned about. A node would be in several epochs at once, and the layout and the sign-in policy would still meet two histories |
+| One plan for the whole cluster, a new epoch, and every other disk fenced | Chosen |
+
+A pure function, `recovery.Make`, turns the nodes' reports into the plan. [architecture.md](../docs/architecture.md#recovery) has the steps, and [gaps](gaps.md) what is done about lost writes.
+
+## Choices within it
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| A split that is under way | It stands, and the heirs are cut from the parent | The first design called it off. But a lost heir needs that cut anyway, and a group's number could be used twice |
+| A move that is under way | The last committed voters are seated | With the layout's wanted nodes, the model finds two plans with no gap that both serve |
+| A joint membership | Counts as two | The old voters alone prove that nothing is lost, but no longer keep two plans apart |
+| A floor beyond every log in reach | `vouched` | It was `gap` at first. That broke the promise that a vouch ends the wait for an entry which only a dead leader held |
+| A plan's ID | A digest of the epoch, the nodes and the shards with gaps | A digest of the whole plan changes with each write to a healthy shard |
+| Two operators at once | The first listed node must take a plan before the others are sent it | Otherwise each run could commit on some nodes, and leave two epochs with no majority |
+| An upgrade that is not finalized | The plan finalizes it | A finalize needs every node, so such a cluster would have had no way on |
+
+## What the model found
+
+The model runs Raft on five nodes, with moves, splits, reboots, old and empty disks, and two operators whose runs interleave and break off. It calls the real planner for every set of nodes along the way.
+It found four flaws in the design as first written:
+
+1. A parent that the plan did not seat went on committing after its heirs had been cut from it.
+2. A node that was given an older disk just after its freeze could leave doubt with the help of one that was yet to freeze. A run now checks that all are frozen at one time.
+3. Of equal logs, the planner preferred a newcomer's, which changed the voters and let two plans with no gap both serve.
+4. A copy of a disk that was taken while it was frozen has the nonce, and could follow the plan a second time. So a node that has rebooted since its freeze begins the epoch in doubt.
+
+Three other failures were the model's own: it finished splits too early, kept acknowledgements of replicas that had left, and forbade acknowledging a write that the plan had kept.
+
+It then passed 40,000 walks, with 13.6 million verdicts and 14,322 new epochs that served. It finds 12 planted mistakes, the rarest after 5,519 walks.
+A thirteenth, ignoring a seal, was not found in 150 s, and has a test of its own.
+
+## What it costs
+
+- Healthy shards pause from the freeze until they are repaired.
+- A node that was only down must refill, though its disk was good.
+- One shard with no copy refuses the whole plan. A vouch used to bring the other shards back.
+- A lost majority now takes `--accept-loss`, where a vouch was enough.
+- A vouch that found nothing to do leaves no note. So a late attempt of it can still act, though only with no gap.
+
+## What it cannot do
+
+[The boundary](../docs/promises.md#the-boundary-of-the-fault-model) lists that. Two plans with no gap can also both serve if one's best log was a newcomer's, or if the group had only two voters.
+That takes two operators who cannot reach each other's nodes.

@@ -9,12 +9,14 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // A writer counts up along a ring of keys, each write declaring the one before. So at any moment the counts fall
 // along the keys, by one at most.
 func TestOneCallNeverShowsAnEffectWithoutItsCause(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	nodes, writer := startReal(t)
 	token, err := writer.Service().IssueToken(t.Context(), &recantpb.IssueTokenRequest{Subject: "clerk", Roles: []string{"reader"}, TtlS: 3600})

@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -226,6 +227,7 @@ func TestIteratorsFollowARollback(t *testing.T) {
 // Callers see no error while each node in turn crashes or stops, and history has each of their
 // writes exactly once. The patches are unconditional, so only idempotency keys prevent repeats.
 func TestLoadRidesThroughFailures(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	nodes, c := startReal(t)
 	const counters, jobs, jobKeys = 4, 3, 100
@@ -294,6 +296,7 @@ func TestLoadRidesThroughFailures(t *testing.T) {
 }
 
 func TestAnExpiredTokenIsARefusalNotAnUnknownOutcome(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	nodes, admin := startReal(t)
 	var clients []*client.Client // the last one has been used

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -156,6 +157,7 @@ func TestIfPrevious(t *testing.T) {
 
 // Whatever mix of writes a batch has for a few keys, it gives what sending them one at a time does.
 func TestRunsOfWritesToOneKeyMatchSingleWrites(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	_, c := startReal(t)
 	seed := rand.Uint64()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -69,6 +70,7 @@ func (s *site) await(series string, least, most float64) {
 
 // An alert on a metric that has been renamed, or that never moves, stays silent, and promtool cannot tell.
 func TestAlertsUseMetricsThatANodeHas(t *testing.T) {
+	slow.Test(t)
 	s := &site{nodetest.Start(t, 3), t, 3}
 	c, ctx := s.Dial(), t.Context()
 	// Metrics with labels appear at their first use.

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
 
@@ -50,6 +51,7 @@ func unittest(t *testing.T, class string) (*nodetest.Cluster, *exec.Cmd) {
 }
 
 func TestTheClient(t *testing.T) {
+	slow.Test(t)
 	cluster, cmd := unittest(t, "Calm")
 	// A node on loopback does not serve TLS itself.
 	node, err := url.Parse(cluster.Layout.Nodes[0].URL())

@@ -19,7 +19,7 @@ for name; do
 	scenario=$(sed -n 's/^Scenario: //p' "$bug")
 	# The tests are meant to fail, so only grep's output says anything.
 	if [ -n "$scenario" ] && [ -z "${SEEDS:-}" ]; then
-		caught=$(CGO_ENABLED=0 go test -C "$scratch/tree" -trimpath -vet=off -run "^$scenario\$" ./internal/verify/sim 2>"$scratch/errors" | grep -m1 -A1 '^--- FAIL' || true)
+		caught=$(RECANT_SLOW=1 CGO_ENABLED=0 go test -C "$scratch/tree" -trimpath -vet=off -run "^$scenario\$" ./internal/verify/sim 2>"$scratch/errors" | grep -m1 -A1 '^--- FAIL' || true)
 	else
 		caught=$("$scratch/tree/internal/verify/sim/run.sh" 1 "${SEEDS:-500}" 2>"$scratch/errors" | grep -m1 -E "^FAIL.* ($promises):" || true)
 	fi

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/base/shelf/shelftest"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -161,6 +162,7 @@ func TestHistoryInS3(t *testing.T) {
 
 // A restore cuts segments at the default size, so this has one of those.
 func TestALostBundleIsPutBackFromABackup(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	s, vault, backups := start(t, 1, node.Init), t.TempDir(), must(shelf.Open(t.TempDir(), shelf.S3Config{}))
 	s.fill()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 )
 
@@ -26,6 +27,7 @@ func (b *blame) Write(line []byte) (int, error) {
 }
 
 func TestAnUnmountedArchiveIsNotCalledLost(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var log blame
 	s, vault := start(t, 1, node.Init, func(o *node.Options) {

@@ -4,11 +4,13 @@ import (
 	"os"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestVerifyReadsTheArchiveAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	s, vault := start(t, 1, node.Init, func(o *node.Options) { o.Store.BlockBytes, o.Store.SegmentBytes = 1<<10, 8<<10 }), t.TempDir()
 	s.fill()

@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -22,6 +23,7 @@ import (
 )
 
 func TestAQuietPrefixDoesNotReadAllHistory(t *testing.T) {
+	slow.Test(t)
 	fs := vfs.NewMem()
 	layout, _, err := node.Init(fs, node.InitOptions{Dir: "/c", Groups: 1, Nodes: []cluster.Node{{Name: "n", HTTP: "localhost:1", GRPC: "localhost:2", Peer: "localhost:3"}}})
 	check(t, err)
@@ -82,6 +84,7 @@ func TestPagesOfAQuietPrefixAgreeAsItsKeysChange(t *testing.T) {
 
 // A prefix keeps a summary from using the stored counts, so the four prefixes together check them.
 func TestStoredCountsAgreeWithTheChanges(t *testing.T) {
+	slow.Test(t)
 	c := startWithHistory(t, 150_000, store.Options{SegmentBytes: 128 << 10}).Dial()
 	_, err := c.Service().SetSuspension(t.Context(), &pb.SetSuspensionRequest{Actor: "nobody", Suspended: true}) // a change to a system key
 	check(t, err)

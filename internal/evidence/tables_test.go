@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencetest"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
@@ -12,6 +13,7 @@ import (
 )
 
 func TestVerifyNamesAReplicaWithAWrongRow(t *testing.T) {
+	slow.Test(t)
 	for name, table := range map[string]store.Table{"retry": store.Retries, "suspension": store.Suspensions, "rollback": store.Rollbacks} {
 		t.Run(name, func(t *testing.T) {
 			h := start(t)
@@ -35,6 +37,7 @@ func TestVerifyNamesAReplicaWithAWrongRow(t *testing.T) {
 }
 
 func TestVerifyReadsTheFilesOfRowsFromTheDisk(t *testing.T) {
+	slow.Test(t)
 	// Each returns its own undoing, so that the node can stop.
 	zero := func(path string) func() error {
 		sound := must(os.ReadFile(path))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -33,6 +34,7 @@ func (h *harness) neighbour(of int) int {
 }
 
 func TestAChangeAlteredOnEveryReplicaIsNamed(t *testing.T) {
+	slow.Test(t)
 	h := start(t)
 	versions := h.fill(0, 5000)
 	first := h.checkpoint(nil)
@@ -73,6 +75,7 @@ func TestAChangeAlteredOnEveryReplicaIsNamed(t *testing.T) {
 }
 
 func TestTwoAlterationsInOneSpanAreBracketed(t *testing.T) {
+	slow.Test(t)
 	h := start(t)
 	versions := h.fill(0, 1000)
 	checkpoint, second := h.checkpoint(nil), h.neighbour(0)
@@ -90,6 +93,7 @@ func TestTwoAlterationsInOneSpanAreBracketed(t *testing.T) {
 }
 
 func TestCheckpointsUnderLoadHoldAndAStoppedNodeIsNotCalledIntact(t *testing.T) {
+	slow.Test(t)
 	h := start(t)
 	load, stop := context.WithCancel(t.Context())
 	// The writes never stop, but each step has only so many batches before they go on singly. A verification reads all

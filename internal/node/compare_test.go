@@ -18,6 +18,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -122,6 +123,7 @@ func wantLeftOut(t *testing.T, c *nodetest.Cluster, reason string, mend func()) 
 }
 
 func TestTheFirstStartAfterAnUpgradeRefusesAnotherClustersData(t *testing.T) {
+	slow.Test(t)
 	const checkpoints, onlyLog = 1 << 10, 128 << 20
 	for name, c := range map[string]struct {
 		own, foreign int64
@@ -141,6 +143,7 @@ func TestTheFirstStartAfterAnUpgradeRefusesAnotherClustersData(t *testing.T) {
 }
 
 func TestNumbersAloneDoNotSettleWhoseDataIsForeign(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		part    string
 		swapped []int

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -40,6 +41,7 @@ func mostRunning(t *testing.T, function string, call func() error) (most int) {
 }
 
 func TestFewCopiesOfALargeFilterAreUnpackedAtOnce(t *testing.T) {
+	slow.Test(t)
 	// The largest pool has room for 26 requests of a megabyte.
 	const nodes, keys, mostOnANode = 3, 100, 26
 	ctx, c := t.Context(), nodetest.Start(t, nodes).Dial()

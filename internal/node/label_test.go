@@ -21,6 +21,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
@@ -222,6 +223,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestSwappedVolumesWithNoLabelsLoseNothing(t *testing.T) {
+	slow.Test(t)
 	log := new(sharedLog)
 	c := nodetest.StartWith(t, 2, func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Replicas, o.Groups = 1, 2

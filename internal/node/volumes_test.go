@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 )
@@ -134,6 +135,7 @@ var pasts = map[string]func(bench){
 }
 
 func TestNoCrashMakesASoundNodeRefuseItsVolumes(t *testing.T) {
+	slow.Test(t)
 	for past, prepare := range pasts {
 		t.Run(past, func(t *testing.T) {
 			t.Parallel()
@@ -177,6 +179,7 @@ func TestAStoreThatIsBeingSetAsideOutlastsAPowerCut(t *testing.T) {
 
 // A process that ends before a sync leaves a stamp that the next can read, and that a power cut then takes back.
 func TestAStampThatWasNeverSyncedIsNotBuiltOn(t *testing.T) {
+	slow.Test(t)
 	b := newBench(t)
 	b.onlySyncs = true
 	pasts["used with no stamps"](b)

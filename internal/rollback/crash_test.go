@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -95,6 +96,7 @@ func (h *harness) halfDone(d *badDay) (id string, status *recantpb.Rollback) {
 }
 
 func TestResumesAfterCrashes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	for _, crash := range []struct {
@@ -128,6 +130,7 @@ func TestResumesAfterCrashes(t *testing.T) {
 }
 
 func TestPauseAndCancelStopEveryGroup(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", scaled(crashRecords))

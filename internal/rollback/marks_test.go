@@ -3,12 +3,14 @@ package rollback_test
 import (
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // There is room for some twenty marks on each node.
 func TestReadsAreMarkedBeyondTheRoomForMarks(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t, func(o *node.Options) { o.ConflictMarkBytes = 2 << 10 })
 	d := h.tangle("job", 300)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -81,6 +82,7 @@ func (h *harness) agenda() (keys []string, err error) {
 }
 
 func TestAPlanLeavesTheAgendaUntilItIsStarted(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	followed := h.create(h.badDay("other", 10).request())

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -170,6 +171,7 @@ func (h *harness) marked(d *tangle) (n uint64) {
 }
 
 func TestResolutionResumesAfterCrashes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h, interrupted := newHarness(t), 0
 	for name, victims := range [][]int{{0}, {1}, {1, 2}, {0, 1, 2}} { // counted from the rollback's node
@@ -203,6 +205,7 @@ func TestResolutionResumesAfterCrashes(t *testing.T) {
 }
 
 func TestCancelStopsAResolutionInEveryGroup(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.tangle("job", scaled(resolvedRecords))

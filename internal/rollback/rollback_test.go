@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestHotKeyDoesNotStarveItsChunk(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", 1000)
@@ -62,6 +64,7 @@ func TestKeyWithTargetsFarApart(t *testing.T) {
 }
 
 func TestFollowsInTheBackgroundAndThenRests(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", 100)
@@ -189,6 +192,7 @@ func BenchmarkUndo(b *testing.B) {
 // A key's second target comes long after its first, and must not have the key decided again, even
 // by a worker that has had to read back which keys were met.
 func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", scaled(12_000))

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -21,6 +22,7 @@ func (h *harness) chain(from *recantpb.Ref, hops int) {
 }
 
 func TestASearchFindsTheReadersOfEachEditOfAHotKey(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t, func(o *node.Options) { o.SearchAllowance = 1 << 40 })
 	edits, letters, hops := scaled(scaled(2500)), scaled(30_000), 20
@@ -78,6 +80,7 @@ func (h *harness) markLate(name string, ids []string, bad []*recantpb.Ref) (newe
 
 // Nothing here asks for a status or a list that would bring a trace up to date.
 func TestCompleteRollbacksFollowNewWritesTogether(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	ids, bad := h.undoJobs("job", 30)

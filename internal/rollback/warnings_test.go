@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -13,6 +14,7 @@ import (
 
 // Each driver goes on from the last one's checkpoint, and must count no write twice and miss none.
 func TestWarningsOutliveTheirDrivers(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", 1000)
@@ -56,6 +58,7 @@ func TestAnUndoersRowGoesWithItsRollbacksRecord(t *testing.T) {
 // Rollbacks come in pairs, and each lists one revert of both before it, so 2^21 paths lead from the first.
 // Each is undone wholly or not at all, so no keys are read, and their time limit cannot end the walk.
 func TestAStatusVisitsEachLaterRollbackOnce(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	newest := h.write(4, func(i int) *recantpb.Write { return put("job", fmt.Sprint("k/", i), "1") })

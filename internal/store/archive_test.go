@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -125,6 +126,7 @@ func requireUnavailable(t *testing.T, g *Group, err error) {
 
 // Two replicas take the steps in any order, between crashes, copies and an archive that fails and lies.
 func TestArchivingThroughCrashesAndCopiesMatchesTheModel(t *testing.T) {
+	slow.Test(t)
 	for seed := range orShort[uint64](6, 1) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -198,6 +200,7 @@ func runArchiving(a *archived) {
 }
 
 func TestAPowerLossAtAnyWriteOfAnEvictionLosesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, disk := newArchived(t, 1), newDisk(t)
 	var images []*vfs.MemFS

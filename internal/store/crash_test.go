@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // crashRecorder keeps what a power loss would leave before each write to a disk.
@@ -81,6 +82,7 @@ func (d dice) checkRecovery(t *testing.T, crashes []*vfs.MemFS, groups int, log 
 }
 
 func TestACrashAtAnyWriteOfACheckpointLeavesAllGroupsOldOrNew(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d, disk := newDice(1), newCrashRecorder(t)
 	_, log := d.lead(t, newDisk(t), 40)
@@ -110,6 +112,7 @@ func TestACrashAtAnyWriteOfAnImportLeavesTheOldStateOrTheCopy(t *testing.T) {
 }
 
 func TestACrashAtAnyWriteOfOpenLosesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d, disk := newDice(7), newCrashRecorder(t)
 	g, log := d.lead(t, disk, 10)

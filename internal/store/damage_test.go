@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {
@@ -147,6 +148,7 @@ func TestACopyLeavesOutWhatTheReceiverHolds(t *testing.T) {
 }
 
 func TestBadRowsAreNeverServedAndWipeCuresThem(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, harm := range harms {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -84,6 +85,7 @@ func (c linkingInTurn) Link(from, to string) error {
 }
 
 func TestACrashAtAnyWriteOfADivisionLeavesEachHeirWholeOrAbsent(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d, disk := newDice(1), newCrashRecorder(t)
 	parent, log := d.lead(t, linkingInTurn{disk}, 40)

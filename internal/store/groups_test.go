@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func TestMembersTravelWithCheckpointsAndCopies(t *testing.T) {
@@ -24,6 +25,7 @@ func TestMembersTravelWithCheckpointsAndCopies(t *testing.T) {
 }
 
 func TestABrokenCopyResumesAfterACrash(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		d, disk := newDice(seed), newDisk(t)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 )
 
@@ -154,6 +155,7 @@ func (crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestHealingOnACrampedDiskFetchesNoLiveState(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	peer, h := aged(t, 100)
 	s := must(Open(crampedDisk{vfs.Default}, t.TempDir(), nil, catalogued()))(t)
@@ -169,6 +171,7 @@ func TestHealingOnACrampedDiskFetchesNoLiveState(t *testing.T) {
 }
 
 func TestHealingGoesOnFromWhereItBrokeOff(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	peer, h := aged(t, 100)
 	heal := func(bytesAtOnce int) (carried int) {
@@ -265,6 +268,7 @@ func TestASegmentThatPeersHaveEvictedMeanwhileComesFromTheArchive(t *testing.T) 
 // Three replicas lose their disks, crash, fall behind, heal in pieces from each other and evict, in any order.
 // The only rule is that a disk is lost only while another replica is whole.
 func TestHealingThroughCrashesCopiesAndEvictionsMatchesTheModel(t *testing.T) {
+	slow.Test(t)
 	for seed := range orShort[uint64](6, 1) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

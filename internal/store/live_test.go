@@ -20,6 +20,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // untended is tiny, with a live state that changes only when a test says so.
@@ -132,6 +133,7 @@ func (d dice) checkHeads(t testing.TB, g *Group, m model) {
 }
 
 func TestTheLiveStateAgreesWithHistoryThroughCrashes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range orShort[uint64](6, 1) {
 		d, fs, h := newDice(seed), newDisk(t), newHistory()
@@ -302,6 +304,7 @@ func (d dice) age(t testing.TB, g *Group, keys, versions int) (values [][]byte) 
 }
 
 func TestAColdValueAndItsNextWriteTakeOneRead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const keys = 200
 	opts := Options{CacheBytes: 4 << 20, BlockBytes: 256, SettleTime: -1}
@@ -329,6 +332,7 @@ func TestAColdValueAndItsNextWriteTakeOneRead(t *testing.T) {
 }
 
 func TestNothingRecentNeedsHistoryBelowTheFloor(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range orShort[uint64](8, 2) {
 		d, fs, h := newDice(seed), watch(newDisk(t)), newHistory()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // rebuild loads a new group from a pin and the history up to it.
@@ -81,6 +82,7 @@ func TestAPinAndHistoryRebuildTheGroupAtItsStamp(t *testing.T) {
 }
 
 func TestANewRowChangesOnePageOfAPin(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	g := openStore(t, newDisk(t), Options{CacheBytes: 1 << 20}).Group(testGroups[0])
 	pagesAfter := func(first, end int) map[string]bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // replica is a store on a disk that can crash.
@@ -33,6 +34,7 @@ func (r *replica) restart(t *testing.T, d dice) {
 // A leader and a follower of two groups go through writes, lagging applies, checkpoints, crashes and
 // copies, and always answer as the model does.
 func TestRandomOperationsMatchTheModel(t *testing.T) {
+	slow.Test(t)
 	for seed := range orShort[uint64](12, 2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

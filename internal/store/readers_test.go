@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -73,6 +74,7 @@ func (d dice) checkReaders(t testing.TB, g *Group) {
 }
 
 func TestReadersAreThoseThatAScanFinds(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		d := newDice(seed)
@@ -175,6 +177,7 @@ func (d dice) writeJobs(t testing.TB, g *Group, batches int) {
 
 // The index goes through merges, crashes, and files that are lost, cut short or changed.
 func TestIndexGivesTheSameAnswersWhateverBecomesOfItsFiles(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range orShort[uint64](4, 1) {
 		d, fs := newDice(seed), newDisk(t)
@@ -230,6 +233,7 @@ func countedReads(fs vfs.FS, reads *atomic.Int64) vfs.FS {
 }
 
 func TestIndexSparesTheHistory(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var reads atomic.Int64
 	d, fs := newDice(1), countedReads(newDisk(t), &reads)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func TestACopyForAReplicaThatIsBehindDoesNotGrowWithHistory(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var sizes [2]int
 	for i, versions := range []int{20, 200} {

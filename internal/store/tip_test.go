@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 func TestAFragmentDoesNotDependOnTheCache(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		cached, uncached := newWriter(t), newWriter(t)

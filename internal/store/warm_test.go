@@ -11,10 +11,12 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // Some heads change, and are checkpointed, while the others are being read in.
 func TestALeaderThatMissesHeadsReadsThemAllIn(t *testing.T) {
+	slow.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		const keys = 10 * warmAfterMisses
 		d, disk, opts := newDice(1), vfs.NewMem(), Options{CacheBytes: 64 << 20}

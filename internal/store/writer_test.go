@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -103,6 +104,7 @@ func TestTheOverlayIsForgottenOnceApplied(t *testing.T) {
 }
 
 func TestTheLargestValuesAndChanges(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w, d := newWriter(t), newDice(1)
 	var m model
@@ -141,6 +143,7 @@ func (c *countingSource) record(dst []byte, column int, version hlc.Timestamp) (
 }
 
 func TestReadsOfALongHistoryTakeFewRecords(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const versions, bits = 1 << 14, 14
 	w, d := newWriter(t), newDice(1)

@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth/authtest"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
@@ -60,6 +61,7 @@ func openOverTLS(t *testing.T) (*tab, *site, string) {
 }
 
 func TestOverTLSWithAProvidersToken(t *testing.T) {
+	slow.Test(t)
 	b, s, address := openOverTLS(t)
 	provider := authtest.Start(t)
 	call[object](s, "PUT", "/v1/signin/provider", object{"issuer": provider.Issuer, "audience": authtest.Audience, "subject_claim": "email", "rules": []object{
@@ -111,6 +113,7 @@ func TestOverTLSWithAProvidersToken(t *testing.T) {
 }
 
 func TestAnAuditAcrossTheEndOfAMonth(t *testing.T) {
+	slow.Test(t)
 	t.Parallel() // it mostly waits for midnight
 	findBrowser(t)
 	soon := time.Now().UTC().AddDate(0, 0, 1)

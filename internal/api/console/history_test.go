@@ -9,10 +9,12 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harbor-mutual/recant/internal/api/console"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 )
 
 func TestSignIn(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	b.visit(s.url)
 	b.see("Sign in to Recant")
@@ -58,6 +60,7 @@ func TestALinkSignsInAndOpensARollback(t *testing.T) {
 }
 
 func TestAudit(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.badDay()
 	s.signIn(b, "internal-audit", "auditor")
@@ -131,6 +134,7 @@ func TestExport(t *testing.T) {
 }
 
 func TestClusterShowsFailures(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.signIn(b, "on-call", "operator")
 	b.keys("gc")

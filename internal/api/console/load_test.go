@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // keepWriting overwrites the keys in batches until stop is called, which returns the versions that were acknowledged.
@@ -47,6 +48,7 @@ func (s *site) keepWriting(t *testing.T, keys []string) (stop func() []string) {
 }
 
 func TestUnderLoadWhileANodeFails(t *testing.T) {
+	slow.Test(t)
 	const conflicts = 3
 	b, s := open(t)
 	s.contested(conflicts)

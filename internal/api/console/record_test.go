@@ -5,9 +5,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func TestEveryTokenIsWarnedOfAnOpenConflict(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(2)
 	s.create(policyKey(0)[:10]) // sound, though a prefix of a key that is not
@@ -50,6 +53,7 @@ func TestRemovingAFieldReadsAsSuch(t *testing.T) {
 }
 
 func TestATimelineJumpsToItsNewestChange(t *testing.T) {
+	slow.Test(t)
 	const changes = 120
 	b, s := open(t)
 	// Slow changes and then a burst, with a deletion among them and at the end.

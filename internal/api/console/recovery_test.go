@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func (s *site) wantIn(key string, parts ...string) {
@@ -34,6 +36,7 @@ func (b *tab) bulk(action string, matched int) {
 }
 
 func TestIncidentFromAuditToNoOpenConflicts(t *testing.T) {
+	slow.Test(t)
 	const edited = taxed + moved + repriced
 	b, s := open(t)
 	s.badDay()
@@ -114,6 +117,7 @@ func TestIncidentFromAuditToNoOpenConflicts(t *testing.T) {
 }
 
 func TestResolveOneOddConflict(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.oddDay()
 	s.signIn(b, "<b>on-call</b>", "auditor", "resolver", "reader")
@@ -153,6 +157,7 @@ func TestResolveOneOddConflict(t *testing.T) {
 }
 
 func TestBulkTakesOnlyTheGroupThatWasReviewed(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.write(6, func(i int) object { return object{"op": "put", "key": policyKey(i), "value": raw(`{"premium":1}`)} })
 	s.write(6, func(i int) object { return patch(policyKey(i), "job", "bad", raw(`{"premium":2}`)) })

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 )
 
@@ -41,6 +42,7 @@ func (s *site) create(keys ...string) {
 }
 
 func TestAuditOfAListOfKeys(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.create("policy/1", "policy/2", "policy/3", "policy/007", "policy/a,b", "policy/é")
 	s.signIn(b, "internal-audit", "auditor", "operator")
@@ -85,6 +87,7 @@ func TestAuditOfAListOfKeys(t *testing.T) {
 }
 
 func TestTheLongestListOfKeys(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.create(policyKey(0), policyKey(9_999), policyKey(10_000))
 	s.signIn(b, "internal-audit", "auditor")
@@ -140,6 +143,7 @@ func TestCellsFollowTheImportersRule(t *testing.T) {
 }
 
 func TestExportAndPlanTakeWhatIsTyped(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(4)
 	s.signIn(b, "on-call", "auditor", "operator")

@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -129,6 +130,7 @@ func (l live) badTokens() map[string]string {
 }
 
 func TestEveryCallAgainstEveryKindOfToken(t *testing.T) {
+	slow.Test(t)
 	l := startLive(t)
 	id := l.badDay()
 	table := accessTable(id, must[hlc.Timestamp](t)(hlc.Parse(l.mustHTTP(l.Token, "GET /v1/records/p/1").Version)))

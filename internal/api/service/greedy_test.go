@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -115,6 +116,7 @@ func TestStalledUploadsUseOnlyTheirCallersShare(t *testing.T) {
 }
 
 func TestUnreadRepliesCostTheirCallerItsConnection(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it fills a gibibyte")
 	}
@@ -200,6 +202,7 @@ func TestAPeerNeedsTheClustersCertificate(t *testing.T) {
 }
 
 func TestALargeReadNeedsRoomInItsCallersShare(t *testing.T) {
+	slow.Test(t)
 	l := startAlone(t)
 	job, sizes := l.token("job", `["writer","auditor"]`, "null"), []int{3, 1 << 20, 20_000, 3, 1 << 20, 1 << 20, 40_000, 3}
 	var keys []string

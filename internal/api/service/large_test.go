@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -108,6 +109,7 @@ func liveMiB() int {
 }
 
 func TestAFloodOfLargeReadsTakesBoundedMemory(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it fills half a gibibyte")
 	}
@@ -149,6 +151,7 @@ func TestAFloodOfLargeReadsTakesBoundedMemory(t *testing.T) {
 }
 
 func TestAnAuditOfChangesWithManyReadsTakesBoundedMemory(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it writes 300 MB of reads")
 	}
@@ -191,6 +194,7 @@ func largestTransaction(versions []uint64) (largest int) {
 }
 
 func TestATransactionIsBoundedByItsRecordsSize(t *testing.T) {
+	slow.Test(t)
 	const n, most = 40, 3
 	l := startAlone(t)
 	client, ctx := pb.NewRecantClient(l.conn), withToken(t.Context(), l.Token)
@@ -315,6 +319,7 @@ func TestEveryPageFitsAStockClient(t *testing.T) {
 
 // The limits follow the process's, so the tests run again in one that has next to nothing to spare.
 func TestLargeRecordsOnASmallHeap(t *testing.T) {
+	slow.Test(t)
 	runAgain(t, "TestEveryPageFitsAStockClient|TestBatchesOfAnySizesAreReadWhole", "GOMEMLIMIT=384MiB")
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth/authtest"
 	"github.com/harbor-mutual/recant/internal/api/service/servicetest"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -44,6 +45,7 @@ func TestANameThatNoActorCanHaveIsRefused(t *testing.T) {
 }
 
 func TestRefusalsAreShortAndCountInTheShare(t *testing.T) {
+	slow.Test(t)
 	b := servicetest.New(nil)
 	var prefixes []string
 	for i := range 100 {

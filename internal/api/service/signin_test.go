@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/access/auth/authtest"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -157,6 +158,7 @@ func TestSignInOutlivesItsShard(t *testing.T) { outliveTheShard(t, func() {}) }
 
 // The whole test process gets no CPU for longer than a starting node asks, so this test cannot be parallel.
 func TestAStallAtTheStartLetsInNoRevokedToken(t *testing.T) {
+	slow.Test(t)
 	outliveTheShard(t, func() {
 		if err := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 2; kill -CONT $PPID").Run(); err != nil {
 			t.Error(err)

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/harbor-mutual/recant/internal/base/fuzztest"
 	"github.com/harbor-mutual/recant/internal/base/grpcserve"
 	"github.com/harbor-mutual/recant/internal/base/vtcodec"
 )
@@ -381,7 +382,7 @@ func TestAClientThatFallsSilentOrNeverReadsIsClosed(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	for _, path := range []string{unaryPath, streamPath} {
 		for _, extra := range [][]string{nil, {"grpc-timeout", "1S"}, {"grpc-timeout", "x"}, {"a-bin", "!"}, {"grpc-encoding", "gzip"}} {
-			f.Add(frames(func(f *http2.Framer, headers func(uint32, ...string)) {
+			seed := frames(func(f *http2.Framer, headers func(uint32, ...string)) {
 				headers(1, append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", "application/grpc"}, extra...)...)
 				_ = f.WriteDataPadded(1, false, []byte{0, 0, 0, 0, 3, 10, 1, 7, 0, 0}, []byte{0})
 				_ = f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2}, http2.Setting{ID: http2.SettingHeaderTableSize})
@@ -389,7 +390,10 @@ func FuzzFrames(f *testing.F) {
 				_ = f.WriteWindowUpdate(1, 1)
 				headers(3, ":method", "GET", ":path", "/")
 				_ = f.WriteRSTStream(3, http2.ErrCodeCancel)
-			}))
+			})
+			for _, sent := range fuzztest.Mutants(seed, 150) {
+				f.Add(sent)
+			}
 		}
 	}
 	f.Fuzz(func(t *testing.T, sent []byte) {

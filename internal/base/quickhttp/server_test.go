@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/harbor-mutual/recant/internal/base/fuzztest"
 )
 
 // describe is all that a handler can learn of a request.
@@ -214,7 +216,9 @@ func TestShutdownAnswersWhatHasStartedAndWaitsForNothingElse(t *testing.T) {
 // A request that is taken for plain must mean the same to net/http, and end at the same byte.
 func FuzzParse(f *testing.F) {
 	for _, request := range slices.Concat(otherRequests[:4], chunkedRequests, plainRequests[:3]) {
-		f.Add([]byte(request + "GET"))
+		for _, sent := range fuzztest.Mutants([]byte(request+"GET"), 500) {
+			f.Add(sent)
+		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		p := parsed{header: http.Header{}}
@@ -240,7 +244,9 @@ func FuzzParse(f *testing.F) {
 // Whatever follows a plain request, in whatever pieces, the server goes on serving others, and stops cleanly.
 func FuzzConnection(f *testing.F) {
 	for i, request := range slices.Concat(otherRequests[:4], chunkedRequests, plainRequests[:3]) {
-		f.Add([]byte(request+plainGet), uint8(i*9))
+		for _, sent := range fuzztest.Mutants([]byte(request+plainGet), 200) {
+			f.Add(sent, uint8(i*9))
+		}
 	}
 	f.Fuzz(func(t *testing.T, sent []byte, pieceBytes uint8) {
 		synctest.Test(t, func(t *testing.T) {
@@ -256,6 +262,7 @@ func FuzzConnection(f *testing.F) {
 			other, replies := dial()
 			_, _ = io.WriteString(other, plainGet)
 			wantReply(t, replies, plainGet)
+			_ = conn.Close() // or echo would wait for the rest of a body for ever
 			if err := s.Shutdown(t.Context()); err != nil {
 				t.Error(err)
 			}

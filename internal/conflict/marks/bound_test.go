@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -20,6 +21,7 @@ func liveBytes() int64 {
 
 // The bound is the one that a node with a small cache has for each other part of a trace.
 func TestMarksTakeBoundedMemory(t *testing.T) {
+	slow.Test(t)
 	const conflicts, bound = 1_500_000, 64 << 20
 	m, before := New(NewRoom(bound)), liveBytes()
 	for i := range conflicts {

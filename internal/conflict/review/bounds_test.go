@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 )
 
@@ -45,6 +46,7 @@ func TestOnlySoManyBytesOfALineAreRead(t *testing.T) {
 }
 
 func TestOnlySoManyPathsAreHeld(t *testing.T) {
+	slow.Test(t)
 	found := line(func(v hlc.Timestamp) string {
 		if v <= 2 {
 			return fmt.Sprintf(`{"premium":%d}`, uint64(v))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -155,6 +156,7 @@ func byHand(s story, values map[string]flat) flat {
 }
 
 func TestEverySmallMerge(t *testing.T) {
+	slow.Test(t)
 	values := map[string]flat{`{}`: flatten(t, `{}`)}
 	for _, a := range []string{
 		`null`, `1`, `[]`, `[{}]`, `{}`, `{"x":1}`, `{"x":null}`, `{"x":{}}`, `{"x":{"z":1}}`, `{"y":1}`, `{"y":{}}`, `{"y":1,"x":1}`, `{"x":{"z":1},"y":{}}`,

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // world plays the cluster's part: nodes are up unless they are down, and moves arrive a step after they start.
@@ -353,6 +354,7 @@ func TestWeightsIgnoreNoiseAndQuietClusters(t *testing.T) {
 }
 
 func TestAnyHistoryEndsWithEveryGroupOnUsableNodes(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		replicas, zones := []int{1, 3, 3, 5}[rng.IntN(4)], 1+rng.IntN(5)

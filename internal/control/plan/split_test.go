@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // join adds nodes as a join does, each in a zone of its own, until there are so many.
@@ -106,6 +107,7 @@ func TestAParentStaysUntilEveryNodeHasItsHeirsOrIsDead(t *testing.T) {
 }
 
 func TestAnyHistoryOfSplitsEndsWithGroupsAlike(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		w := newWorld(t, 3, 3, 3, 1+rng.IntN(7))

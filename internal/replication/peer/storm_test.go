@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
@@ -29,6 +30,7 @@ func (c *busyConn) Write(p []byte) (int, error) {
 
 // While the node was cut off, all its connections failed, and each has been dialling again by itself since.
 func TestOneCoreReachesALargeClusterAgainAfterACut(t *testing.T) {
+	slow.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		// An eighth of the nodes and of the turns, each eight times as slow, stand for 400 nodes at 9 ms a handshake.
 		const size, workTime = 50, 36 * time.Millisecond

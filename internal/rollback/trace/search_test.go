@@ -8,10 +8,12 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
 
 func TestSearchMatchesModel(t *testing.T) {
+	slow.Test(t)
 	t.Run("no scans", func(t *testing.T) { traceModels(t, 300, 0, plenty) })
 	t.Run("scans", func(t *testing.T) { traceModels(t, 300, 30, plenty) })
 	t.Run("giving up", func(t *testing.T) { traceModels(t, 200, 5, 12_000) })
@@ -68,6 +70,7 @@ func sparseWorld(seed uint64) (w *world, cut, end hlc.Timestamp) {
 var lengths = []int64{0, plenty, 12_000}
 
 func TestPlansAndAdoptedPlansGiveTheOraclesSpans(t *testing.T) {
+	slow.Test(t)
 	for seed := range seeds(300) {
 		oracle, cut, end := sparseWorld(seed)
 		want := swept(t, oracle, end)
@@ -98,6 +101,7 @@ func TestPlansAndAdoptedPlansGiveTheOraclesSpans(t *testing.T) {
 
 // Before each request in turn, a group gets a new leader, or is divided, or is sent an old request again, or the driver is replaced.
 func TestAFaultInAnyPhaseOfAStepChangesNothing(t *testing.T) {
+	slow.Test(t)
 	phases := map[string]int{}
 	for seed := range seeds(12) {
 		oracle, _, end := sparseWorld(seed)

@@ -1,9 +1,14 @@
 package trace
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+)
 
 // A save writes the checkpoint at the cut, and is then cut short by the end of its group.
 func TestHeirsThatCrossTheCutAgainCountEachTargetOnce(t *testing.T) {
+	slow.Test(t)
 	for seed := range seeds(30) {
 		whole, cut, end := sparseWorld(seed)
 		plan, _, _ := sparseWorld(seed)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -99,9 +100,13 @@ func checkDetail(t *testing.T, m *model, want finding, asOf hlc.Timestamp) {
 }
 
 // Whatever the memory, the batches, the failures and the restarts, the answers are the model's.
-func TestWindowsMatchModel(t *testing.T) { traceModels(t, 600, 0, 0) }
+func TestWindowsMatchModel(t *testing.T) {
+	slow.Test(t)
+	traceModels(t, 600, 0, 0)
+}
 
 func TestWindowsMatchModelWithScans(t *testing.T) {
+	slow.Test(t)
 	t.Run("few", func(t *testing.T) { traceModels(t, 200, 5, 0) })
 	t.Run("many", func(t *testing.T) { traceModels(t, 400, 70, 0) })
 }

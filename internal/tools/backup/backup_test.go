@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencetest"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -205,6 +206,7 @@ func TestBadRequestsForABackupAreRefused(t *testing.T) {
 }
 
 func TestALongHistoryIsCutIntoPieces(t *testing.T) {
+	slow.Test(t)
 	original := start(t, 1)
 	original.putNoise(45)
 	b, _ := original.take(folderShelf(t.TempDir()))

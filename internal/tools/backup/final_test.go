@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -141,6 +142,7 @@ func TestAClusterStaysReadOnlyThroughRestartsAndSplitsUntilItIsReopened(t *testi
 }
 
 func TestARollbackWaitsWhileTheClusterIsReadOnlyAndEndsInEitherCluster(t *testing.T) {
+	slow.Test(t)
 	const keys = 20_000
 	original, ctx := start(t, 1), t.Context()
 	original.put("loader", keys)
@@ -175,6 +177,7 @@ func (s *site) hasWholeAgenda() (whole bool) {
 }
 
 func TestARestoredClusterHasNoTaskForTheOldOnesOrderToBeReadOnly(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	original, ctx := start(t, 1), t.Context()
 	for _, on := range []bool{true, false} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -27,6 +28,7 @@ func (s *site) takeStep(step func(*cluster.Identity, cluster.Authority) error, n
 }
 
 func TestANewAuthorityReplacesTheKeyForEvidence(t *testing.T) {
+	slow.Test(t)
 	s, ctx, place := start(t, 3), t.Context(), folderShelf(t.TempDir())
 	notary := func(i int) recantpb.EvidenceClient { return recantpb.NewEvidenceClient(s.Conn(t, i)) }
 	asAdmin := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.Token)

@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencetest"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
@@ -76,6 +77,7 @@ func pauseMidwayAtLast(t *testing.T) (original *site, id string) {
 }
 
 func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
+	slow.Test(t)
 	ctx := t.Context()
 	original, id := pauseMidwayAtLast(t)
 	paused := must(original.Rollback(ctx, id))
@@ -147,6 +149,7 @@ func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
 }
 
 func TestAnOldCheckpointNamesAChangeAlteredInMoreGroups(t *testing.T) {
+	slow.Test(t)
 	original, ctx := start(t, 1), t.Context()
 	original.put("loader", 20_000)
 	checkpoint := must(original.Evidence().CreateCheckpoint(ctx, &recantpb.CreateCheckpointRequest{})).Document
@@ -196,6 +199,7 @@ func (f *failing) Get(ctx context.Context, name string, maxBytes int64) ([]byte,
 }
 
 func TestARestoreGoesOnFromWhatWasPreparedOrInterrupted(t *testing.T) {
+	slow.Test(t)
 	original, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
 	var series []*backup.Backup
 	for i := range 3 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -57,6 +58,7 @@ func TestARestoreThatHasAllButEndedRefusesOtherOptions(t *testing.T) {
 }
 
 func TestARestoreThatWasKilledAmongItsRowsGoesOn(t *testing.T) {
+	slow.Test(t)
 	original, ctx := start(t, 1), t.Context()
 	original.put("loader", 300)
 	original.put("job", 300)

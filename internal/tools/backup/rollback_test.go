@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -113,6 +114,7 @@ func backUpAmidReverts(t *testing.T) (original *site, id string, reverts []*reca
 }
 
 func TestABackupInTheMiddleOfARollbackUnderLoad(t *testing.T) {
+	slow.Test(t)
 	ctx := t.Context()
 	original, id, reverts, backups := backUpAmidReverts(t)
 	for attempt := 1; len(backups) == 0 && attempt < 5; attempt++ {

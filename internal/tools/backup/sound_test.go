@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -85,6 +86,7 @@ func TestForgedRowsAreRefused(t *testing.T) {
 }
 
 func TestABackupBesideAFullOneDoesNotUndoIt(t *testing.T) {
+	slow.Test(t)
 	original, ctx, dir := start(t, 1), t.Context(), t.TempDir()
 	to := folderShelf(dir)
 	original.put("loader", 500)
@@ -270,6 +272,7 @@ func (s *doubling) BeginBackup(ctx context.Context, req *recantpb.BeginBackupReq
 }
 
 func TestABackupOutlastsARoundOfSplits(t *testing.T) {
+	slow.Test(t)
 	original := startWith(t, 1, func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Groups = 2
 		return node.Init(fs, o)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -56,6 +57,7 @@ func (c splitting) ReadBackupHistory(ctx context.Context, req *recantpb.ReadBack
 }
 
 func TestBackupsAndCheckpointsSpanSplits(t *testing.T) {
+	slow.Test(t)
 	const keys = 3000
 	original, ctx, to := start(t, 1), t.Context(), folderShelf(t.TempDir())
 	groups := len(original.Layout.Groups)
@@ -96,6 +98,7 @@ func TestBackupsAndCheckpointsSpanSplits(t *testing.T) {
 }
 
 func TestPagesAndAPausedRollbackAndABulkMergeCarryOnAcrossSplits(t *testing.T) {
+	slow.Test(t)
 	ctx := t.Context()
 	s, id := pauseMidwayAtLast(t)
 	groups, paused := len(s.Layout.Groups), must(s.Rollback(ctx, id))
@@ -135,6 +138,7 @@ func TestPagesAndAPausedRollbackAndABulkMergeCarryOnAcrossSplits(t *testing.T) {
 }
 
 func TestRestoredHeirsShareTheFilesOfTheirCommonHistory(t *testing.T) {
+	slow.Test(t)
 	original := start(t, 1)
 	original.putNoise(38) // which fills a segment
 	original.splitInto(2 * len(original.Layout.Groups))

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -30,6 +31,7 @@ func TestAFollowerAsksItsURLAgainInAnOutage(t *testing.T) {
 }
 
 func TestAFollowerInAnOutageGetsPastASilentURL(t *testing.T) {
+	slow.Test(t)
 	followThroughAReplacement(t, true)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/tools/cli"
 	"github.com/harbor-mutual/recant/internal/tools/local"
 )
@@ -23,6 +24,7 @@ func TestMain(m *testing.M) {
 
 // TestScripts runs the program, and its nodes, as real processes.
 func TestScripts(t *testing.T) {
+	slow.Test(t)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {

@@ -9,11 +9,13 @@ import (
 	"testing/synctest"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/tools/drill/check"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestDeskKeysFollowZipfAndTheHottestAreHeldBack(t *testing.T) {
+	slow.Test(t)
 	const records, rate, seconds = 100_000, 20_000, 200
 	m := newMix(&Options{Seed: 1, Part: 1, Parts: 1, Records: records, Rate: rate, Interface: HTTP})
 	r, reads, saves := m.random(), map[check.Key]float64{}, map[check.Key]float64{}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/tools/cli"
 	"github.com/harbor-mutual/recant/internal/tools/drill"
 	"github.com/harbor-mutual/recant/internal/tools/local"
@@ -82,6 +83,7 @@ func runDrill(t *testing.T, args string) drill.Report {
 }
 
 func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
+	slow.Test(t)
 	for fault, nodes := range map[drill.Fault]int{drill.KillOne: 1, drill.KillAll: 3} {
 		t.Run(string(fault), func(t *testing.T) {
 			faults := runDrill(t, fmt.Sprint(small, " --faults ", fault)).Faults
@@ -93,6 +95,7 @@ func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
 }
 
 func TestBulkMergeAfterRepeatedUndoInThreeParts(t *testing.T) {
+	slow.Test(t)
 	// Each further edit makes a record less likely to merge. At a higher rate, few are left by the time that a slow machine gets to them.
 	args := small + " --rate 1000 --profile standard --resolve --exports 2 --dir " + givenCluster(t).Dir + " --lead " + drill.FreeAddress(t) + " --part "
 	for _, part := range []string{"2/3", "3/3"} {
@@ -117,6 +120,7 @@ func TestBulkMergeAfterRepeatedUndoInThreeParts(t *testing.T) {
 }
 
 func TestABadJobSpreadThroughALongHistory(t *testing.T) {
+	slow.Test(t)
 	const history, records = 200_000, 20_000
 	r := runRight(t, fmt.Sprint("drill --json --seed 1 --profile long --rate 4000 --duration 2s --records ", records, " --history ", history, " --bad-changes 4000"))
 	wantHarborsDamage(t, r)
@@ -130,6 +134,7 @@ func TestABadJobSpreadThroughALongHistory(t *testing.T) {
 }
 
 func TestAWideSpreadOnAgedRecords(t *testing.T) {
+	slow.Test(t)
 	const age, records, spread = 2, 12_000, 10
 	r := runRight(t, fmt.Sprint(small, " --profile large --bad-changes 500 --age ", age, " --spread ", spread))
 	if r.Shares.Derived < 0.95*spread || r.Shares.Derived > 1.15*spread || r.Shares.Chained == 0 {
@@ -154,6 +159,7 @@ func (c onCue) Write(text []byte) (int, error) {
 }
 
 func TestOnlyPeopleThroughEveryInterfaceWhileANodeDies(t *testing.T) {
+	slow.Test(t)
 	cluster := givenCluster(t)
 	kill := onCue{"rate-fix-7 starts", func() error { return cluster.Kill("n1") }}
 	r := runRight(t, "drill --json --seed 1 --profile desk --records 4000 --bad-changes 300 --rate 150 --duration 2s --connections 30 --dir "+cluster.Dir, kill)
@@ -184,6 +190,7 @@ func givenCluster(t *testing.T) *local.Cluster {
 }
 
 func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
+	slow.Test(t)
 	cluster := givenCluster(t)
 	if r := runDrill(t, small+" --dir "+cluster.Dir); len(r.Faults) != 0 {
 		t.Errorf("it killed nodes unasked: %+v", r.Faults)
@@ -195,6 +202,7 @@ func TestRepeatedUndoOnAGivenCluster(t *testing.T) {
 }
 
 func TestAnInterruptedDrillCleansUp(t *testing.T) {
+	slow.Test(t)
 	cmd := recant(t, fmt.Sprint(small, " --duration ", time.Hour))
 	cmd.Stderr = onCue{"rate-fix-7 starts", func() error { return cmd.Process.Signal(os.Interrupt) }}
 	if out, _ := cmd.Output(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "interrupted") {
@@ -203,6 +211,7 @@ func TestAnInterruptedDrillCleansUp(t *testing.T) {
 }
 
 func TestAKeptClusterIsOfferedAfterTheReport(t *testing.T) {
+	slow.Test(t)
 	cmd := recant(t, small+" --faults none --keep")
 	out, err := cmd.CombinedOutput()
 	advice := regexp.MustCompile(`(?s)"violations":.*/console/#token=\S+/rollback\?id=rb-.*RECANT_DIR=([^\n]+)`).FindSubmatch(out)

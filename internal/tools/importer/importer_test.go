@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/tools/importer"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
@@ -22,6 +23,7 @@ func versions(t *testing.T, c *client.Client) int {
 }
 
 func TestInterruptedImportsAddOneVersionForEachRow(t *testing.T) {
+	slow.Test(t)
 	const rows = 24_000
 	cluster := nodetest.Start(t, 3)
 	c := cluster.Dial()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -38,6 +39,7 @@ const (
 )
 
 func TestEveryKeptFormatOpensWhole(t *testing.T) {
+	slow.Test(t)
 	archives := must(filepath.Glob("testdata/*.zip"))
 	if len(archives) == 0 {
 		t.Fatal("there is no archive")
@@ -48,6 +50,7 @@ func TestEveryKeptFormatOpensWhole(t *testing.T) {
 }
 
 func TestWhatThisBuildWritesOpensWhole(t *testing.T) {
+	slow.Test(t)
 	dir, archive := t.TempDir(), filepath.Join(t.TempDir(), "new.zip")
 	inBubble(t, time.Now(), func(t *testing.T) {
 		check(os.WriteFile(filepath.Join(dir, notesFile), must(json.Marshal(writeStory(t, dir))), 0o600))

@@ -11,12 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 )
 
 // One node is stopped before each of its disk operations in turn, and the others wherever they are then.
 func TestTheUpgradeSurvivesAKillAtAnyPoint(t *testing.T) {
+	slow.Test(t)
 	dir, n := unpack(t, "testdata/v1.zip")
 	history := *n
 	history.Answers = slices.DeleteFunc(slices.Clone(n.Answers), func(a answer) bool { return a.Method != "Scan" && a.Method != "GetRollback" })

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -22,6 +23,7 @@ var seeds = flag.Uint64("seeds", 2, "how many random histories to restore into m
 
 // A random history goes through two restores, each into a random number of groups, and grows in between.
 func TestMoreGroupsChangeNoAnswer(t *testing.T) {
+	slow.Test(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			inBubble(t, time.Now(), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -20,6 +21,7 @@ func (s *scenario) create(keys ...string) {
 }
 
 func TestAnActorsOldChangesToOtherKeysHoldUpNoRecentRollback(t *testing.T) {
+	slow.Test(t)
 	type api = recantpb.RecantClient
 	for name, sel := range map[string]*recantpb.Selector{
 		"a prefix": {Actors: []string{"fix"}, AllTime: true, Prefix: "aged/"},

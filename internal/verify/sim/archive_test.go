@@ -13,6 +13,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
@@ -44,6 +45,7 @@ func (m *machine) segments() int {
 
 // TestArchiveSeeds is TestSeeds with history that leaves after a second, more crashes as it does, and an archive that fails and lies.
 func TestArchiveSeeds(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
 		fmt.Printf("seed %d: replay with ARCHIVE=1 internal/verify/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runArchiveSeed(t, seed) })
@@ -264,6 +266,7 @@ func archiveShape() shape {
 }
 
 func TestTheBadDayDoesNotWaitForTheArchive(t *testing.T) {
+	slow.Test(t)
 	for _, fault := range []archivetest.Fault{archivetest.Down, archivetest.Silent, archivetest.Garbling} {
 		t.Run(string(fault), func(t *testing.T) {
 			runScenario(t, archiveShape(), func(s *scenario) {

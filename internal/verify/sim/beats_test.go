@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -96,6 +97,7 @@ func TestABusyNodeSyncsOnceABeatAndHoldsNoWriteLong(t *testing.T) {
 }
 
 func TestWritesInBeatsOutlastALossOfPower(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, beating(), func(s *scenario) {
 		time.Sleep(5 * time.Second)
 		stop := s.keepBusy()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -86,6 +87,7 @@ func (s *scenario) requireOneLayout(groups int, replaceAfterS uint64) {
 }
 
 func TestLayoutsThatPartedAtAVouchWaitForTheOperatorsChoice(t *testing.T) {
+	slow.Test(t)
 	for name, changes := range map[string]uint64{"the returning node's version is higher": 1, "it is lower": 20} {
 		run := func(t *testing.T, choose func(parting)) {
 			runScenario(t, oneGroup(3), func(s *scenario) {

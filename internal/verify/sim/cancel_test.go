@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // With slow disks, the groups go on deciding while the cancel's record commits.
 func TestAJobNeedsAMomentAfterACancelledRollbacksLastDecision(t *testing.T) {
+	slow.Test(t)
 	late := 0
 	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 100 * time.Millisecond {
 		simulate(t, withGroups(oneGroup(3), 3, 2), func(w *world) {

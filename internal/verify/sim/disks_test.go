@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -107,6 +108,7 @@ func TestOneSlowDiskDoesNotHoldUpTheMajority(t *testing.T) {
 
 // No read meets the damage before the scrub does. The mended node is then the only source for the others.
 func TestDamageIsFoundAndRepaired(t *testing.T) {
+	slow.Test(t)
 	for _, dir := range []string{logDir, historyDir, rowsDir} {
 		t.Run(dir[strings.LastIndex(dir, "/")+1:], func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {

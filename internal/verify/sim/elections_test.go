@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -43,6 +44,7 @@ func TestAGroupElectsALeaderOverSlowLinksAfterAnOutage(t *testing.T) {
 }
 
 func TestANodeWhoseLogStallsCostsItsGroupsOneElection(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) {
 		// Simulated machines that start together tick together, which is the next test's case.
 		s.machines[1].stop()
@@ -57,6 +59,7 @@ func TestANodeWhoseLogStallsCostsItsGroupsOneElection(t *testing.T) {
 
 // Raft draws its timers at random, and about one handover in four has a group in which two end together.
 func TestNodesThatTickTogetherReplaceAStalledCandidateAtOnce(t *testing.T) {
+	slow.Test(t)
 	var broken error
 	for round := 0; round < 100 && broken == nil && !t.Failed(); round++ {
 		runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) { broken = s.stallAtHandover() })

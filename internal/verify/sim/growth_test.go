@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -38,6 +39,7 @@ func (s *scenario) writeThroughout(via *machine) (stop func()) {
 }
 
 func TestADoubledClusterEvensOutWithNoFailedWrite(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 8), func(s *scenario) {
 		s.write(s.machines[0], 100)
 		defer s.writeThroughout(s.machines[1])()
@@ -53,6 +55,7 @@ func TestADoubledClusterEvensOutWithNoFailedWrite(t *testing.T) {
 }
 
 func TestEveryFounderCanBeRemoved(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{1, 3, 5} {
 		runScenario(t, withGroups(oneGroup(replicas), replicas, 2), func(s *scenario) {
 			founders := s.machines
@@ -76,6 +79,7 @@ func TestEveryFounderCanBeRemoved(t *testing.T) {
 }
 
 func TestADeadNodeIsReplacedAfterTheDelayAndNotBefore(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 4, 4), func(s *scenario) {
 		s.replaceAfter(20)
 		dead := s.machines[0] // it leads the control group
@@ -121,6 +125,7 @@ func TestARemovedNodeThatComesBackIsShutOut(t *testing.T) {
 
 // The first group moves from n1, n2 and n3 to n3, n4 and n5, and n3 then gets back a disk from before.
 func TestADiskFromBeforeAChangeOfMembersAsksTheNewOnes(t *testing.T) {
+	slow.Test(t)
 	for _, formerMembers := range []string{"keep their tombstones", "lose their data", "are destroyed"} {
 		t.Run(formerMembers, func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -204,6 +209,7 @@ func TestAMoveOutlastsItsNewNodesReboot(t *testing.T) {
 }
 
 func TestCallersDoWithoutTheControlGroup(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 7, 1), func(s *scenario) {
 		// Three of its five seats, of which only one has shards.
 		idle := holders(s.awaitRest().Control, s.machines)[2:]
@@ -308,6 +314,7 @@ func TestAStopDoesNotWaitForARequestToBeRecorded(t *testing.T) {
 
 // The writes go straight to one node, with no idempotency key and no second attempt.
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 6, 12), func(s *scenario) {
 		for i, m := range s.machines {
 			var stops []func()
@@ -329,6 +336,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 }
 
 func TestTheClientOutlivesEveryNodeThatItWasGiven(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
 		founders := s.machines
 		c, err := client.Dial(s.t.Context(), client.Config{

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
@@ -22,6 +23,7 @@ import (
 // TestHealingSeeds replaces every disk in turn, as soon as the status shows the cluster whole, and ends each node again
 // while it heals. The network and the archive, if there is one, fail meanwhile.
 func TestHealingSeeds(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		fmt.Printf("seed %d: replay with HEALING=1 internal/verify/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runHealingSeed(t, seed) })
@@ -195,6 +197,7 @@ func TestDisksThatAreReplacedInTurnLoseNoHistory(t *testing.T) {
 }
 
 func TestANodeKeepsItsFilesUntilItsReplacementIsWhole(t *testing.T) {
+	slow.Test(t)
 	for name, want := range map[string]string{"running": "joining", "down": "healing"} {
 		t.Run(name, func(t *testing.T) {
 			runAged(t, func(s *scenario) {
@@ -254,6 +257,7 @@ func TestEveryGroupOfALostNodeRegainsItsVoteBeforeAnyIsWhole(t *testing.T) {
 
 // The copy takes several times as long as any connection lasts, and nearly all of it is rows. It is a move's, so few bytes are in flight.
 func TestACopyGoesOnAfterItsConnectionBreaks(t *testing.T) {
+	slow.Test(t)
 	sh := keepingLogs(3)
 	sh.blockBytes, sh.segmentBytes, sh.logFileBytes = 4<<10, 64<<10, 1<<20
 	runScenario(t, sh, func(s *scenario) {

@@ -11,11 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestCopiesFromADiskThatHangsGoToAnotherSource(t *testing.T) {
+	slow.Test(t)
 	sh := withGroups(oneGroup(3), 3, 6)
 	sh.openSegments = 1000 // to close one would wait for a read of it, on a mutex, which stops the simulated time
 	runScenario(t, sh, func(s *scenario) {
@@ -34,6 +36,7 @@ func TestCopiesFromADiskThatHangsGoToAnotherSource(t *testing.T) {
 }
 
 func TestANodeWhoseDiskHangsIsReplaced(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 5, 10), func(s *scenario) {
 		s.replaceAfter(5)
 		first, leaving, hung := s.machines[0], s.machines[2], s.machines[3]
@@ -105,6 +108,7 @@ func TestALeaderWhoseStoreCannotWriteHandsOver(t *testing.T) {
 
 // The leader still answers pings, so the caller's node does not take it for lost.
 func TestAWriteStuckInAFormerLeaderIsGivenUp(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct{ keyed, direct bool }{
 		"through another node":    {keyed: true},
 		"sent to that leader":     {keyed: true, direct: true},
@@ -164,6 +168,7 @@ func writeUntilALeaderIsStuck(t *testing.T, keyed, direct bool) {
 
 // Each probe takes longer than makes a node count as down, and the node is heard between them.
 func TestANodeWhoseStoreIsOnlySlowKeepsItsPlace(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 4, 4), func(s *scenario) {
 		s.replaceAfter(10)
 		s.awaitRest()
@@ -218,6 +223,7 @@ func TestAGroupWithOneReplicaDownAndOneFullRefusesWrites(t *testing.T) {
 
 // A node returns after its replica has been rebuilt, and reaches only one holder, whose disk has just been replaced.
 func TestAReplicaIsNotDroppedForOneThatIsHealing(t *testing.T) {
+	slow.Test(t)
 	sh := withGroups(oneGroup(3), 4, 1)
 	sh.segmentBytes = 8 << 10
 	runScenario(t, sh, func(s *scenario) {

@@ -4,11 +4,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The old machine's mark matches the old machine's disk. Only the third replica knows that the node has run elsewhere.
 func TestANodeGoesBackToItsOldMachine(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{3, 5} {
 		runScenario(t, oneGroup(replicas), func(s *scenario) {
 			leader, others := s.roles()

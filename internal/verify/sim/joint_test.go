@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -47,6 +48,7 @@ func (s *scenario) withStandIn() []*machine {
 }
 
 func TestNoMomentOfAMoveHangsOnOneZone(t *testing.T) {
+	slow.Test(t)
 	for _, group := range []string{"shards", "the control group"} {
 		for change := range int32(changesInAMove) {
 			t.Run(fmt.Sprint(group, ", change ", change+1), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestNoMomentOfAMoveHangsOnOneZone(t *testing.T) {
 
 // Each doubtful replica must hear from both sets of voters, and none may be left waiting for one that has gone.
 func TestAMoveOutlastsRebootsInItsJointMembership(t *testing.T) {
+	slow.Test(t)
 	for name, rebooted := range map[string][]int{"one that stays": {0}, "the new one": {2}, "the one that leaves": {3}, "all": {0, 1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {

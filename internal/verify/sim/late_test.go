@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -14,6 +15,7 @@ type api = recantpb.RecantClient
 // A request is held up on its way to one node, and repeated through another. A later request reverses
 // it, and then the first attempt arrives. It must change nothing, even if its repeat found nothing to do.
 func TestALateAttemptDoesNotUndoALaterRequest(t *testing.T) {
+	slow.Test(t)
 	type request func(via *machine, key string) error
 	type setting struct {
 		set, reverse request
@@ -105,6 +107,7 @@ func TestALateAttemptDoesNotUndoALaterRequest(t *testing.T) {
 // No shard is up to remember a vouch. Its late attempt must not end the doubt of a later start, when the
 // disk may be another, nor that of a node which was not waiting at the time.
 func TestALateVouchDoesNotEndALaterDoubt(t *testing.T) {
+	slow.Test(t)
 	for _, all := range []bool{false, true} {
 		runScenario(t, oneGroup(3), func(s *scenario) {
 			dead, others := s.roles()

@@ -13,6 +13,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -45,6 +46,7 @@ func TestAFeedFromNowThatReachesOnlySomeLeaders(t *testing.T) {
 }
 
 func TestAFeedFromNowThatReachesNoReplicaOfAGroup(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(5), func(s *scenario) { s.startFeedInOutage(time.Hour, s.machines[0], s.machines[0]) })
 }
 
@@ -129,6 +131,7 @@ func lockout(t *testing.T, lead time.Duration) (broken error) {
 }
 
 func TestARevokedUserSignsInAgainAfterTheClocksWereAhead(t *testing.T) {
+	slow.Test(t)
 	if err := lockout(t, 0); err != nil {
 		t.Fatalf("with no jump of the clocks: %v", err)
 	}
@@ -136,6 +139,7 @@ func TestARevokedUserSignsInAgainAfterTheClocksWereAhead(t *testing.T) {
 }
 
 func TestARevocationCoversATokenFromTimesThatTheClocksJumpedOver(t *testing.T) {
+	slow.Test(t)
 	for _, revokedBefore := range []bool{false, true} {
 		runWithProvider(t, func(s *scenario, token func(time.Time) string, use func(string) error) {
 			inUse := token(time.Now().Add(4 * time.Hour))
@@ -157,6 +161,7 @@ func TestARevocationCoversATokenFromTimesThatTheClocksJumpedOver(t *testing.T) {
 
 // Tokens are made at each step, by a provider that keeps the true time and by one that shares the cluster's.
 func TestNoRevokedTokenComesBackAsTheClocksMove(t *testing.T) {
+	slow.Test(t)
 	for _, skews := range [][]time.Duration{{0, 5 * time.Hour, 0}, {0, -5 * time.Hour}, {0, 5 * time.Hour, -time.Hour}} {
 		runWithProvider(t, func(s *scenario, token func(time.Time) string, use func(string) error) {
 			var tokens []string

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -14,6 +15,7 @@ import (
 // A key's later changes are in a slow archive, so judging it takes minutes, as it does for a key with millions
 // of changes. That must not be cut off and begun again: only the archive's cache would get it further here.
 func TestARollbackEndsThoughOneKeyTakesLongerThanACall(t *testing.T) {
+	slow.Test(t)
 	sh := archiveShape()
 	sh.seed, sh.segmentBytes, sh.blockBytes = 3, 256<<10, 16<<10
 	simulate(t, sh, func(w *world) {
@@ -63,6 +65,7 @@ func TestARollbackEndsThoughOneKeyTakesLongerThanACall(t *testing.T) {
 // A revert copies the delta that it restores if that lies at the greatest depth, which here is 500 KB for each key.
 // The changes of one log entry have consecutive versions.
 func TestLargeRevertsAreSpreadOverLogEntries(t *testing.T) {
+	slow.Test(t)
 	const keys = 8
 	sh := oneGroup(3)
 	sh.blockBytes, sh.segmentBytes, sh.logFileBytes, sh.retainBytes = 0, 0, 0, 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -27,6 +28,7 @@ func (s *scenario) giveUpOn(lost ...*machine) {
 }
 
 func TestAShardIsRevivedFromItsLastReplica(t *testing.T) {
+	slow.Test(t)
 	simulate(t, withGroups(oneGroup(3), 7, 1), func(w *world) {
 		s := &scenario{world: w}
 		group := holders(s.awaitRest().Groups[0], s.machines)
@@ -38,6 +40,7 @@ func TestAShardIsRevivedFromItsLastReplica(t *testing.T) {
 }
 
 func TestAShardIsRepairedAfterTheControlGroupIsLost(t *testing.T) {
+	slow.Test(t)
 	simulate(t, withGroups(oneGroup(3), 7, 1), func(w *world) {
 		s := &scenario{world: w}
 		// Three of its five seats, of which only one has shards.

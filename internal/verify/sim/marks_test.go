@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -86,6 +87,7 @@ func TestWritesOnABadValueAreMarkedDaysLater(t *testing.T) {
 }
 
 func TestWritesOnABadValueAreMarkedAfterACancel(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		via, _ := s.roles()
 		bad := via.overwrite("job", "policy")
@@ -99,6 +101,7 @@ func TestWritesOnABadValueAreMarkedAfterACancel(t *testing.T) {
 // Slow disks keep some groups' resolves in flight when their job is cancelled. The trace, which would take
 // their marks off too, needs several more commits.
 func TestTheMarkGoesWithAResolveWhoseJobIsCancelled(t *testing.T) {
+	slow.Test(t)
 	written := 0
 	for delay := time.Duration(0); delay < 1200*time.Millisecond; delay += 100 * time.Millisecond {
 		simulate(t, withGroups(oneGroup(3), 3, 6), func(w *world) {
@@ -256,6 +259,7 @@ func (s *scenario) isolateAllButHomeOf(id string) (via *machine, heal func()) {
 
 // The leader is lost at one moment after another of the trace's saving of a resolve, which takes three slow commits.
 func TestAResolvedRecordStaysUnmarkedThroughAFailover(t *testing.T) {
+	slow.Test(t)
 	for delay := time.Duration(0); delay < 600*time.Millisecond; delay += 100 * time.Millisecond {
 		runScenario(t, oneGroup(3), func(s *scenario) {
 			leader, others := s.roles()

@@ -9,11 +9,13 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 )
 
 // TestMovingSeeds is TestSeeds while nodes join, and are drained, brought back, lost and removed.
 func TestMovingSeeds(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+4)/5; seed++ {
 		fmt.Printf("seed %d: replay with MOVING=1 internal/verify/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runMovingSeed(t, seed) })
@@ -65,6 +67,7 @@ func (w *world) meddle(rng *rand.Rand, length time.Duration) {
 }
 
 func TestALostZoneIsRebuiltUnderLoad(t *testing.T) {
+	slow.Test(t)
 	simulate(t, withGroups(oneGroup(3), 3, 6), func(w *world) {
 		for number := 4; number <= 6; number++ {
 			w.grow(number, fmt.Sprint("n", number-3))

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestRecentChangesToOnceRevertedRecordsNeedNoArchive(t *testing.T) {
+	slow.Test(t)
 	type api = recantpb.RecantClient
 	runScenario(t, archiveShape(), func(s *scenario) {
 		via := s.machines[0]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,6 +26,7 @@ func (m *machine) listRollbacks() []*recantpb.Rollback {
 
 // Each of these traces takes 40 s. A list of rollbacks moves none of them.
 func TestOnlyAFewOldRollbacksCatchUpAtOnce(t *testing.T) {
+	slow.Test(t)
 	const rollbacks, hops = 14, 400
 	simulate(t, farApart(), func(w *world) {
 		via := w.machines[0]
@@ -59,6 +61,7 @@ func TestOnlyAFewOldRollbacksCatchUpAtOnce(t *testing.T) {
 
 // After a restart they have all fallen behind, and their queue is longer than the node keeps its shared reading for.
 func TestManyOldRollbacksComeToFollowTogetherAgain(t *testing.T) {
+	slow.Test(t)
 	const rollbacks = 110
 	sh := farApart()
 	sh.latency *= 2

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -27,6 +28,7 @@ func nineQuickNodes(t *testing.T, test func(s *scenario)) {
 }
 
 func TestWritesWithNoTokenSortInTheOrderOfTheirAcknowledgements(t *testing.T) {
+	slow.Test(t)
 	nineQuickNodes(t, func(s *scenario) {
 		rng := rand.New(rand.NewPCG(1, 2))
 		for range 200 {

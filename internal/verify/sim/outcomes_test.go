@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -30,6 +31,7 @@ func (w *world) mustAnswer(via *machine, write *recantpb.Write) (result *recantp
 }
 
 func TestNoJumpOfTheTimeShortensTheLifeOfAKey(t *testing.T) {
+	slow.Test(t)
 	skewAll := func(s *scenario, by time.Duration) {
 		for _, m := range s.machines {
 			m.skew.Store(int64(by))
@@ -85,6 +87,7 @@ func TestNoJumpOfTheTimeShortensTheLifeOfAKey(t *testing.T) {
 }
 
 func TestTheKeyOfACreationExpires(t *testing.T) {
+	slow.Test(t)
 	for name, wait := range map[string]func(*scenario){
 		"in a running cluster": func(*scenario) { time.Sleep(21 * time.Minute) },
 		"in a stop of days": func(s *scenario) {
@@ -145,6 +148,7 @@ func TestARefusedChangeOfANodeIsNotGrantedLater(t *testing.T) {
 
 // The outage comes a little later in each round, and so meets the call at each of its steps.
 func TestARollbackThatHasSuspendedAnActorIsNotCalledUnapplied(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		for round := range 30 {
 			s.awaitHealth()

@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Work takes no time in a simulation, so a call's time counts its rounds between nodes.
 func TestAPageTakesFewRoundsHoweverManyGroups(t *testing.T) {
+	slow.Test(t)
 	const batches, batchItems, pageRows = 40, 250, 250
 	simulate(t, withGroups(oneGroup(3), 12, 64), func(w *world) {
 		via := w.machines[0]
@@ -67,6 +69,7 @@ func TestAPageTakesFewRoundsHoweverManyGroups(t *testing.T) {
 // Simulated groups stamp a batch at one instant, so pages end among changes that share a version. What
 // each page must hold is worked out from the writes' results, and not from another audit.
 func TestEveryCursorLeadsToItsOwnRowsThoughVersionsTie(t *testing.T) {
+	slow.Test(t)
 	simulate(t, withGroups(oneGroup(3), 5, 16), func(w *world) {
 		dice := rand.New(rand.NewPCG(1, 2))
 		var history []*recantpb.Change

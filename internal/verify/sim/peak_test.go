@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -110,6 +111,7 @@ func (m *machine) leads() int {
 }
 
 func TestAKilledProcessIsHardlyNoticed(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, serving(5), func(s *scenario) {
 		st := s.startStaff()
 		defer st.stop()
@@ -121,6 +123,7 @@ func TestAKilledProcessIsHardlyNoticed(t *testing.T) {
 }
 
 func TestASilentMachineStallsItsGroupsBrieflyAndItsReturnNotAtAll(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, serving(5), func(s *scenario) {
 		st := s.startStaff()
 		defer st.stop()
@@ -135,6 +138,7 @@ func TestASilentMachineStallsItsGroupsBrieflyAndItsReturnNotAtAll(t *testing.T) 
 }
 
 func TestARebootedFollowerCausesNoElection(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{3, 5} {
 		runScenario(t, oneGroup(replicas), func(s *scenario) {
 			leader, others := s.roles()
@@ -156,6 +160,7 @@ func TestARebootedFollowerCausesNoElection(t *testing.T) {
 
 // It can hear callers, but not yet its peers.
 func TestAReturningNodeDrawsNoCallsBeforeItKnowsTheLeaders(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, serving(3), func(s *scenario) {
 		st := s.startStaff()
 		defer st.stop()
@@ -180,6 +185,7 @@ func TestAReturningNodeDrawsNoCallsBeforeItKnowsTheLeaders(t *testing.T) {
 }
 
 func TestASlowNodeHandsOverUntilItIsQuickAgain(t *testing.T) {
+	slow.Test(t)
 	for name, fault := range map[string]func(*machine) (heal func()){
 		"network": func(m *machine) func() {
 			heal := func() {}
@@ -223,6 +229,7 @@ func TestASlowNodeHandsOverUntilItIsQuickAgain(t *testing.T) {
 }
 
 func TestAJitteryNetworkBringsNoStormOfElections(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		disturb func(s *scenario, round int)
 		allowed int
@@ -260,6 +267,7 @@ func TestAJitteryNetworkBringsNoStormOfElections(t *testing.T) {
 
 // One group loses its majority while its leader still leads another, so that saves for both go to one node.
 func TestSavesForHealthyGroupsDoNotWaitBehindAStalledOne(t *testing.T) {
+	slow.Test(t)
 	sh := serving(5)
 	sh.groups = 10
 	runScenario(t, sh, func(s *scenario) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -46,6 +47,7 @@ func (s *scenario) wantOutcomes(status *recantpb.Rollback, reverted, conflict ui
 }
 
 func TestRecentChangesAreUndoneWithNoArchiveHoweverTheyAreSelected(t *testing.T) {
+	slow.Test(t)
 	var all []string
 	for i := range 20 {
 		all = append(all, fmt.Sprint("aged/", i))
@@ -85,6 +87,7 @@ func TestRecentChangesAreUndoneWithNoArchiveHoweverTheyAreSelected(t *testing.T)
 }
 
 func TestAStatusSaysWhenTheHourBeforeFromIsOutOfReach(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, archiveShape(), func(s *scenario) {
 		vault := s.age(30 * time.Second)
 		vault.Set(archivetest.Down)
@@ -102,6 +105,7 @@ func TestAStatusSaysWhenTheHourBeforeFromIsOutOfReach(t *testing.T) {
 
 // The old changes share their reads, so the record of one rests on another's.
 func TestAPlanToRestoreAnOldBatchNeedsNoArchive(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, archiveShape(), func(s *scenario) {
 		s.planAndUndo(&recantpb.Selector{Actors: []string{"nobody"}, AllTime: true})
 		vault := s.age(30 * time.Second)
@@ -114,6 +118,7 @@ func TestAPlanToRestoreAnOldBatchNeedsNoArchive(t *testing.T) {
 }
 
 func TestARecentRevertOfOldChangesIsUndoneWithNoArchive(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, archiveShape(), func(s *scenario) {
 		demand(s, recantpb.RecantClient.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{{Op: recantpb.Op_OP_PUT, Key: "home", Value: []byte(`{}`)}}})
 		s.patch("job", "", "home", `{"p":1}`)
@@ -155,6 +160,7 @@ func TestAReviewLongAfterTheLastNeedsNoArchive(t *testing.T) {
 
 // A new leader reads the marks of every rollback with an open conflict before it saves any of theirs.
 func TestAnOldOpenConflictHoldsUpNoRecentRollback(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, archiveShape(), func(s *scenario) {
 		demand(s, recantpb.RecantClient.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{{Op: recantpb.Op_OP_PUT, Key: "home", Value: []byte(`{}`)}}})
 		s.patch("fix-1", "", "home", `{"p":1}`)

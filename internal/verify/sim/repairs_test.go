@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
@@ -41,6 +42,7 @@ func (s *scenario) awaitDeath(m, via *machine) {
 }
 
 func TestANodeThatNoPeerCanCallIsReplaced(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 4, 8), func(s *scenario) {
 		s.replaceAfter(5)
 		closed := s.machines[3]
@@ -57,6 +59,7 @@ func TestANodeThatNoPeerCanCallIsReplaced(t *testing.T) {
 }
 
 func TestANewNodeTakesTheAddressOfADeadOne(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		s.replaceAfter(5)
 		lost := s.machines[1]
@@ -88,6 +91,7 @@ func TestANodeWithEveryShardServesWithoutItsPeer(t *testing.T) {
 }
 
 func TestFullDisksLetNodesJoinAndTakeOver(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 12), func(s *scenario) {
 		founders := s.machines
 		for _, m := range founders {
@@ -107,6 +111,7 @@ func TestFullDisksLetNodesJoinAndTakeOver(t *testing.T) {
 
 // With half of the reserve gone as well, nothing can be recorded. A token from before is still good.
 func TestSpentDisksLetANodeJoinAndTakeOver(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
 		token, founders := answer(s, api.CreateJoinToken, &recantpb.CreateJoinTokenRequest{}), s.machines
 		s.awaitHealth()
@@ -188,6 +193,7 @@ func TestAnEmptiedNodeFetchesTwoCopiesAtATime(t *testing.T) {
 }
 
 func TestARefusedChangeOfSettingsIsNotOnRecordAsInForce(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 6, 12), func(s *scenario) {
 		const key = "_cluster/settings"
 		s.replaceAfter(600)

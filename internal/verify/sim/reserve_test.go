@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -94,6 +95,7 @@ func TestDisksWithHalfTheirReserveGoneTakeOrders(t *testing.T) {
 }
 
 func TestAnOrderThatNoMajorityCanTakeIsRefusedAndJamsNothing(t *testing.T) {
+	slow.Test(t)
 	for name, fill := range map[string]func(s *scenario, leader *machine, others []*machine){
 		"all are exhausted": func(s *scenario, _ *machine, _ []*machine) { s.leaveFree(quiteFull) },
 		"both followers are": func(_ *scenario, _ *machine, others []*machine) {
@@ -174,6 +176,7 @@ func keepingLog(retainBytes int) shape {
 }
 
 func TestASpentFollowerTakesItsBacklogOnceItIsNeeded(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, keepingLog(64<<20), func(s *scenario) {
 		if err := s.loseLeaderAfterMissedOrders(); err != nil {
 			t.Errorf("with two of three replicas up, a read gave %v", err)
@@ -182,6 +185,7 @@ func TestASpentFollowerTakesItsBacklogOnceItIsNeeded(t *testing.T) {
 }
 
 func TestASpentFollowerTakesABacklogThatHasLeftTheLeadersMemory(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, keepingLog(16<<10), func(s *scenario) {
 		knownbug.Shows(t, "full-follower-far-behind-makes-no-majority", s.loseLeaderAfterMissedOrders())
 	})

@@ -10,12 +10,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // A node's connection to the leader stalls with a creation in it. The node repeats the call on a new
 // connection and reports that the key exists. The key is deleted, and then the first attempt arrives.
 func TestARejectedWriteIsNotAppliedByItsLateFirstAttempt(t *testing.T) {
+	slow.Test(t)
 	const stall = 20 * time.Second
 	sh := oneGroup(3)
 	sh.nodes = 4
@@ -51,6 +53,7 @@ func TestARejectedWriteIsNotAppliedByItsLateFirstAttempt(t *testing.T) {
 
 // The same, for a conditional write that is refused because its actor is suspended for a while.
 func TestASuspendedWriteIsNotAppliedByItsLateFirstAttempt(t *testing.T) {
+	slow.Test(t)
 	const stall = 20 * time.Second
 	sh := oneGroup(3)
 	sh.nodes = 4
@@ -97,6 +100,7 @@ func (w *world) requireNodeState(subject *machine, want string) {
 // The same for the control group. A drain's first attempt arrives after the drain has been called off.
 // The stall begins later in each round, since the node makes other calls before that one.
 func TestALateDrainDoesNotUndoAnUndrain(t *testing.T) {
+	slow.Test(t)
 	const stall = 5 * time.Second
 	sh := oneGroup(3)
 	sh.nodes = 4
@@ -122,6 +126,7 @@ func TestALateDrainDoesNotUndoAnUndrain(t *testing.T) {
 
 // A client's first attempt can be as late as a node's. Its idempotency key gives it away, at any node.
 func TestARepeatedChangeToTheLayoutDoesNotUndoALaterOne(t *testing.T) {
+	slow.Test(t)
 	sh := oneGroup(3)
 	sh.nodes = 4
 	runScenario(t, sh, func(s *scenario) {

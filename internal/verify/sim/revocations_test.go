@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -110,6 +111,7 @@ func TestTheFarSideOfASplitServesNoRevokedToken(t *testing.T) {
 }
 
 func TestARevocationThatMostNodesCouldMissIsNotAcknowledged(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		holders, _ := s.policyHolders()
@@ -131,6 +133,7 @@ func TestARevocationThatMostNodesCouldMissIsNotAcknowledged(t *testing.T) {
 
 // A node that has lost its copy may have been the only one of a majority to have saved a revocation.
 func TestANodeWithoutItsCopyDoesNotMakeAMajority(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		holders, rest := s.policyHolders()
@@ -182,6 +185,7 @@ func TestAHungSaveStopsNoRevocation(t *testing.T) {
 }
 
 func TestAWrongVersionInTheSavedPolicyHidesNoRevocation(t *testing.T) {
+	slow.Test(t)
 	for name, spoil := range map[string]func(first []byte) []byte{
 		"format 2": func(first []byte) []byte { return slices.Concat([]byte("7"), first[1:]) },
 		"format 1": func(first []byte) []byte { return slices.Concat([]byte("7"), first[1:16]) },

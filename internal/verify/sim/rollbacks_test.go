@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -45,6 +46,7 @@ func TestAStatusRequestEndsWithItsCaller(t *testing.T) {
 // The driver's connection to a leader breaks while a chunk waits for slow disks, so it calls again. Calls
 // take no time here: if each were answered at once with no progress, the disks would never finish and this would hang.
 func TestARepeatedCallWaitsForTheChunkInFlight(t *testing.T) {
+	slow.Test(t)
 	sh := oneGroup(3)
 	sh.groups, sh.latency = 3, 0
 	runScenario(t, sh, func(s *scenario) {
@@ -89,6 +91,7 @@ func TestARepeatedCallWaitsForTheChunkInFlight(t *testing.T) {
 // Slow disks keep several chunks in flight when the nodes end. The first node back is alone for a while,
 // and the first two may finish the rollback without the third.
 func TestARollbackOutlastsNodesThatEndTogetherAndReturnOneByOne(t *testing.T) {
+	slow.Test(t)
 	const keys = 6000
 	ends := map[string]func(*machine){"killed": (*machine).kill, "power lost": func(m *machine) { m.losePower(50) }}
 	for name, end := range ends {

@@ -27,7 +27,7 @@ CGO_ENABLED=0 go test -c -trimpath -vet=off -overlay "$work/overlay.json" -o "$w
 # Any other variable would move addresses, and with them the schedule.
 export work settings='GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1'
 # With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
-run() { timeout -s QUIT 20 env -i $settings "$work/sim.test" -test.run "^Test${MOVING:+Moving}${ARCHIVE:+Archive}${HEALING:+Healing}${SPLITTING:+Splitting}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
+run() { timeout -s QUIT 20 env -i RECANT_SLOW=1 $settings "$work/sim.test" -test.run "^Test${MOVING:+Moving}${ARCHIVE:+Archive}${HEALING:+Healing}${SPLITTING:+Splitting}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
 if [ $# -eq 1 ]; then
 	run "$first"
 	exit

@@ -12,6 +12,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/faults/check"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/internal/verify/faults/workload"
@@ -29,6 +30,7 @@ const (
 
 // TestSeeds runs the recording workload through a storm of faults, heals the cluster, and checks every promise.
 func TestSeeds(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		// Printed first, since a panic in a node ends the process.
 		fmt.Printf("seed %d: replay with internal/verify/sim/run.sh %d\n", seed, seed)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // A busy leader's own reads and writes slow its disk for a while. To hand over would only move them.
@@ -52,6 +53,7 @@ func TestABusyNodeHandsOverOnlyIfItStaysSlow(t *testing.T) {
 
 // Computing takes no simulated time, so a slow disk stands for the work of leading on a node that is short of CPU.
 func TestGroupsDoNotGoRoundWhenWhicheverLeadsIsSlow(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		before := s.elections()
 		for began := time.Now(); time.Since(began) < 40*time.Second; time.Sleep(50 * time.Millisecond) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 )
 
@@ -45,6 +46,7 @@ func (s *scenario) stopOneGroup(between func(survivor *machine)) (dead []*machin
 }
 
 func TestAGroupThatHasLongHadNoLeaderKeepsNoLogForItsPeers(t *testing.T) {
+	slow.Test(t)
 	sh := withGroups(oneGroup(3), 5, 5)
 	sh.keptLogBytes = 0
 	runScenario(t, sh, func(s *scenario) {
@@ -67,6 +69,7 @@ func TestAGroupThatHasLongHadNoLeaderKeepsNoLogForItsPeers(t *testing.T) {
 }
 
 func TestOneGroupWithNoMajorityDoesNotPinTheSharedLog(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 5, 5), func(s *scenario) {
 		const stuck = cluster.GroupID(0)
 		dead, survivor, healthy := s.stopOneGroup(func(*machine) {})
@@ -203,6 +206,7 @@ func TestARefillBreaksOffBeforeItFillsTheDisk(t *testing.T) {
 }
 
 func TestReplicasHealInTurnOnADiskWithRoomForOne(t *testing.T) {
+	slow.Test(t)
 	const groups = 3
 	runScenario(t, withGroups(oneGroup(3), 3, groups), func(s *scenario) {
 		m := s.machines[2]

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -119,6 +120,7 @@ func (s *scenario) splitOnAddedNodes() (founders []*machine) {
 }
 
 func TestAddedNodesWithRoomSplitAGroupThatHadNone(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		s.splitOnAddedNodes()
 		s.leaveFree(roomy)
@@ -127,6 +129,7 @@ func TestAddedNodesWithRoomSplitAGroupThatHadNone(t *testing.T) {
 }
 
 func TestHeirsStayOffDisksThatAreAboutToFill(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		founders := s.splitOnAddedNodes()
 		time.Sleep(time.Minute)

@@ -11,6 +11,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -18,6 +19,7 @@ import (
 
 // TestSplittingSeeds is TestSeeds while groups are split. In every other seed, nodes also join and are drained.
 func TestSplittingSeeds(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+9)/10; seed++ {
 		fmt.Printf("seed %d: replay with SPLITTING=1 internal/verify/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSplittingSeed(t, seed) })
@@ -97,6 +99,7 @@ func (s *scenario) requireAudit(via *machine) {
 }
 
 func TestADefaultClusterGrowsUntilEveryNodeLeads(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 0), func(s *scenario) {
 		s.write(s.machines[0], 100)
 		stop := s.writeThroughout(s.machines[1])
@@ -140,6 +143,7 @@ func (m *machine) atFirstHeir(n int64, act func()) <-chan struct{} {
 
 // The third node has applied the seal, and is away while the heirs start without it. When it is back, they must do without another.
 func TestANodeKilledAtAnyStepOfASplitNeedsNobodysWord(t *testing.T) {
+	slow.Test(t)
 	for step := int64(1); step < 100; step += 7 {
 		runScenario(t, oneGroup(3), func(s *scenario) {
 			n1, n2, n3 := s.machines[0], s.machines[1], s.machines[2]

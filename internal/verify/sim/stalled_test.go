@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -41,6 +42,7 @@ func keysWhere(prefix string, n int, wanted func(string) bool) (keys []string) {
 
 // Small parts of batches share requests. Other jobs keep writing to the stalled group, alone and among others.
 func TestBatchesForHealthyGroupsDoNotWaitBehindAStalledOne(t *testing.T) {
+	slow.Test(t)
 	sh := serving(5)
 	sh.groups = 10
 	runScenario(t, sh, func(s *scenario) {

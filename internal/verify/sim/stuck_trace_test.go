@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The driver's node gets stuck in the middle of a long search, and cannot learn that another has taken over.
 func TestAStuckFormerLeaderDoesNotHoldUpATrace(t *testing.T) {
+	slow.Test(t)
 	const hops = 700
 	sh := oneGroup(3)
 	sh.seed, sh.groups, sh.latency = 1, 3, 10*time.Millisecond // a seed that always searches

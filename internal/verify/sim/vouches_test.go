@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -13,6 +14,7 @@ import (
 // A wrong vouch lets two replicas go on without writes that the third holds. It must keep them, whether
 // it is sent entries or offered a copy, and whether they are in its store or only in its log.
 func TestAContradictedReplicaKeepsItsHistory(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		laterWrites int
 		end         func(*machine)
@@ -125,6 +127,7 @@ func (s *scenario) requireVouchesOnRecord(via *machine, subjects []*machine) {
 }
 
 func TestOneVouchEndsAPowerCut(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{3, 5} {
 		sh := oneGroup(replicas)
 		sh.groups = 4

@@ -3,11 +3,14 @@ package spec
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // TestRestarts carries stories through restarts of the whole cluster. Afterwards history, retries,
 // suspensions and traces all come from disk, and must give the same answers as from memory.
 func TestRestarts(t *testing.T) {
+	slow.Test(t)
 	c := start(t)
 	cluster := c.site.cluster
 	var stories []*story

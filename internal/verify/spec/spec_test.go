@@ -13,6 +13,7 @@ import (
 	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
 
@@ -20,6 +21,7 @@ import (
 const rootSubject = "admin"
 
 func TestSpec(t *testing.T) {
+	slow.Test(t)
 	start(t).runAll(map[string]func(caller){
 		"records":          testRecords,
 		"limits":           testLimits,

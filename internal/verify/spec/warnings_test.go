@@ -3,9 +3,12 @@ package spec
 import (
 	"strings"
 	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func TestRollbacksDoNotMislead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	start(t).runAll(map[string]func(caller){
 		"a cancelled plan":      testCancelledPlan,

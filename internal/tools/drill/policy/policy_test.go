@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func within(t *testing.T, what string, got, low, high float64) {
@@ -20,6 +22,7 @@ func within(t *testing.T, what string, got, low, high float64) {
 }
 
 func TestRecordsHaveHarborsShape(t *testing.T) {
+	slow.Test(t)
 	const records = 30_000
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
 	if err != nil {

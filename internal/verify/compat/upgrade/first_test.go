@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -51,6 +52,7 @@ func (s site) awaitReadiness(name, text string) {
 }
 
 func TestFromTheFirstRelease(t *testing.T) {
+	slow.Test(t)
 	this, first := compile(t, root), compileRelease(t, firstRelease)
 	t.Run("one node alone harms nothing", func(t *testing.T) { oneNodeAlone(up(t, first), first, this) })
 	t.Run("all nodes", func(t *testing.T) {

@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
+	slow.Test(t)
 	last := compileRelease(t, lastRelease)
 	next := compile(t, root)
 	s := up(t, last)

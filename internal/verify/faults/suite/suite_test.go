@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/tools/cli"
 	"github.com/harbor-mutual/recant/internal/verify/faults/suite"
 	"github.com/harbor-mutual/recant/internal/verify/faults/workload"
@@ -21,6 +22,7 @@ func TestMain(m *testing.M) {
 
 // TestShortForm is one round of the main faults that need no privileges, under a load that suits two cores.
 func TestShortForm(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Script: []string{
 		"clean stop", "rolling restart", "kill", "pause", "isolation", "one-way cut, inward", "clock steps", "power loss",
 		"old disk that could outvote", "damaged log", "emptied disk", "power loss of all", "damaged history",
@@ -28,34 +30,42 @@ func TestShortForm(t *testing.T) {
 }
 
 func TestShortFormOfReboots(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Script: []string{"kill", "old machine", "power cut and a vouch"}})
 }
 
 func TestShortFormWithFiveReplicas(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Nodes: 5, Replicas: 5, Script: []string{"kill", "reboots beside a dead node", "old machine"}})
 }
 
 func TestShortFormWithMovingMembers(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Nodes: 5, Moving: true, Script: []string{"join", "drain", "removal", "zone lost for good"}})
 }
 
 func TestShortFormAcrossARestore(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Restore: true, SmallCaches: true, DirectReads: true, Script: []string{"isolation", "power loss"}})
 }
 
 func TestShortFormWithAnArchive(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Archive: true, SmallCaches: true, Script: []string{"power loss", "emptied disk"}})
 }
 
 func TestShortFormWithAFailingArchive(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{Archive: true, SmallCaches: true, Script: []string{"kill", "archive garbled", "archive unmounted", "crash while healing"}})
 }
 
 func TestShortFormOfHealing(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{SmallSegments: true, Script: []string{"kill", "disks replaced in turn"}})
 }
 
 func TestShortFormAmidSplits(t *testing.T) {
+	slow.Test(t)
 	play(t, suite.Options{SplitInto: 16, Archive: true, Script: []string{"old disk that could outvote", "isolation", "power loss of all", "kill", "kill"}})
 }
 

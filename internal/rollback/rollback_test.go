@@ -57,7 +57,7 @@ func TestKeyWithTargetsFarApart(t *testing.T) {
 		})
 	}
 	id := h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}})
-	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys), Deleted: new(uint64(0))}
+	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys), Deleted: new(uint64(keys))}
 	if reverts := h.audit(&recantpb.AuditRequest{Rollback: id}); got.String() != want.String() || len(reverts) != keys {
 		t.Errorf("got %v and %d reverts, want %v", got, len(reverts), want)
 	}

@@ -27,7 +27,8 @@ func TestEncode(t *testing.T) {
 		{&pb.ScanResponse{AsOf: 1}, `{"as_of":"0000000000000001","records":[]}`},
 		{&pb.AuditResponse{AsOf: 1, Cursor: "c", Changes: []*pb.Change{{Key: "k", Version: stamp, Actor: "ann", Op: pb.Op_OP_DELETE}}},
 			`{"as_of":"0000000000000001","changes":[{"key":"k",` + stampJSON + `,"actor":"ann","op":"delete","reads":[]}],"cursor":"c"}`},
-		{&pb.Rollback{Id: "r", State: pb.RollbackState_ROLLBACK_STATE_PLANNED, Select: &pb.Selector{Actors: []string{"job"}, AllTime: true}},
+		{&pb.Rollback{Id: "r", State: pb.RollbackState_ROLLBACK_STATE_PLANNED}, `{"id":"r","state":"planned","shards_done":0,"shards":0}`},
+		{&pb.Rollback{Id: "r", State: pb.RollbackState_ROLLBACK_STATE_PLANNED, Counts: &pb.RollbackCounts{}, Select: &pb.Selector{Actors: []string{"job"}, AllTime: true}},
 			`{"id":"r","state":"planned","select":{"actor":"job","all_time":true},"counts":{"targets":0,"after_cut":0,"keys":0,` +
 				`"reverted":0,"conflict":0,"already_undone":0,"derived":0,"open":0,"resolved":0},"shards_done":0,"shards":0}`},
 		{&pb.ListRollbackKeysResponse{Keys: []*pb.KeyOutcome{{Key: "k", Outcome: pb.Outcome_OUTCOME_ALREADY_UNDONE}}},

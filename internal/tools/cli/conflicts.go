@@ -72,7 +72,7 @@ func (a *app) conflictShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.printConflict(detail)
+		a.printConflict(req.Id, detail)
 		if len(changes) > 0 {
 			a.printf("\nFlagged changes:\n")
 			a.printTable(slices.Insert(changes, 0, heading(changeTableColumns...)))
@@ -87,7 +87,7 @@ func (a *app) conflictShowCommand() *cobra.Command {
 	})
 }
 
-func (a *app) printConflict(d *recantpb.ConflictDetail) {
+func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 	conflict, before, current := d.Conflict, d.Before.GetValue(), d.Current.GetValue()
 	rows := [][]string{{"Key", conflict.GetKey()}, {"Conflict", apijson.Name(conflict.GetKind()) + ", " + apijson.Name(conflict.GetState())}}
 	if conflict.GetBecause() != nil {
@@ -102,8 +102,8 @@ func (a *app) printConflict(d *recantpb.ConflictDetail) {
 		[]string{"Current", readable.Value(current, tableValueChars)},
 		[]string{"Merged", merged},
 	)
-	if open := d.Current.GetOpenConflicts(); len(open) > 0 {
-		rows = append(rows, []string{"Open in", strings.Join(open, ", ")})
+	if others := slices.DeleteFunc(slices.Clone(d.Current.GetOpenConflicts()), func(other string) bool { return other == id }); len(others) > 0 {
+		rows = append(rows, []string{"Also open in", strings.Join(others, ", ")})
 	}
 	// Long values look alike once they are cut, so each step is also given by its fields.
 	if bad := d.Bad.GetValue(); d.Bad != nil {

@@ -19,6 +19,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
+| [away](away.md) | Reboots beside a node that has long been down |
 | [restart-machine](restart-machine.md) | The restart rules as a state machine that the model calls |
 | [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
 | [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |

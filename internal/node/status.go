@@ -151,7 +151,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		node.State, node.Dead, node.ShardsHeld = progress.State, progress.Dead, progress.ShardsHeld
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Advice = slices.Concat(advise(status, reports), adviseOnBranches(layout, reports), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
+	status.Advice = slices.Concat(advise(status, reports), adviseOnBranches(layout, reports), adviseOnReturns(status), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
 	return status
 }
 

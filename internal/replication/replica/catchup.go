@@ -47,6 +47,9 @@ func (r *Replica) noteWantedLog() {
 			after = min(after, p.Match)
 		}
 	})
+	if away := cluster.NodeID(r.members().GetAway()); away != 0 && !layout.Node(away).Dead {
+		after = min(after, r.wantedAfter.Load()) // Raft no longer follows it
+	}
 	r.wantedAfter.Store(after)
 }
 

@@ -99,6 +99,8 @@ type Host struct {
 	warming bool
 	// confirming says that the control group's nodes are being asked about the layout, and confirmed that most have answered.
 	confirming, confirmed bool
+	// heardTick has when each node was last not silent.
+	heardTick map[cluster.NodeID]int
 	// tombstones has what each replica that was dropped last knew.
 	tombstones map[cluster.GroupID]restart.Record
 	// emptyStandInUntil has the tick until which a seat is taken to have a stand-in with no log.
@@ -123,6 +125,7 @@ func Open(c Config) (*Host, error) {
 	h.applyTasks, h.mayDivide = make(chan *applyTask, queuedApplyTasks), make(chan struct{}, 1)
 	h.copyTurns, h.healTurn = make(chan struct{}, maxCopies), make(chan struct{}, 1)
 	h.emptyStandInUntil = map[seat]int{}
+	h.heardTick = map[cluster.NodeID]int{}
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())

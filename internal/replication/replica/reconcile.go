@@ -21,12 +21,16 @@ func (r *Replica) reconcile(l *leadership) {
 		r.leaveJoint(l, layout)
 		return
 	}
+	if r.reseatIfDue(l, layout) {
+		return
+	}
 	if layout.Ended(r.id) {
 		r.seal(l, layout)
 		return
 	}
 	move, moving := layout.Moves[r.id]
 	if !moving && !r.owesStandInASeat(l, layout) {
+		r.setAsideIfAway(l, layout)
 		return
 	}
 	wanted, next := layout.Wanted(r.id), m.successor()
@@ -39,7 +43,7 @@ func (r *Replica) reconcile(l *leadership) {
 			return
 		}
 	}
-	joiners := cluster.Without(wanted, m.AllVoters()...)
+	joiners := cluster.Without(wanted, append(m.AllVoters(), cluster.NodeID(m.Away))...)
 	for _, id := range joiners {
 		if !m.Has(id) && l.applicants[id] != 0 {
 			next.Learners = append(next.Learners, &wire.Learner{Node: uint32(id), Ticket: l.applicants[id]})
@@ -50,7 +54,7 @@ func (r *Replica) reconcile(l *leadership) {
 	}
 	switch settled := cluster.SameNodes(m.AllVoters(), wanted); {
 	case !settled && r.canTakeOver(layout, joiners):
-		next.Outgoing, next.Voters, next.Learners = m.Voters, convert[uint32](wanted), nil
+		next.Outgoing, next.Voters, next.Learners, next.Away = m.Voters, convert[uint32](wanted), nil, 0
 		r.proposeChange(l, layout, next)
 	case settled && m.Plan < move.Since: // a move that was called off leaves a mark too, so that a leader that has not heard cannot start it
 		r.proposeChange(l, layout, next)
@@ -78,9 +82,9 @@ func (r *Replica) leaveJoint(l *leadership, layout *cluster.Layout) {
 	}
 }
 
-// successor returns a draft of the next membership, with the same learners and the voters that stay.
+// successor returns a draft of the next membership, which differs only in that it is not joint.
 func (m members) successor() *wire.Membership {
-	return &wire.Membership{Version: m.Version + 1, Voters: m.Voters, Learners: slices.Clone(m.Learners)}
+	return &wire.Membership{Version: m.Version + 1, Voters: m.Voters, Learners: slices.Clone(m.Learners), Away: m.Away}
 }
 
 // proposeChange is the only guard against two changes in flight, as Raft's own cannot tell what an entry does.

@@ -133,15 +133,18 @@ func (m *model) deliverToMachine(n *modelNode, message Message) {
 	}
 	effects := n.Step(message)
 	m.act(n, effects)
+	if m.saw("left doubt on one answer", effects.Start && len(n.Known.AllVoters()) == 2 && n.Known.IsVoter(n.id)) {
+		m.saw("old disk left doubt on one answer", n.Lost)
+	}
 	m.saw("most disks lost", m.anyDiskIsLost && n.poll != nil && n.poll.mostlyLost())
 	if m.saw("floor lowered", effects.GaveUp.Index > 0) {
 		m.saw("newcomer left out", slices.ContainsFunc(n.census.voters.voters(), func(id cluster.NodeID) bool { return n.Floor.Before(n.endOf(id)) }))
 	}
 	if now := n.applied; effects.Ticket != 0 && m.mayChange(n) && len(now.Learners) == 0 && !now.Joint() && !now.Has(from) {
-		m.append(n, &wire.Membership{Voters: now.Voters, Learners: []*wire.Learner{{Node: uint32(from), Ticket: effects.Ticket}}})
+		m.append(n, &wire.Membership{Voters: now.Voters, Away: now.Away, Learners: []*wire.Learner{{Node: uint32(from), Ticket: effects.Ticket}}})
 		delete(n.progress, from)
 	}
-	if m.planted == censusOfFew && message.Census != nil && message.Answer {
+	if message.Answer && (m.planted == censusOfFew && message.Census != nil || m.planted == pollOfOne && message.Poll != nil) {
 		for _, message.Peer = range cluster.Without(m.ids, n.id) {
 			m.act(n, n.Step(message))
 		}
@@ -165,6 +168,8 @@ func (m *model) falsify(message *Message) {
 		poll.Incarnations, end.Incarnations = nil, nil
 	case countDoubtful:
 		poll.Doubtful = false
+	case hidePending:
+		poll.Pending, end.Pending = nil, nil
 	case hideLosses:
 		poll.Lost, end.Lost = false, false
 	case keepTermWithAnyLog:

@@ -52,6 +52,13 @@ func (n *modelNode) setLog(log modelLog) {
 	n.saved = n.Record
 }
 
+func (n *modelNode) countsBy() *wire.Membership {
+	if n.model.planted == awayStillCounts && n.applied.GetAway() != 0 && !n.applied.Joint() {
+		return Reseat(n.applied)
+	}
+	return n.applied
+}
+
 func learnerOf(m *wire.Membership) cluster.NodeID {
 	if len(m.GetLearners()) == 0 {
 		return 0
@@ -66,7 +73,7 @@ func (m *model) campaignOf(n *modelNode) {
 	n.setVote(n.Term+1, n.id)
 	n.votes = map[cluster.NodeID]bool{n.id: true}
 	m.note("campaign", n.id, "term", n.Term)
-	m.broadcast(n, "ask", n.applied.AllVoters())
+	m.broadcast(n, "ask", n.countsBy().AllVoters())
 }
 
 func (m *model) lead(n *modelNode) {
@@ -91,7 +98,7 @@ func (m *model) append(n *modelNode, next *wire.Membership) {
 		next.Version, next.Term, next.Index = n.applied.Version+1, n.Term, n.End().Index
 	}
 	m.note("append", n.id, n.End(), next)
-	m.broadcast(n, "append", append(n.applied.AllVoters(), learnerOf(n.applied)))
+	m.broadcast(n, "append", append(n.countsBy().AllVoters(), learnerOf(n.applied)))
 }
 
 func (m *model) commitUpTo(n *modelNode, index int) {
@@ -106,6 +113,8 @@ func (m *model) commitUpTo(n *modelNode, index int) {
 		if e.members != nil {
 			m.saw("change of voters", !cluster.SameNodes(e.members.AllVoters(), m.first.Staying()))
 			m.saw("joint change", n.applied.Joint())
+			m.saw("reseated", n.applied.GetAway() != 0 && e.members.Away == 0 && !e.members.Joint())
+			m.saw("moved while one was away", n.applied.GetAway() != 0 && e.members.Away == 0 && e.members.Joint())
 			n.applied = e.members
 			m.act(n, n.Applied(e.members))
 		}
@@ -142,7 +151,7 @@ func (m *model) deliverToRaft(n *modelNode, message modelMessage) {
 		n.setVote(n.Term, from)
 		m.send(n, "vote", from, 0)
 	case message.kind == "vote" && n.votes != nil:
-		if n.votes[from] = true; n.applied.HasQuorum(func(id cluster.NodeID) bool { return n.votes[id] }) {
+		if n.votes[from] = true; n.countsBy().HasQuorum(func(id cluster.NodeID) bool { return n.votes[id] }) {
 			m.lead(n)
 		}
 	case message.kind == "heartbeat" && message.Known.Version < n.Known.Version: // a link keeps it ahead of a new seat
@@ -171,7 +180,7 @@ func (m *model) deliverToRaft(n *modelNode, message modelMessage) {
 	case message.kind == "ack" && n.match != nil:
 		n.match[from], n.match[n.id] = max(n.match[from], message.matched), len(n.log)
 		n.progress[from] = max(n.progress[from], message.matched)
-		if n.applied.HasQuorum(func(id cluster.NodeID) bool { return n.match[id] >= message.matched }) {
+		if n.countsBy().HasQuorum(func(id cluster.NodeID) bool { return n.match[id] >= message.matched }) {
 			m.note("commit", n.id, message.matched)
 			m.commitUpTo(n, message.matched)
 		}

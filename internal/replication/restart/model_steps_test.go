@@ -40,9 +40,10 @@ func runModel(s setup, seed uint64) *model {
 		m.first.Voters = append(m.first.Voters, id+1)
 	}
 	spares := 0
-	if m.changes = m.IntN(2) == 0; m.changes {
+	if m.changes = m.IntN(2) == 0 || s.strands; m.changes {
 		spares = 2
 	}
+	m.changes = m.changes || s.away
 	for id := range cluster.NodeID(s.size + spares) {
 		m.nodes, m.ids = append(m.nodes, &modelNode{id: id + 1}), append(m.ids, id+1)
 		disk := modelDisk{Record{Term: 1, Known: m.first}, modelLog{{1, 0, m.first}}}
@@ -69,6 +70,9 @@ func runModel(s setup, seed uint64) *model {
 	}
 	if s.strands {
 		steps = append(steps, m.tick, m.calm, m.strandNewcomer, m.strandNewcomer)
+	}
+	if s.away {
+		steps = append(steps, m.calm, m.moveAmidAChange, m.forgetAReseating)
 	}
 	for range 150 {
 		steps[m.IntN(len(steps))]()
@@ -244,6 +248,9 @@ func (m *model) campaign() { m.campaignOf(m.anyNode()) }
 // seatLearner returns the joint membership in which the learner takes some voter's place.
 func (m *model) seatLearner(now *wire.Membership) *wire.Membership {
 	voters := slices.Clone(now.Voters)
+	if now.Away != 0 {
+		voters = append(voters, now.Away)
+	}
 	voters[m.IntN(len(voters))] = now.Learners[0].Node
 	return &wire.Membership{Voters: voters, Outgoing: now.Voters}
 }
@@ -263,16 +270,27 @@ func (m *model) propose() {
 // nextMembers returns nil for an ordinary entry.
 func (m *model) nextMembers(n *modelNode) *wire.Membership {
 	now := n.applied
-	ready := n.match[learnerOf(now)] > 0 && len(now.Voters) == m.size
+	ready := n.match[learnerOf(now)] > 0 && len(now.Voters) <= m.size
 	switch {
 	case !m.mayChange(n) || m.IntN(2) == 0:
 		return nil
 	case now.Joint() && slices.Contains(now.Staying(), n.id):
-		return &wire.Membership{Voters: now.Voters}
+		return &wire.Membership{Voters: now.Voters, Away: now.Away}
 	case now.Joint(): // another leader must end it
 		return nil
 	case ready && m.IntN(4) > 0:
 		return m.seatLearner(now)
+	case now.Away != 0 && m.IntN(4) == 0:
+		delete(n.progress, cluster.NodeID(now.Away))
+		return Reseat(now)
+	case now.Away != 0:
+		return nil
+	case m.away && len(now.Voters) == m.size && m.IntN(4) > 0:
+		next := SetAside(now, cluster.Without(now.Staying(), n.id)[m.IntN(2)])
+		if m.planted == awayInOneStep {
+			next.Outgoing = nil
+		}
+		return next
 	case ready: // as in a log of format 1
 		return &wire.Membership{Voters: append(slices.Clone(now.Voters), now.Learners[0].Node)}
 	case len(now.Voters) > m.size:
@@ -282,9 +300,13 @@ func (m *model) nextMembers(n *modelNode) *wire.Membership {
 	return &wire.Membership{Voters: now.Voters} // and the learner, if there is one, loses its seat
 }
 
-// strandNewcomer has a leader seat its learner, send it alone one entry more, and lose both.
+// strandNewcomer has a node lead, seat its learner, send it alone one entry more, and lose both.
 func (m *model) strandNewcomer() {
 	n := m.frailNode()
+	for _, step := range []func(){m.tick, func() { m.campaignOf(n) }, m.tick, m.propose} {
+		step()
+		m.exchange(^uint32(0), 4)
+	}
 	newcomer, before := learnerOf(n.applied), n.disk()
 	if !m.mayChange(n) || n.match[newcomer] == 0 || len(n.applied.Voters) != m.size {
 		return
@@ -301,4 +323,37 @@ func (m *model) strandNewcomer() {
 		m.tick()
 		m.exchange(^uint32(0), 2)
 	}
+}
+
+// moveAmidAChange has a node leave its machine with an entry that it does not know to be committed, work elsewhere, and go back.
+// One node hears of none of that.
+func (m *model) moveAmidAChange() {
+	if m.anyDiskIsLost {
+		return
+	}
+	side := ^uint32(1 << m.anyNode().id)
+	for _, step := range []func(){m.propose, m.move, m.tick, m.tick, m.propose, m.propose} {
+		step()
+		m.exchange(side, 2)
+	}
+	m.inFlight = nil
+	m.goBack()
+}
+
+// forgetAReseating has a leader give a vote back, work with that node alone, and then meet the other voter on a disk from before.
+func (m *model) forgetAReseating() {
+	n := m.frailNode()
+	back, before := cluster.NodeID(n.applied.GetAway()), n.disk()
+	if !m.mayChange(n) || back == 0 || n.applied.Joint() {
+		return
+	}
+	delete(n.progress, back)
+	m.append(n, Reseat(n.applied))
+	m.exchange(^uint32(0), 1+m.IntN(2))
+	m.propose()
+	m.exchange(1<<n.id|1<<back, 2)
+	m.inFlight = nil
+	m.startOnOldDisk(n, before)
+	m.tick()
+	m.exchange(^uint32(1<<back), 2)
 }

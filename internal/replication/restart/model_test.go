@@ -22,7 +22,9 @@ type setup struct {
 	strands bool
 	// anyDiskIsLost lets most disks be old or empty at once, but only where their nodes can tell.
 	anyDiskIsLost bool
-	planted       planted
+	// away has leaders set any voter aside, whether or not it is down, and reseat it at any time.
+	away    bool
+	planted planted
 }
 
 // planted is an error in what a Machine is told, or in what is done on its word.
@@ -36,18 +38,24 @@ const (
 	keepTermWithAnyLog planted = "a replica keeps the term with any log"
 	censusOfFew        planted = "one answer ends a census"
 	hideLosses         planted = "answers do not say that a disk is old"
+	awayInOneStep      planted = "a voter is set aside with no joint membership"
+	awayStillCounts    planted = "a voter that is away makes a majority with either other"
+	pollOfOne          planted = "one answer ends a poll, though nobody is away"
+	hidePending        planted = "answers leave out memberships that are not committed"
 )
 
 func TestTheModelKeepsEveryCommittedEntry(t *testing.T) {
 	slow.Test(t)
 	usual := []string{"commit", "change of voters", "joint change", "superseded", "vouch", "old ack voided", "left doubt", "kept the term"}
 	for s, events := range map[setup][]string{
-		{size: 3}:                      usual,
-		{size: 5}:                      usual,
-		{size: 3, strands: true}:       {"floor lowered", "newcomer left out"},
-		{size: 5, strands: true}:       {"floor lowered"},
-		{size: 3, anyDiskIsLost: true}: {"commit", "most disks lost"},
-		{size: 5, anyDiskIsLost: true}: {"commit", "most disks lost"},
+		{size: 3}:                                  usual,
+		{size: 5}:                                  usual,
+		{size: 3, strands: true}:                   {"floor lowered", "newcomer left out"},
+		{size: 5, strands: true}:                   {"floor lowered"},
+		{size: 3, anyDiskIsLost: true}:             {"commit", "most disks lost"},
+		{size: 5, anyDiskIsLost: true}:             {"commit", "most disks lost"},
+		{size: 3, away: true}:                      {"left doubt on one answer", "old disk left doubt on one answer", "reseated", "moved while one was away", "superseded"},
+		{size: 3, away: true, anyDiskIsLost: true}: {"old disk left doubt on one answer", "most disks lost"},
 	} {
 		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
 			t.Parallel()
@@ -82,6 +90,10 @@ func TestTheModelNeedsEachRule(t *testing.T) {
 		{size: 3, planted: keepTermWithAnyLog},
 		{size: 3, planted: censusOfFew, strands: true},
 		{size: 3, planted: hideLosses, anyDiskIsLost: true},
+		{size: 3, planted: awayInOneStep, away: true},
+		{size: 3, planted: awayStillCounts, away: true},
+		{size: 3, planted: pollOfOne, away: true},
+		{size: 3, planted: hidePending, away: true},
 	} {
 		t.Run(fmt.Sprintf("%s, of %d", s.planted, s.size), func(t *testing.T) {
 			t.Parallel()

@@ -382,6 +382,8 @@ type Membership struct {
 	Learners []*Learner `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	// Set in a joint membership, which needs a majority of these as well: the voters of the one before.
 	Outgoing []uint32 `protobuf:"varint,12,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// Since format 3. A node that keeps its seat, but has no vote and is sent nothing until it is back.
+	Away uint32 `protobuf:"varint,13,opt,name=away,proto3" json:"away,omitempty"`
 	// The log entry that made the change. They are filled in when it is applied.
 	Term  uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
@@ -456,6 +458,13 @@ func (x *Membership) GetOutgoing() []uint32 {
 		return x.Outgoing
 	}
 	return nil
+}
+
+func (x *Membership) GetAway() uint32 {
+	if x != nil {
+		return x.Away
+	}
+	return 0
 }
 
 func (x *Membership) GetTerm() uint64 {
@@ -630,7 +639,7 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\"\n" +
 	"\fcontradicted\x18\f \x01(\bR\fcontradicted\x12\x12\n" +
-	"\x04lost\x18\r \x01(\bR\x04lost\"\x9a\x02\n" +
+	"\x04lost\x18\r \x01(\bR\x04lost\"\xae\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -638,6 +647,7 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x120\n" +
 	"\blearners\x18\x04 \x03(\v2\x14.recant.wire.LearnerR\blearners\x12\x1a\n" +
 	"\boutgoing\x18\f \x03(\rR\boutgoing\x12\x12\n" +
+	"\x04away\x18\r \x01(\rR\x04away\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12%\n" +
 	"\x04seal\x18\n" +

@@ -360,6 +360,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Away != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Away))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Outgoing) > 0 {
 		var pksize2 int
 		for _, num := range m.Outgoing {
@@ -711,6 +716,9 @@ func (m *Membership) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Away != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Away))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1862,6 +1870,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Away", wireType)
+			}
+			m.Away = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Away |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

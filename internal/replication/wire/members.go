@@ -66,4 +66,6 @@ func (m *Membership) TicketOf(id cluster.NodeID) uint64 {
 }
 
 // Has reports whether a node has a seat.
-func (m *Membership) Has(id cluster.NodeID) bool { return m.IsVoter(id) || m.TicketOf(id) != 0 }
+func (m *Membership) Has(id cluster.NodeID) bool {
+	return m.IsVoter(id) || m.TicketOf(id) != 0 || m.GetAway() == uint32(id)
+}

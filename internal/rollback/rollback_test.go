@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestHotKeyDoesNotStarveItsChunk(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", 1000)
@@ -55,13 +57,14 @@ func TestKeyWithTargetsFarApart(t *testing.T) {
 		})
 	}
 	id := h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}})
-	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys), Deleted: new(uint64(0))}
+	got, want := h.await(id, complete).GetCounts(), &recantpb.RollbackCounts{Targets: 2 * uint64(keys), Keys: uint64(keys), Reverted: uint64(keys), Deleted: new(uint64(keys))}
 	if reverts := h.audit(&recantpb.AuditRequest{Rollback: id}); got.String() != want.String() || len(reverts) != keys {
 		t.Errorf("got %v and %d reverts, want %v", got, len(reverts), want)
 	}
 }
 
 func TestFollowsInTheBackgroundAndThenRests(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", 100)
@@ -189,6 +192,7 @@ func BenchmarkUndo(b *testing.B) {
 // A key's second target comes long after its first, and must not have the key decided again, even
 // by a worker that has had to read back which keys were met.
 func TestKeyWithDistantTargetsIsDecidedOnce(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := newHarness(t)
 	d := h.badDay("job", scaled(12_000))

@@ -35,3 +35,11 @@ func localConfig(config *client.Config, dir string) error {
 	}
 	return nil
 }
+
+func replaceLocalToken(dir, old, token string) error {
+	c, err := local.Open(dir)
+	if err != nil {
+		return err
+	}
+	return c.ReplaceToken(old, token)
+}

@@ -56,8 +56,20 @@ If the command is interrupted, repeat it.`,
 		if err != nil {
 			return err
 		}
-		return a.result(reply, func() { a.printRecovered(reply) })
+		return errors.Join(a.result(reply, func() { a.printRecovered(reply) }), a.target.keepToken(ctx, reply.Token))
 	})
+}
+
+// keepToken lets a local cluster's folder go on working, if its own token has been replaced.
+func (t target) keepToken(ctx context.Context, token string) error {
+	if token == "" || t.dir == "" && t.addrList() != "" {
+		return nil
+	}
+	config, err := t.config(ctx)
+	if err != nil {
+		return err
+	}
+	return replaceLocalToken(cmp.Or(t.dir, os.Getenv("RECANT_DIR")), config.Token, token)
 }
 
 // planID takes anything that is not a file's name for an ID.

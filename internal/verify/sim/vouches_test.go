@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // A wrong vouch lets two replicas go on without writes that the third holds. It must keep them, however
 // far the others have gone on, and whether they are in its store or only in its log.
 func TestAFencedNodeKeepsItsHistory(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		laterWrites int
 		end         func(*machine)
@@ -126,6 +128,7 @@ func (s *scenario) requireVouchesOnRecord(via *machine, subjects []*machine) {
 }
 
 func TestOneVouchEndsAPowerCut(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{3, 5} {
 		sh := oneGroup(replicas)
 		sh.groups = 4

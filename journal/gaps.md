@@ -34,6 +34,9 @@ The steps go by what they find, and not by the verdict, since a vouch can be wro
 lose taint that came through lost writes, which is real. To compare counts misses a span that changes none. So only the driver's checkpoint is cleared, and the existing rule for a group
 that is behind does the rest. That costs one search for each rollback after each recovery.
 
+On three processes that shared three busy cores, `recover --apply` took 2.6 s with one empty rollback, and 2.4 and 2.5 s with 201 (one run each). Their traces had caught up 1.0 and 1.6 s later.
+With the survivor killed amid 40,000 reverts, the rollback was paused at 10,600, which an audit also counted, and resuming brought both to 40,000.
+
 ## Cursors
 
 A recovery commits the whole surviving log, whose end may have a write that the lost majority had refused. A feed may be past it. The cursor does not say what it has delivered, so either that write is
@@ -46,7 +49,9 @@ Voiding by a date would not cover a key that the lost history had retired, so a 
 The reply with the new token can be lost. A key derived from the old token would allow a repeat, and so would sparing the old token altogether, but the first adds cryptography and the second leaves it good.
 The policy instead has its hash, which lets it make that one call for an hour.
 
-A gap that a fenced disk shows later voids nothing: no command is running that could print a token, and the cluster would lock everybody out by itself.
+A gap that a fenced disk shows later voids nothing: no command is running that could print a token, and the cluster would lock everybody out by itself. To take over only its revocations is the merge that locked the operator out. So the status names the lost orders.
+
+The first form of that hash kept no ID and no expiry. A model tester found that the token still got new ones after it was revoked or had expired, and could begin further recoveries.
 
 **A wrong guess.** "Only listed disks count" seemed to settle which policy goes on. But to go back to a fenced disk, the others are emptied and listed, and an emptied `data/` leaves the file `signin`. That copy was the newest, and
 from the history to be dropped. The file's checksum now covers the epoch.

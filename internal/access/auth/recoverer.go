@@ -23,7 +23,13 @@ type Recoverer struct {
 	Subject string    `json:"subject"`
 	Roles   []Role    `json:"roles"`
 	Expires time.Time `json:"expires"`
+	// With these, whatever would have revoked the token still does.
+	ID      string    `json:"id,omitempty"`
+	Issued  time.Time `json:"issued"`
+	Lineage Lineage   `json:"lineage,omitzero"`
 	At      time.Time `json:"at"`
+	// Replaced says that the recovery has finished, and has given it a successor. It can then begin no other.
+	Replaced bool `json:"replaced,omitzero"`
 }
 
 func digestOf(token string) string {
@@ -46,7 +52,9 @@ func (s *Signer) VoidAll(p *Policy, token string, by *Claims) error {
 	now := s.now().UTC()
 	p.Rotate(s.Stamp())
 	err := p.Retire(now)
-	p.RestoredAt, p.Signing.Recoverer = later(p.RestoredAt, now), &Recoverer{digestOf(token), by.Subject, by.Roles, by.Expires.UTC(), now}
+	p.RestoredAt, p.Signing.Recoverer = later(p.RestoredAt, now), &Recoverer{
+		Digest: digestOf(token), Subject: by.Subject, Roles: by.Roles, Expires: by.Expires.UTC(), ID: by.ID, Issued: by.issued.UTC(), Lineage: by.lineage, At: now,
+	}
 	return err
 }
 
@@ -56,8 +64,8 @@ func (s *Signer) Recoverer(token string) *Claims {
 	if r == nil || r.Digest != digestOf(token) {
 		return nil
 	}
-	claims := &Claims{Subject: r.Subject, Roles: r.Roles, Expires: r.At.Add(recovererLasts), issued: r.At, generation: math.MaxUint32}
-	if s.Check(claims) != nil {
+	claims := &Claims{ID: r.ID, Subject: r.Subject, Roles: r.Roles, Expires: r.Expires, issued: r.Issued, lineage: r.Lineage, generation: math.MaxUint32}
+	if s.now().Sub(r.At) >= recovererLasts || s.Check(claims) != nil {
 		return nil
 	}
 	return claims

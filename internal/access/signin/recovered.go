@@ -67,7 +67,10 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.N
 	}
 	// The node that was called may be an empty one, which knows of no revocation. An epoch that is given up has operators of its own.
 	givesUpEpoch := layout.LastRecovery().Epoch > formerEpoch(layout)+1
-	by, _, err := signer.VerifyRecovering(token)
+	by, void, err := signer.VerifyRecovering(token)
+	if last := p.Signing.Recoverer; void != nil && (last == nil || last.Replaced) {
+		err = void
+	}
 	if err == nil && !givesUpEpoch {
 		err = p.Refuses(by)
 	}
@@ -149,6 +152,7 @@ func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
 		if err != nil || p.Signing.Recoverer == nil || f.signer.Recoverer(token) == nil {
 			return "", err
 		}
+		p.Signing.Recoverer.Replaced = true
 		key, err := p.NewKey()
 		if err == nil {
 			err = f.rewrite(ctx, p, uint64(version), "a recovery has voided every token, and its operator gets a new one")

@@ -67,3 +67,32 @@ func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoidTokenRecoversOnlyUntilItIsReplacedRevokedOrExpired(t *testing.T) {
+	layout := &cluster.Layout{Shards: 1, Nodes: []cluster.Node{{ID: 1}}, Recoveries: []cluster.Recovery{{Epoch: 1, At: 100}}}
+	for name, end := range map[string]func(p *auth.Policy, c *auth.Claims, now *time.Time){
+		"unfinished": nil,
+		"replaced":   func(p *auth.Policy, _ *auth.Claims, _ *time.Time) { p.Signing.Recoverer.Replaced = true },
+		"revoked":    func(p *auth.Policy, c *auth.Claims, _ *time.Time) { p.RevokedTokens[c.ID] = c.Expires },
+		"expired":    func(_ *auth.Policy, c *auth.Claims, now *time.Time) { *now = c.Expires },
+	} {
+		now := time.Now()
+		signer := auth.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "c", func() time.Time { return now })
+		token, claims, _ := signer.Issue(auth.Grant{Subject: "olga", Roles: auth.AllRoles, TTL: time.Minute})
+		p, _ := signer.ParsePolicy(nil)
+		if err := signer.VoidAll(p, token, claims); err != nil {
+			t.Fatal(err)
+		}
+		if end != nil {
+			end(p, claims, &now)
+		}
+		value, _ := p.Encode(signer)
+		if err := signer.Adopt(50, value); err != nil {
+			t.Fatal(err)
+		}
+		own, _ := json.Marshal(sharedCopy{Version: 50, Value: value})
+		if _, _, err := Recovered(signer, layout, map[cluster.NodeID]json.RawMessage{1: own}, token); (err == nil) != (end == nil) {
+			t.Errorf("%s: another recovery gives %v", name, err)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -104,10 +105,11 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	if len(gaps) == 0 {
 		return "", nil
 	}
-	if d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
+	orders, err := salvage.Orders(changesIn(found))
+	if err == nil && d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
 		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
 	}
-	return "it holds committed writes that the cluster lacks, which are in " + path, err
+	return "it holds committed writes that the cluster lacks, which are in " + path + orders, err
 }
 
 func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ error) {

@@ -3,9 +3,13 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -25,6 +29,7 @@ type item struct {
 
 // Write writes JSON Lines for "recant import": for each key, the write that takes it to its last salvaged state.
 // That is conditional on the version which its first salvaged change replaced, so a record that has changed since is left alone.
+// System records are left out, as no import may write them.
 //
 // It reads the changes twice, so as to keep no values. Those of one key must come oldest first.
 func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
@@ -44,13 +49,36 @@ func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
 		if err != nil {
 			return err
 		}
-		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) {
+		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) && !recantpb.IsSystemKey(c.Key) {
 			if err := apijson.Encode(w, itemOf(c, r.base)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// namedOrders keeps the advice in a status short.
+const namedOrders = 10
+
+// Orders returns a sentence that names the system records among the changes, which an operator has to change again, or "" if there are none.
+func Orders(changes iter.Seq2[*recantpb.Change, error]) (string, error) {
+	found := map[string]bool{}
+	for c, err := range changes {
+		if err != nil {
+			return "", err
+		}
+		if recantpb.IsSystemKey(c.Key) && !strings.HasPrefix(c.Key, recantpb.SystemPrefix+"token/") { // a token works without its record
+			found[c.Key] = true
+		}
+	}
+	if len(found) == 0 {
+		return "", nil
+	}
+	// The short keys are the sign-in policy's and the suspensions', which matter most.
+	keys := slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	return fmt.Sprintf(". Operators' orders are among them, and are not in force until you give them again: revocations, suspensions or the like, in %d records such as %q",
+		len(keys), keys[:min(len(keys), namedOrders)]), nil
 }
 
 func itemOf(c *recantpb.Change, base uint64) item {

@@ -107,7 +107,7 @@ func cautionsOf(plan *recantpb.RecoveryPlan) (cautions []string) {
 	}
 	add(!slices.ContainsFunc(plan.Groups, func(g *recantpb.GroupPlan) bool { return g.Verdict != "proved" }),
 		`Every shard has a majority that is not in doubt. Unless "recant cluster status" asks for a recovery, none is needed.`)
-	add(plan.Loses, "Acknowledged writes may be lost. If a missing node can come back with its disk, start it and plan again.")
+	add(plan.Loses, "Acknowledged writes may be lost, and so may suspensions and rollbacks. If a missing node can come back with its disk, start it and plan again.")
 	add(plan.Loses && len(plan.Fenced) > 0, "Make sure that the nodes to be fenced are stopped. Most of a shard's replicas, running out of reach, would go on serving.")
 	add(plan.VoidsTokens, "A revocation may be lost, so every token will be void. The command will print a new one for you.")
 	add(plan.Finalizes, "It also finalizes the upgrade, so the last release cannot be put back.")
@@ -148,6 +148,7 @@ func (a *app) printRecovered(reply *recantpb.RecoverResponse) {
 		a.printf("\nEvery earlier token is void. Issue new ones with this, which takes the place of yours:\n%s\n", reply.Token)
 	}
 	if reply.Plan.Loses {
+		a.notef("\nA suspension, a rollback or another order from after the times shown may be lost too. Check for those, and give them again.")
 		a.notef("\nA rollback now lists, as its conflicts, the records that were built on lost writes:\n  %s", a.nextCommand("rollback list", nil))
 	}
 }

@@ -202,6 +202,21 @@ func TestTheSettingsOfAnEpochThatIsGivenUpGoWithIt(t *testing.T) {
 	})
 }
 
+func TestAFencedDiskNamesTheOrdersThatOnlyItHas(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		fenced, _ := s.vouchWrongly(func() {
+			s.mustRevoke(s.machines[0], "ann")
+			answer(s, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
+		}, func() {})
+		s.awaitKept(fenced)
+		if advice := strings.Join(answer(s, api.Status, &recantpb.StatusRequest{}).Advice, " "); !strings.Contains(advice, `["_signin" "_suspension/job"]`) {
+			t.Errorf("the advice is %q", advice)
+		}
+		giveUpHistoryOf(fenced)
+	})
+}
+
 // Most keepers hold no replica of the policy's group, and have the revocation that its old disks lack.
 func TestARevocationThatOnlyTheKeepersHaveOutlastsAWrongVouch(t *testing.T) {
 	slow.Test(t)
@@ -255,6 +270,9 @@ func TestARecoveryThatMayHaveLostARevocationVoidsEveryToken(t *testing.T) {
 				again, err := call(left.bearer(applier), api.Recover, repeat)
 				s.must(err)
 				s.requireLetIn(again.Token, s.machines...)
+				if plan, err := call(left.bearer(applier), api.PlanRecovery, &recantpb.PlanRecoveryRequest{}); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+					t.Errorf("the replaced token plans another recovery: %v, %v", plan, err)
+				}
 				_, byLeaked := call(left.bearer(leaked), api.Recover, repeat)
 				s.rotateKeys()
 				s.retireKeys()

@@ -166,8 +166,8 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 	if err != nil {
 		return nil, nil
 	}
-	if m.mistake.plan != nil {
-		m.mistake.plan(made, reports)
+	if m.plan != nil {
+		m.plan(made, reports)
 	}
 	p := &modelPlan{made, map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}}
 	disks, next := map[cluster.NodeID]*modelDisk{}, &truth{layout: p.Layout, committed: map[cluster.GroupID][]*modelEntry{}}
@@ -190,7 +190,7 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 			case !g.Range.Span().Has(e.shard):
 			case int(e.Index) <= len(kept) && kept[e.Index-1] == e:
 				next.acked = append(next.acked, e)
-			case !wrong && !(g.Verdict == Gap && slices.ContainsFunc(p.Layout.Gaps, inGap)):
+			case !wrong && (g.Verdict != Gap || !slices.ContainsFunc(p.Layout.Gaps, inGap)):
 				m.fail("nodes %v lose the write %+v in silence: %+v", p.Nodes(), *e, g)
 			}
 		}
@@ -250,7 +250,7 @@ func (m *model) decide(o *operator) {
 
 // take commits a plan on one disk.
 func (m *model) take(d *modelDisk, p *modelPlan) {
-	if !p.Lists(Disk{d.node, d.nonce}) && !(m.ignoresNonce && slices.Contains(p.Nodes(), d.node) && d.epoch == p.From) {
+	if admitted := m.ignoresNonce && slices.Contains(p.Nodes(), d.node) && d.epoch == p.From; !admitted && !p.Lists(Disk{d.node, d.nonce}) {
 		return
 	}
 	d.epoch, d.fencedBy, d.nonce, d.layout = p.Epoch(), "", 0, p.Layout

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -103,11 +104,12 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 		return "", err
 	}
 	data.Log.Warn("salvaged changes that the cluster lacks", "file", path, "gaps", len(gaps))
-	if len(gaps) > 0 && d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
+	orders, err := salvage.Orders(changesIn(found))
+	if err == nil && len(gaps) > 0 && d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
 		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
 	}
 	if slices.ContainsFunc(found, func(s surplus) bool { return s.committed }) {
-		kept = "it holds committed writes that the cluster lacks, which are in " + path
+		kept = "it holds committed writes that the cluster lacks, which are in " + path + orders
 	}
 	return kept, err
 }

@@ -20,3 +20,5 @@ func (a *app) hostingCommands() (commands []*cobra.Command) {
 }
 
 func localConfig(*client.Config, string) error { return errNoNodes }
+
+func replaceLocalToken(_, _, _ string) error { return errNoNodes }

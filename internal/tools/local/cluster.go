@@ -120,6 +120,18 @@ func (c *Cluster) Node(name string) (*Node, error) {
 	return nil, fmt.Errorf("the cluster has no node %q; its nodes are %s", name, strings.Join(names, ", "))
 }
 
+// ReplaceToken puts a new token in cluster.json, if that has the old one.
+func (c *Cluster) ReplaceToken(old, token string) error {
+	return c.locked(func() error {
+		var stored Cluster
+		if err := c.read(clusterFile, &stored); err != nil || stored.Token != old {
+			return err
+		}
+		c.Token, stored.Token = token, token
+		return c.write(clusterFile, &stored)
+	})
+}
+
 // recordPID puts a node's new PID in cluster.json. The caller holds the folder's lock. The file is
 // read afresh, since another process may have started another node.
 func (c *Cluster) recordPID(name string, pid int) error {

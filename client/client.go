@@ -61,6 +61,7 @@ type Client struct {
 	firstAsked int
 	// streamed says that a stream has had a reply since watchMembers last woke.
 	streamed atomic.Bool
+	pace     pace
 
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc

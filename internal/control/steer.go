@@ -77,6 +77,11 @@ func (c *Control) callBack(ctx context.Context, id cluster.NodeID) (reached bool
 	return reached
 }
 
+// downAfter allows for a pulse and the call back, and for a dial before each.
+func (c *Control) downAfter(layout *cluster.Layout) time.Duration {
+	return missedPulses*pulseEvery(layout) + 8*c.host.Peers.Slowest().Trip
+}
+
 // steer plans for as long as this node leads the control group.
 func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 	var planned *cluster.Layout // with last, it gave no change
@@ -90,7 +95,7 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 		for len(watched) < len(layout.Nodes) {
 			watched = append(watched, time.Now())
 		}
-		facts := c.heard.facts(layout, watched, last.Weights)
+		facts := c.heard.facts(layout, watched, last.Weights, c.downAfter(layout))
 		if layout == planned && reflect.DeepEqual(facts, last) {
 			continue
 		}
@@ -107,14 +112,13 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 	}
 }
 
-func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map[cluster.GroupID]int) plan.Facts {
+func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map[cluster.GroupID]int, downAfter time.Duration) plan.Facts {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	facts := plan.Facts{
 		Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}, Healing: map[cluster.GroupID]bool{},
 		Sound: map[cluster.GroupID]bool{}, Prepared: map[cluster.GroupID][]cluster.NodeID{}, Divided: map[cluster.GroupID][]cluster.NodeID{},
 	}
-	downAfter := missedPulses * pulseEvery(layout)
 	for i, n := range layout.Nodes {
 		pulse := h.pulses[n.ID]
 		facts.Nodes[i] = plan.NodeFacts{

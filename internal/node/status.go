@@ -83,7 +83,8 @@ func (o overseer) ask(ctx context.Context, id cluster.NodeID, call func(context.
 // Status asks every node about itself. It goes by the newest layout that any of them has on this branch, so it
 // shows a change that another node has just confirmed.
 func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) {
-	reports := collect(ctx, o.host.Layout(), nil, o.report)
+	trip := o.host.Peers.Slowest().Trip
+	reports := collect(ctx, o.host.Layout(), trip, nil, o.report)
 	newest := o.host.Self
 	for i, report := range reports {
 		if report.GetLayoutVersion() > reports[newest-1].GetLayoutVersion() && !hasParted(o.host.Layout(), report) {
@@ -94,7 +95,7 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 		o.control.CatchUpWith(ctx, newest)
 	}
 	layout := o.host.Layout()
-	return combine(layout, collect(ctx, layout, reports, o.report)), nil
+	return combine(layout, collect(ctx, layout, trip, reports, o.report)), nil
 }
 
 // report returns nil for a node that fails to give one, which is shown as down.
@@ -107,9 +108,9 @@ func (o overseer) report(ctx context.Context, id cluster.NodeID) (report *wire.N
 }
 
 // collect extends the reports, which are by node, to the end of a layout's nodes.
-func collect(ctx context.Context, layout *cluster.Layout, have []*wire.NodeReport, report func(context.Context, cluster.NodeID) *wire.NodeReport) []*wire.NodeReport {
+func collect(ctx context.Context, layout *cluster.Layout, trip time.Duration, have []*wire.NodeReport, report func(context.Context, cluster.NodeID) *wire.NodeReport) []*wire.NodeReport {
 	reports := make([]*wire.NodeReport, len(layout.Nodes))
-	timeout := reportTimeout + time.Duration(min(len(reports), askedAtOnce))*reportTimeoutPerNode
+	timeout := reportTimeout + time.Duration(min(len(reports), askedAtOnce))*reportTimeoutPerNode + 4*trip // three are for a dial
 	var asks errgroup.Group
 	asks.SetLimit(askedAtOnce)
 	for _, n := range layout.Nodes[copy(reports, have):] {

@@ -18,7 +18,7 @@ func TestTheStatusOfAThousandNodesCallsOnlyTheSilentDown(t *testing.T) {
 			layout.Nodes = append(layout.Nodes, cluster.Node{ID: id + 1})
 		}
 		silent := func(id cluster.NodeID) bool { return id%10 == 0 }
-		reports := collect(t.Context(), layout, nil, func(ctx context.Context, id cluster.NodeID) *wire.NodeReport {
+		reports := collect(t.Context(), layout, 0, nil, func(ctx context.Context, id cluster.NodeID) *wire.NodeReport {
 			if silent(id) {
 				<-ctx.Done()
 				return nil

@@ -1,9 +1,7 @@
-# Nodes that are all a second late serve nothing
-
-Open.
+# Nodes that were all a second late served nothing
 
 - **Found by:** A model that read the journal of release 0.1.0 for admitted limits.
-- **How it shows:** In the simulation, every message between three nodes takes a second more, as it may when all are short of CPU. A minute later no node takes a write, though all are up.
-- **Cause:** The times for elections, for silence and for news of revocations are fixed, and a round trip of 2 s outlasts them all.
-- **Fix:** None was built. Elections could back off, but a node may serve only on news of revocations that is under 2 s old. To wait longer would weaken that promise.
-- **Test:** `TestNodesThatAreAllSlowTakeAWrite`, in internal/verify/sim, which is expected to fail.
+- **How it showed:** Every message between three nodes took 400 ms to a second more. At 400 ms most writes failed, and at a second all did, though every node was up.
+- **Cause:** The times for elections, pings, dials, news of the time and news of revocations were fixed, and a round trip outlasted them.
+- **Fix:** They [follow the measured pace](../slow-clusters.md). This page once said that to wait longer would weaken the promise on revocations. It does not: a request waits for news that was asked for at most 2 s before it came.
+- **Tests:** `starved_test.go`, in internal/verify/sim.

@@ -99,7 +99,7 @@ type seatAnswer struct {
 }
 
 func (f *Follower) askForSeat(ctx context.Context, g cluster.GroupID, answers chan<- seatAnswer) {
-	soon, cancel := context.WithTimeout(ctx, askLimit)
+	soon, cancel := context.WithTimeout(ctx, f.askLimit())
 	defer cancel()
 	confirmed, err := f.seats.Call(soon, g, &wire.Standing{})
 	select {

@@ -37,8 +37,6 @@ const (
 	pollEvery = time.Second
 	// trustFor is how long after a change has been acknowledged some node may still go by the old policy.
 	trustFor = 2 * time.Second
-	// askLimit ends a call that hangs although its node is alive.
-	askLimit = 4 * time.Second
 	// minGap bounds the polls that tokens with unknown keys can cause.
 	minGap = 10 * time.Millisecond
 )
@@ -51,9 +49,6 @@ const (
 	// A request waits until the node has asked in vain for longPatience, which outlasts an election, and for shortPatience itself.
 	shortPatience, longPatience = 10, 30
 )
-
-var errUnsure = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
-	"this node reaches neither the shard of %s nor most of the nodes, so it cannot tell whether the token has been revoked; ask another node", auth.PolicyKey)
 
 // Follower polls for the policy, and hands it to a signer.
 type Follower struct {
@@ -84,8 +79,8 @@ type Follower struct {
 	mu    sync.Mutex
 	// wanted is the latest moment that a request needs the node to be sure of.
 	wanted time.Time
-	// asking has the nodes with a call under way. Zero stands for the leader.
-	asking map[cluster.NodeID]bool
+	// asking has when the last call to each node began, while it is under way. Zero stands for the leader.
+	asking map[cluster.NodeID]time.Time
 	// heard has, for each keeper whose copy is whole, when it was last asked and answered.
 	heard map[cluster.NodeID]time.Time
 	// led is when this node last asked a keeper while either of them led a group.
@@ -115,14 +110,14 @@ func (s *state) age(now time.Time) time.Duration {
 func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorder, file File, metrics prometheus.Registerer, log *slog.Logger) *Follower {
 	f := &Follower{
 		signer: signer, router: rt, host: host, records: recs, copy: loadCopy(signer, rt.Layout().ID, file, log), hurry: make(chan struct{}, 1), started: time.Now(),
-		asking: map[cluster.NodeID]bool{}, heard: map[cluster.NodeID]time.Time{}, vouched: make(chan struct{}, 1),
+		asking: map[cluster.NodeID]time.Time{}, heard: map[cluster.NodeID]time.Time{}, vouched: make(chan struct{}, 1),
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})
 	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, readPolicy)
 	f.seats = route.Register(rt, "signin.Seats", route.Leader, readSeats)
 	f.versionAt = route.Register(rt, "signin.VersionAt", route.Leader, readVersionAt)
 	wire.RegisterSignInServer(host.Peers.Services(), keeper{follower: f})
-	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, patient) }
+	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, f.patient) }
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "recant_signin_age_seconds", Help: "Time since this node was sure that it knew of every revocation."},
 		func() float64 { return min(f.state.Load().age(time.Now()), time.Since(f.started)).Seconds() }))
@@ -131,7 +126,7 @@ func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorde
 
 // Confirm returns nil once the signer's policy is new enough to judge a request that arrived at the given time.
 func (f *Follower) Confirm(ctx context.Context, arrived time.Time) error {
-	err := f.await(ctx, arrived, trustFor, patient)
+	err := f.await(ctx, arrived, trustFor, f.patient)
 	if r, _ := f.unshared(); r != nil {
 		return errApart
 	}
@@ -144,7 +139,7 @@ func (f *Follower) TryConfirm(ctx context.Context, arrived time.Time) error {
 	err := f.await(ctx, arrived, trustFor, func(_, now *state) bool {
 		return now.inVain >= longPatience || now.inVain >= shortPatience && !now.sureAt.IsZero()
 	})
-	if errors.Is(err, errUnsure) && !f.copy.lost() {
+	if errors.As(err, new(unsureError)) && !f.copy.lost() {
 		return nil
 	}
 	return err
@@ -156,10 +151,6 @@ func (f *Follower) Vouch() {
 		f.copy.noteWhole()
 	}
 	wait.Nudge(f.vouched)
-}
-
-func patient(first, now *state) bool {
-	return now.inVain >= longPatience && now.ticks-first.ticks >= shortPatience
 }
 
 // await returns nil once the node has been sure no longer than slack before a moment.
@@ -178,12 +169,12 @@ func (f *Follower) await(ctx context.Context, moment time.Time, slack time.Durat
 		if now.stopped {
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node is stopping")
 		} else if giveUp(first, now) {
-			return errUnsure
+			return f.unsure()
 		}
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
-			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node is still asking whether any token has been revoked")
+			return f.unsure().cause
 		}
 	}
 	return nil
@@ -257,17 +248,20 @@ func (f *Follower) due() bool {
 func (f *Follower) begin(ctx context.Context, tasks *sync.WaitGroup, to cluster.NodeID, ask func(context.Context) error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.asking[to] {
+	if last, underWay := f.asking[to]; underWay && !f.overlaps(to, last) {
 		return
 	}
-	f.asking[to] = true
+	began := time.Now()
+	f.asking[to] = began
 	tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, askLimit)
+		ctx, cancel := context.WithTimeout(ctx, f.askLimit())
 		defer cancel()
 		err := ask(ctx)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		delete(f.asking, to)
+		if f.asking[to].Equal(began) {
+			delete(f.asking, to)
+		}
 		if err == nil { // a request that came meanwhile may need a later answer
 			wait.Nudge(f.hurry)
 		}

@@ -58,7 +58,7 @@ func (f *Follower) heardFromMost(id cluster.NodeID, share *wire.PolicyShare, ask
 	leads := share.Leads || f.leads()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if share.Whole {
+	if share.Whole && asked.After(f.heard[id]) {
 		f.heard[id] = asked
 	}
 	if leads && asked.After(f.led) {
@@ -88,7 +88,7 @@ func (f *Follower) Spread(ctx context.Context) error {
 	keepers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := wait.WithPatience(ctx, askLimit)
+	ctx, cancel := wait.WithPatience(ctx, f.askLimit())
 	defer cancel()
 	keep := func(ctx context.Context, keeper wire.SignInClient) error {
 		_, err := keeper.Keep(ctx, &wire.PolicyCopy{Version: uint64(version), Value: value})

@@ -116,7 +116,7 @@ func (f *Follower) rewrite(ctx context.Context, p *auth.Policy, ifVersion uint64
 	if w.Value, err = p.Encode(f.signer); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	ctx, cancel := context.WithTimeout(ctx, f.askLimit())
 	defer cancel()
 	result := f.records.Write(ctx, records.Author{Subject: cluster.Actor}, []*recantpb.Write{w})[0]
 	if result.Error != nil {

@@ -55,6 +55,7 @@ type SignIn interface {
 	TryConfirm(ctx context.Context, arrived time.Time) error
 	Judge() *auth.Signer
 	Spread(ctx context.Context) error
+	Informed(ctx context.Context) error
 }
 
 // Router knows where the shards' leaders are.
@@ -100,7 +101,7 @@ func (s *Service) Ready() error {
 	if err := s.deps.Cluster.Ready(); err != nil {
 		return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
 	}
-	return s.deps.SignIn.Confirm(ctx, time.Now())
+	return s.deps.SignIn.Informed(ctx)
 }
 
 // rule is what all requests for one call have in common.

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout.
+	// A call that has taken lateAfter is given up if its node then fails to answer a ping in pingTimeout and two round trips.
 	lateAfter   = 300 * time.Millisecond
 	pingTimeout = 700 * time.Millisecond
 	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile. It also queues behind
@@ -43,6 +43,8 @@ type callConn struct {
 	// settledBytes of those sent are known to have arrived, or have excused a ping.
 	settledBytes atomic.Int64
 	pinging      atomic.Bool
+	// patience is the dialPatience with which it was made.
+	patience time.Duration
 }
 
 type countingConn struct {
@@ -71,6 +73,14 @@ func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(conte
 	return t.callOn(ctx, to, conn, call)
 }
 
+// Unreachable reports whether a node is silent or, if there is no link to it, whether it could not be dialled for the last call.
+func (t *Transport) Unreachable(id cluster.NodeID) bool {
+	if t.linkTo(id) != nil {
+		return t.Silent(id)
+	}
+	return t.failedConn(id) != nil
+}
+
 // Ping fails unless a node can be called.
 func (t *Transport) Ping(ctx context.Context, to cluster.NodeID) error {
 	return t.Call(ctx, to, func(ctx context.Context, conn *grpc.ClientConn) error {
@@ -80,14 +90,17 @@ func (t *Transport) Ping(ctx context.Context, to cluster.NodeID) error {
 }
 
 func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callConn, call func(context.Context, *grpc.ClientConn) error) error {
-	if !t.awaitReady(ctx, conn.ClientConn) {
+	if !t.awaitReady(ctx, conn) {
+		if t.dialPatience(to) > conn.patience*3/2 { // the link has slowed, and this one may never connect in time
+			t.dropConn(to, conn)
+		}
 		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
-			if conn.silent(func() bool { return t.greets(to) }) {
+			if conn.silent(pingTimeout+2*t.PaceOf(to).Trip, func() bool { return t.greets(to) }) {
 				t.dropConn(to, conn)
 			}
 		}
@@ -114,12 +127,12 @@ func (c *callConn) settling(call func() error) error {
 
 // silent pings the node, unless another late call is doing so. With a ping for each, a node that has
 // fallen behind would get more work, and the slowest of them would cut off every call.
-func (c *callConn) silent(answersElsewhere func() bool) bool {
+func (c *callConn) silent(patience time.Duration, answersElsewhere func() bool) bool {
 	if c.pinging.Swap(true) {
 		return false
 	}
 	defer c.pinging.Store(false)
-	ctx, cancel := wait.WithPatience(context.Background(), pingTimeout)
+	ctx, cancel := wait.WithPatience(context.Background(), patience)
 	defer cancel()
 	before := c.receivedBytes.Load()
 	err := c.settling(func() error {
@@ -132,9 +145,9 @@ func (c *callConn) silent(answersElsewhere func() bool) bool {
 	return c.settledBytes.Add(flowingBytes) > c.sentBytes.Load() || !answersElsewhere()
 }
 
-// awaitReady opens a connection in its turn, and gives it dialTimeout from then. One that has failed
+// awaitReady opens a connection in its turn, and gives it its patience from then. One that has failed
 // redials by itself, so a dead node takes a turn only once.
-func (t *Transport) awaitReady(ctx context.Context, conn *grpc.ClientConn) bool {
+func (t *Transport) awaitReady(ctx context.Context, conn *callConn) bool {
 	state := conn.GetState()
 	if state == connectivity.Ready {
 		return true
@@ -151,7 +164,7 @@ func (t *Transport) awaitReady(ctx context.Context, conn *grpc.ClientConn) bool 
 			<-t.dialing
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, conn.patience)
 	defer cancel()
 	for ; state == connectivity.Idle || state == connectivity.Connecting; state = conn.GetState() {
 		if conn.Connect(); !conn.WaitForStateChange(ctx, state) {
@@ -183,7 +196,7 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 	if node.Peer == "" || node.State == cluster.Removed {
 		return nil, UnreachableError{node.Name}
 	}
-	conn := new(callConn)
+	conn := &callConn{patience: t.dialPatience(to)}
 	var failed atomic.Bool
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
 		if failed.Load() {
@@ -204,7 +217,7 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer has done TLS already
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 1, MaxDelay: redialAfter},
-			MinConnectTimeout: 2 * dialTimeout,
+			MinConnectTimeout: 2 * conn.patience,
 		}),
 		grpc.WithIdleTimeout(idleAfter),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(4*windowBytes),
@@ -227,12 +240,19 @@ func (t *Transport) awaitRedial(ctx context.Context) error {
 
 // endBackoff is for a node that has just connected. Calls to it would otherwise go on failing until gRPC's next attempt.
 func (t *Transport) endBackoff(to cluster.NodeID) {
+	if conn := t.failedConn(to); conn != nil {
+		t.dropConn(to, conn)
+	}
+}
+
+func (t *Transport) failedConn(to cluster.NodeID) *callConn {
 	t.mu.Lock()
 	conn := t.conns[to]
 	t.mu.Unlock()
 	if conn != nil && conn.GetState() == connectivity.TransientFailure {
-		t.dropConn(to, conn)
+		return conn
 	}
+	return nil
 }
 
 // dropConn fails every call on a connection. The next call dials again.

@@ -49,7 +49,7 @@ func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node 
 
 // converse runs a short exchange on a connection of its own.
 func converse(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocol string, talk func(*tls.Conn) error) error {
-	conn, err := dialNode(ctx, dial, own, node, []string{protocol})
+	conn, err := dialNode(ctx, dial, own, node, []string{protocol}, dialTimeout)
 	if refusedProtocols(err) {
 		return ErrFormat1
 	} else if err != nil {

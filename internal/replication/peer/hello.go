@@ -38,7 +38,7 @@ func (t *Transport) greet(ctx context.Context) {
 				t.endLink(l)
 			}
 			t.sendHello(l)
-			l.redialIfUnheard(unheardAfter)
+			l.redialIfUnheard(unheardAfter + l.gaps.trip())
 		}
 		if t.Clock.Known() {
 			wait.Sleep(ctx, helloEvery)

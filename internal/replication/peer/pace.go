@@ -53,6 +53,31 @@ func (t *Transport) Stretch(wait time.Duration, rounds int) time.Duration {
 	return wait + time.Duration(rounds)*t.Slowest().Round()
 }
 
+// dialPatience covers the greetings of TCP, TLS and gRPC.
+func (t *Transport) dialPatience(id cluster.NodeID) time.Duration {
+	return dialTimeout + 3*t.PaceOf(id).Trip
+}
+
+// sound measures a link that may be too slow to be dialled in time. The ordinary dials go on beside it, as a short one
+// is the first to get through when a partition ends.
+func (l *link) sound() {
+	if l.sounding.Swap(true) {
+		return
+	}
+	t, began := l.transport, time.Now()
+	t.running.Go(func() {
+		defer l.sounding.Store(false)
+		conn, err := dialNode(l.ctx, t.Dial, t.tls, l.node, []string{greetProtocol}, 2*slowest)
+		if err != nil {
+			return
+		}
+		conn.NetConn().Close()
+		if linked, _ := l.current(); linked == nil {
+			l.gaps.setTrip(time.Since(began) / 2)
+		}
+	})
+}
+
 func (t *Transport) measurePace() {
 	var worst Pace
 	include := func(p Pace) {

@@ -47,6 +47,9 @@ func (g *gaps) trip() time.Duration { return time.Duration(g.longestTrip.Load())
 
 func (g *gaps) setTrip(trip time.Duration) { g.longestTrip.Store(int64(min(trip, slowest))) }
 
+// jitter is how much later than the one before a hello may come, just because the link is slow.
+func (g *gaps) jitter() time.Duration { return max(g.trip()-2*SlowPace, 0) / 2 }
+
 func (g *gaps) connected() {
 	g.last.Store(int64(time.Since(g.began)))
 	g.overdue.Store(false)
@@ -69,7 +72,7 @@ func (g *gaps) excessBy(now time.Duration) time.Duration {
 }
 
 func (g *gaps) rearm() {
-	patience := min(max((helloEvery+g.excessBy(time.Since(g.began)))*3/2, shortestPatience), longestPatience)
+	patience := min(max((helloEvery+g.excessBy(time.Since(g.began)))*3/2, shortestPatience), longestPatience) + g.jitter()
 	g.patience.Store(int64(patience))
 	g.alarm.Reset(patience)
 }
@@ -126,7 +129,7 @@ func (t *Transport) LongSilent(id cluster.NodeID) bool {
 		return false
 	}
 	heard := l.heard.Load()
-	return heard == nil || t.awake.now()-*heard > silentAfter
+	return heard == nil || t.awake.now()-*heard > silentAfter+l.gaps.jitter()
 }
 
 // Running reports whether a node has a link to this one, and is not LongSilent on it.

@@ -23,5 +23,5 @@ func TestAStarvedNodeDoesNotGiveUpItsDial(t *testing.T) {
 		<-ctx.Done() // it is in the end
 		return nil, ctx.Err()
 	}
-	_, _ = dialNode(t.Context(), dial, nil, cluster.Node{}, nil)
+	_, _ = dialNode(t.Context(), dial, nil, cluster.Node{}, nil, dialTimeout)
 }

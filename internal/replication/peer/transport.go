@@ -152,7 +152,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*tls.Conn, error) {
-	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat()))
+	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat()), t.dialPatience(node.ID))
 	if refusedProtocols(err) {
 		t.unfit.Do(func() {
 			t.Log.Warn("a peer's build shares no format with this one, so they do not connect; see the runbook on upgrades",
@@ -167,8 +167,8 @@ func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*t
 	return conn, err
 }
 
-func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocols []string) (*tls.Conn, error) {
-	ctx, cancel := wait.WithPatience(ctx, dialTimeout)
+func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocols []string, patience time.Duration) (*tls.Conn, error) {
+	ctx, cancel := wait.WithPatience(ctx, patience)
 	defer cancel()
 	raw, err := dial(ctx, node.Peer)
 	if err != nil {

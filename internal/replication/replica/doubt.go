@@ -102,16 +102,7 @@ func (r *Replica) catchUpWithMembers() {
 
 // considerVote reports whether Raft may see a request for a vote.
 func (r *Replica) considerVote(m *raftpb.Message) bool {
-	if !r.voter.MayVoteFor(cluster.NodeID(m.GetFrom()), restart.At(m.GetLogTerm(), m.GetIndex()), m.GetCommit()) {
-		return false
-	}
-	if !r.mayLead() { // it is not ticking, so it would never stop believing in its last leader
-		_ = r.raft.ForgetLeader()
-	}
-	if m.GetType() == raftpb.MsgVote {
-		r.election.voted, r.election.hurryUntil = true, 0
-	}
-	return true
+	return r.voter.MayVoteFor(cluster.NodeID(m.GetFrom()), restart.At(m.GetLogTerm(), m.GetIndex()), m.GetCommit())
 }
 
 func (h *Host) tickVoters() {

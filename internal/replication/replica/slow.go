@@ -113,6 +113,9 @@ func (r *Replica) yieldIfSlow() {
 	if e.slowerUntil = h.ticks; h.ticks < h.journal.flood.loadedUntil && h.ticks < e.slowerFrom+loadedPatienceTicks {
 		return
 	}
+	if h.ticks < e.slowerFrom+r.tripTicks() { // the others may have slowed too, and their figures be on the way
+		return
+	}
 	for _, id := range quicker {
 		if id != r.lead.Load().refusedBy && r.keepsUp(id) && r.fitToLead(id) {
 			h.Log.Info("handing over to a node that is much quicker", "shards", r, "peer", h.Layout().Node(id).Name)

@@ -129,7 +129,7 @@ func (rt *Router) askIfLost(ctx context.Context, node cluster.NodeID, g cluster.
 	if len(others) == 0 {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	ctx, cancel := context.WithTimeout(ctx, askWithin+rt.host.Peers.Slowest().Trip)
 	defer cancel()
 	reply, err := rt.lost.CallOn(ctx, others[turn%len(others)], g, &wire.Loss{Node: uint32(node)})
 	return err == nil && reply.Lost

@@ -26,6 +26,9 @@ var (
 )
 
 func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
+	for _, t := range tasks {
+		t.unanswered = false
+	}
 	if to.node != m.router.host.Self {
 		m.runOn(ctx, to, tasks)
 		return
@@ -153,7 +156,7 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req
 		}
 		for _, t := range tasks {
 			t.err = recantpb.Errorf(code, "node %s did not answer for %s: %v", rt.Layout().Node(node).Name, rt.Layout().Describe(t.group), err)
-			t.elsewhere = code == recantpb.Code_CODE_UNAVAILABLE
+			t.elsewhere, t.unanswered = code == recantpb.Code_CODE_UNAVAILABLE, true
 			if !errors.Is(ctx.Err(), context.Canceled) {
 				rt.hint(t.group, 0)
 				rt.slow.add(node)

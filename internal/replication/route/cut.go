@@ -63,7 +63,7 @@ func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp
 	} else if err != nil {
 		return err
 	}
-	for giveUp := time.After(lagPatience); ; {
+	for giveUp := time.After(rt.host.Peers.Stretch(lagPatience, 2)); ; {
 		changed := r.Changed()
 		if r.Store().Applied().Stamp >= t {
 			return nil

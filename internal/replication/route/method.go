@@ -35,9 +35,9 @@ const (
 )
 
 const (
-	// patience covers two elections. It limits retries, not a handler that is working.
-	patience      = 4 * time.Second
-	leastAttempts = 3
+	// patience covers two elections, and in a slow cluster grows by the rounds of one. It limits retries, not a handler that is working.
+	patience, electionRounds = 4 * time.Second, 6
+	leastAttempts            = 3
 	// attemptLimit is the longest that a handler may take.
 	attemptLimit = time.Minute
 	firstPause   = 2 * time.Millisecond
@@ -164,6 +164,8 @@ type task[Req, Resp any] struct {
 	resp      Resp
 	err       error
 	elsewhere bool
+	// unanswered says that err is no node's answer.
+	unanswered bool
 }
 
 func (t *task[Req, Resp]) finalErr(rt *Router) error {
@@ -177,15 +179,20 @@ func (t *task[Req, Resp]) finalErr(rt *Router) error {
 			"%s did not confirm the write (%v); send it again with the same idempotency key", shards, t.err)
 	case code != recantpb.Code_CODE_OUTCOME_UNKNOWN && rt.Layout().Ended(t.group):
 		return ErrDivided
+	case t.elsewhere && (t.unanswered || describe(t.err) == noLeader || describe(t.err) == errBehind.Error()):
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s cannot answer now: %s", shards, rt.Outage(t.group))
 	case t.elsewhere || code == recantpb.Code_CODE_UNSPECIFIED:
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s cannot answer now: %s", shards, describe(t.err))
 	}
 	return t.err
 }
 
+// noLeader is how replica.ErrNotLeader travels between nodes.
+const noLeader = "no leader with a majority was found"
+
 func describe(err error) string {
 	if errors.Is(err, replica.ErrNotLeader) {
-		return "no leader with a majority was found"
+		return noLeader
 	}
 	return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
 }
@@ -208,7 +215,7 @@ func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp],
 		}
 		wait.Sleep(ctx, min(firstPause<<min(tasks[0].attempts/2, 8), longestPause))
 		// One slow attempt must not use up the patience before the other replicas have been tried.
-		if ctx.Err() == nil && (time.Now().Before(giveUp) || tasks[0].attempts < leastAttempts) {
+		if ctx.Err() == nil && (time.Since(giveUp) < m.router.host.Peers.Stretch(0, electionRounds) || tasks[0].attempts < leastAttempts) {
 			m.drive(ctx, tasks, giveUp)
 		}
 	})

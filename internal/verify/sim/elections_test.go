@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -57,14 +56,12 @@ func TestANodeWhoseLogStallsCostsItsGroupsOneElection(t *testing.T) {
 	})
 }
 
-// Raft draws its timers at random, and about one handover in four has a group in which two end together.
+// With timers drawn at random, about one handover in four had a group in which two ended together. Sixteen miss that once in a hundred runs.
 func TestNodesThatTickTogetherReplaceAStalledCandidateAtOnce(t *testing.T) {
 	slow.Test(t)
-	var broken error
-	for round := 0; round < 100 && broken == nil && !t.Failed(); round++ {
-		runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) { broken = s.stallAtHandover() })
+	for round := 0; round < 16 && !t.Failed(); round++ {
+		runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) { succeed(s.t, s.stallAtHandover()) })
 	}
-	knownbug.Shows(t, "vote-splits-beside-stalled-node", broken)
 }
 
 // stallAtHandover stalls the third node's idle log, so that nothing shows the stall until the node has been given votes.

@@ -64,7 +64,7 @@ func TestWritesResumeWithinTwoSeconds(t *testing.T) {
 }
 
 // A deaf leader cannot know which follower has more of its log. If it picks the other, that one is refused
-// its votes, and the group must not then wait for Raft's timers, which end 1.4 to 2.3 s after the cut.
+// its votes, and the group must not then wait for a timeout.
 func TestADeafLeaderIsReplacedQuicklyIfItsSuccessorIsBehind(t *testing.T) {
 	const limit = 1400 * time.Millisecond
 	runScenario(t, oneGroup(3), func(s *scenario) {

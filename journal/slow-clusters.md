@@ -1,0 +1,38 @@
+# Slow clusters
+
+## Problem
+
+Every timeout was fixed, and suited a sound network and disk. With all messages 400 ms late, or syncs of a second, a cluster whose nodes were all up
+[served nothing](bugs/slow-nodes-serve-nothing.md) or [elected nobody](bugs/slow-syncs-elect-nobody.md). Yet a sound one must still replace a silent leader in about 300 ms.
+
+## Timeouts
+
+| Option | Result |
+| --- | --- |
+| Longer fixed timeouts | With elections, pings and dials ten times as long, nine of nine simulated writes succeeded at a delay of 1 s. But every hung leader and paused node would then cost ten times as much |
+| Double each timeout when it runs out | Not built. Each of about fifteen timeouts would have to fail first, and a failed ping leaves writes with an unknown outcome |
+| Add a multiple of what is measured | Chosen. Heartbeats already carried round trips and syncs, so nothing new is sent. `peer/pace.go` is the one source |
+
+- **A link's pace is the longest of its last eight round trips.** The quartiles that compare leaders need sixteen samples. After a stall of any length, the last eight held-up heartbeats are at most 0.8 s old, so a partition does not pass for a slow link.
+- **A sync counts while it is under way,** as an idle disk that has turned slow shows it first in the very vote that is waited for.
+- **A link that cannot be dialled in a second has no measure.** So one patient dial runs beside the ordinary ones. To lengthen those would delay the end of every partition.
+- **Nothing waits for a pace of over 5 s.** That is a cut link or a hung disk.
+
+## Elections
+
+Raft's timer cannot be changed while it runs, and two that end together [split the vote](bugs/vote-splits-beside-stalled-node.md). Replicas already took turns for the first half second, so they now always do, and only a leader's Raft ticks.
+A group goes by its quickest majority, so one slow node lengthens no wait unless it is needed.
+
+## What the first build missed
+
+Its simulated tests passed, and real processes under load then showed three things at a delay of 1 s.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Requests waited for up to a round trip before they began | A node had one question about the sign-in policy under way at a time, and each answer was 2 s old | Over slow links it asks each keeper every 300 ms. In the simulation the wait is now 0.3 s |
+| A node handed its groups to "much quicker" ones | Their figures were a second older than its own | It must be slower for a round trip |
+| In the simulation of that, each group had two elections | Its preferred node asked for it back, which stops writes for three rounds | No handover for balance while a round takes over half a second. With the row above, the first read's wait fell from 17 s to 13 |
+
+## What is left
+
+A sudden jump to a delay of 1 s looks like silence at first. Connections are dropped and leaders replaced, and service resumes after 13 s in the simulation, and about 20 s on real processes.

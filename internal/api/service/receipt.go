@@ -21,7 +21,8 @@ var receiptRule = rule{name: "get_again", anyOf: readers}
 
 // receipt has a version, and then the time. After that has been set back, versions all but stand still.
 func (s *Service) receipt() string {
-	return s.deps.Signer.Seal(receiptPrefix + s.deps.Clock.Now().String() + " " + hlc.FromTime(s.deps.Signer.Now()).String())
+	s.deps.Clock.Now() // so the token is of the present, which the reply's own then is at or after
+	return s.deps.Signer.Seal(receiptPrefix + s.deps.Clock.Token().String() + " " + hlc.FromTime(s.deps.Signer.Now()).String())
 }
 
 func (s *Service) checkReceipt(c Caller, req *recantpb.GetRequest) error {

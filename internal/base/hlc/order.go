@@ -79,17 +79,13 @@ func (s Span) longestLead() time.Duration { return 2*MaxDrift + 4*s.doubt() }
 // Outwaited returns the time that all callers together have had to spend in Outwait.
 func (c *Clock) Outwaited() time.Duration { return time.Duration(c.outwaited.Load()) }
 
-// Token returns a timestamp that covers all that Outwait has been given. That is Latest, unless doubt has put
-// changes in flight so far ahead that other nodes would take it for the future.
+// Token returns a timestamp that covers all that Outwait has been given, and every earlier token. That is Latest,
+// unless doubt has put changes in flight so far ahead that other nodes would take it for the future.
 func (c *Clock) Token() Timestamp {
-	latest, shown := c.Latest(), Timestamp(c.shown.Load())
-	s := c.setting.Load()
-	if s == nil || latest <= shown.Add(MaxDoubt) {
-		return latest
+	token, physical := c.Latest(), c.physical()
+	if physical != 0 && token > physical.Add(MaxDoubt) && token <= physical.Add(c.setting.Load().span.longestLead()) {
+		token = physical
 	}
-	physical := c.physical()
-	if latest <= physical.Add(MaxDoubt) || latest > physical.Add(s.span.longestLead()) {
-		return latest
-	}
-	return max(shown, physical).Lettered()
+	raise(&c.shown, token)
+	return Timestamp(c.shown.Load()).Lettered()
 }

@@ -30,6 +30,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [splitting](splitting.md) | Splitting groups while they serve |
 | [membership](membership.md) | Who decides a group's members, and how replicas move safely |
 | [scale](scale.md) | Relays, small parts of batches, and what runs on many machines showed |
+| [slow-clusters](slow-clusters.md) | Timeouts and elections that follow measured round trips and syncs |
 | [time](time.md) | What a version is, and why one wrong clock cannot move it |
 | **Storage** | |
 | [work-for-a-change](work-for-a-change.md) | Edits in place, quicker JSON, the heap's size, and what a change still costs |
@@ -39,6 +40,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [storage-large](storage-large.md) | Data larger than memory, and restarts |
 | [live-state](live-state.md) | One read for a cold value, at any age |
 | [archive](archive.md) | Moving old history off the replicas, and costs that followed all of it |
+| [archive-limits](archive-limits.md) | The archive on a short disk, over a slow link, and for an emptied node |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
 | [more-groups](more-groups.md) | Dividing groups in a restore |

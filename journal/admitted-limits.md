@@ -24,7 +24,7 @@ The journal and the manual of release 0.1.0 admitted 43 limits. This page says w
 | 16 | A move by restore loses late writes and revocations | Fixed | [regroup-loses-late-writes](bugs/regroup-loses-late-writes.md), [restore-undoes-later-revocations](bugs/restore-undoes-later-revocations.md) | `TestAPlannedMoveLosesNoAcknowledgedWrite` |
 | 17 | A node that starts beside a wrong clock calls good tokens `invalid` | Fixed | [node-in-doubt-calls-token-invalid](bugs/node-in-doubt-calls-token-invalid.md). Its time can still be off by a round trip, which is as well as it can be measured | `TestANodeInDoubtCallsNoTokenInvalidThatAPeerMayHaveIssued` |
 | 18 | An edit starves behind other clients' | Fixed | [slow-edit-starved-despite-turns](bugs/slow-edit-starved-despite-turns.md) | `TestAQuickEditorDoesNotStarveASlowOneThatScans` |
-| 19 | Nodes that are short of CPU keep losing leaders | Open in part | [leaders-go-round-on-starved-nodes](bugs/leaders-go-round-on-starved-nodes.md) is fixed; [slow-nodes-serve-nothing](bugs/slow-nodes-serve-nothing.md) is left | `TestNodesThatAreAllSlowTakeAWrite` |
+| 19 | Nodes that are short of CPU keep losing leaders | Fixed | [leaders-go-round-on-starved-nodes](bugs/leaders-go-round-on-starved-nodes.md), [slow-nodes-serve-nothing](bugs/slow-nodes-serve-nothing.md) | `TestASlowClusterServesAndElects` |
 | 20 | A large request is taken for silence | Fixed | [large-request-taken-for-silence](bugs/large-request-taken-for-silence.md) | `TestALongRequestOnASlowLinkIsNotTakenForSilence` |
 | 21 | A vouch can go unrecorded | Fixed | [vouch-acts-unrecorded](bugs/vouch-acts-unrecorded.md) | `TestAVouchIsRecordedThoughItsNodeRestartsFirst` |
 | 22 | Revocations and suspensions do not reach far enough | Fixed in part; the rest refuted | [issued-tokens-outlive-their-issuer](bugs/issued-tokens-outlive-their-issuer.md). A revocation is a write, so it is refused without its shard. A suspension promises only to stop writes, and `second_operator` only to catch mistakes | `TestWhatARevokedOperatorHandedOutEnds` |

@@ -6,5 +6,5 @@
 - **Fix:** Pre-votes count only once the replica's earlier writes are durable, as votes do. So one stall costs a group one term. A node also asks for no group while a write has waited for half a second.
 - **Not chosen:** To ask for votes only after the sync would add a sync to every election. To forbid campaigns on a slow disk could leave nobody to elect.
 - **Cost:** A candidate's new term waits for that replica's earlier writes, behind which its own record would have waited anyway. In the simulation, with every sync at 0.3 or 1 s, three replicas elect as quickly as before. A node whose syncs take over half a second may get its groups back later.
-- **Left:** A stall that begins just before the node asks still costs one of Raft's timeouts, 0.8 to 1.6 s, and [the next vote can split](vote-splits-beside-stalled-node.md).
+- **Left:** A stall that begins just before the node asks still costs a second. [The next vote could also split](vote-splits-beside-stalled-node.md), which is fixed.
 - **Tests:** `TestANodeWhoseLogStallsCostsItsGroupsOneElection` and `TestANodeAsksForNoGroupWhileItsDiskStalls`, in internal/verify/sim.

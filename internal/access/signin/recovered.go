@@ -120,7 +120,7 @@ func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
 	// A node that the plan does not list may lack its policy. It lists most holders of each group.
 	holders, answers := shards.Layout.Wanted(shards.Layout.GroupOf(auth.PolicyKey)), 0
 	for _, id := range holders {
-		soon, cancel := context.WithTimeout(ctx, askLimit)
+		soon, cancel := context.WithTimeout(ctx, f.askLimit())
 		if 2*answers <= len(holders) && !f.host.Peers.Silent(id) && f.askKeeper(soon, id) == nil {
 			answers++
 		}
@@ -144,7 +144,7 @@ func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
 // Like a cluster's first it is not on record, so that a read-only cluster can issue it. Nor does it wait for the keepers, most of which may be gone.
 func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
 	for {
-		if err := f.await(ctx, time.Now(), 0, patient); err != nil {
+		if err := f.await(ctx, time.Now(), 0, f.patient); err != nil {
 			return "", err
 		}
 		version, value := f.signer.Adopted()

@@ -56,7 +56,7 @@ func (t *Transport) OnCompare(compare Comparer) { t.onCompare = compare }
 
 // AskComparison has another node compare its data with some samples.
 func AskComparison(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, samples []Sample) (c Comparison, err error) {
-	err = converse(ctx, dial, own, node, compareProtocol, func(conn *tls.Conn) error {
+	err = converse(ctx, dial, own, node, compareProtocol, dialTimeout, func(conn *tls.Conn) error {
 		if err := json.NewEncoder(conn).Encode(samples); err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node clust
 }
 
 func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, reply func(*tls.Conn, Greeting) error) (g Greeting, err error) {
-	err = converse(ctx, dial, own, node, greetProtocol, func(conn *tls.Conn) error {
+	err = converse(ctx, dial, own, node, greetProtocol, dialTimeout, func(conn *tls.Conn) error {
 		if err := json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g); err != nil {
 			g = Greeting{}
 			return err
@@ -49,8 +49,8 @@ func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node 
 }
 
 // converse runs a short exchange on a connection of its own.
-func converse(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocol string, talk func(*tls.Conn) error) error {
-	conn, err := dialNode(ctx, dial, own, node, []string{protocol})
+func converse(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocol string, patience time.Duration, talk func(*tls.Conn) error) error {
+	conn, err := dialNode(ctx, dial, own, node, []string{protocol}, patience)
 	if refusedProtocols(err) {
 		return ErrFormat1
 	} else if err != nil {

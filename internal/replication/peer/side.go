@@ -91,7 +91,7 @@ func (t *Transport) estranged(node cluster.NodeID) {
 
 // AskRecoverer sends a request to a node on any side, and waits for the reply until ctx ends.
 func AskRecoverer(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, request, reply any) error {
-	err := converse(ctx, dial, own, node, recoverProtocol, func(conn *tls.Conn) error {
+	err := converse(ctx, dial, own, node, recoverProtocol, handshakeTimeout, func(conn *tls.Conn) error {
 		if err := errors.Join(json.NewEncoder(conn).Encode(request), conn.SetDeadline(time.Time{})); err != nil {
 			return err
 		}

@@ -155,7 +155,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receiver Rec
 }
 
 func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*tls.Conn, error) {
-	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat(), t.side.Load().suffix))
+	conn, err := dialNode(ctx, t.Dial, t.tls, node, p.names(t.View.Layout().ActiveFormat(), t.side.Load().suffix), t.dialPatience(node.ID))
 	if refusedProtocols(err) {
 		t.estranged(node.ID)
 		t.unfit.Do(func() {
@@ -171,8 +171,8 @@ func (t *Transport) dial(ctx context.Context, node cluster.Node, p protocol) (*t
 	return conn, err
 }
 
-func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocols []string) (*tls.Conn, error) {
-	ctx, cancel := wait.WithPatience(ctx, dialTimeout)
+func dialNode(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, protocols []string, patience time.Duration) (*tls.Conn, error) {
+	ctx, cancel := wait.WithPatience(ctx, patience)
 	defer cancel()
 	raw, err := dial(ctx, node.Peer)
 	if err != nil {

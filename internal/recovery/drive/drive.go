@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -59,10 +60,32 @@ func (d Driver) Plan(ctx context.Context, leaveOut []string) (Draft, error) {
 	for try := 1; err == nil && try < followTries && aboutToFollow(reports) && wait.Sleep(ctx, followPause); try++ {
 		reports, err = d.gather(ctx, leaveOut)
 	}
+	if err == nil && slices.ContainsFunc(reports, func(r recovery.Report) bool { return r.FencedBy != "" }) {
+		err = d.checkNoneIsLater(ctx, leaveOut)
+	}
 	if err != nil {
 		return Draft{}, err
 	}
 	return d.draft(ctx, reports)
+}
+
+// checkNoneIsLater refuses to fence running nodes of a later epoch. This node has let the caller in by a policy that lacks their revocations.
+func (d Driver) checkNoneIsLater(ctx context.Context, names []string) error {
+	layout := d.Nodes.Layout()
+	nodes := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return !slices.Contains(names, n.Name) })
+	for _, r := range d.reportsOf(ctx, nodes) {
+		if r.Epoch.Descends(recovery.Epoch(layout.Epoch)) {
+			return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN,
+				"%s runs in a later epoch, and a fenced node cannot tell whether your token is good there. To give that epoch up, stop its nodes first", layout.Node(r.Node).Name)
+		}
+	}
+	return nil
+}
+
+// reportsOf returns those that come in time.
+func (d Driver) reportsOf(ctx context.Context, nodes []cluster.Node) []recovery.Report {
+	reports, _ := each(ctx, nodes, reportWithin, func(ctx context.Context, n cluster.Node) (recovery.Report, error) { return d.Nodes.Report(ctx, n.ID) })
+	return reports
 }
 
 // gather also asks the nodes that only others' layouts know.
@@ -73,8 +96,7 @@ func (d Driver) gather(ctx context.Context, leaveOut []string) (reports []recove
 			return n.State == cluster.Removed || slices.Contains(leaveOut, n.Name)
 		})
 		asked = len(widest.Nodes)
-		answers, _ := each(ctx, nodes, reportWithin, func(ctx context.Context, n cluster.Node) (recovery.Report, error) { return d.Nodes.Report(ctx, n.ID) })
-		for _, r := range answers {
+		for _, r := range d.reportsOf(ctx, nodes) {
 			if reports = append(reports, r); len(r.Layout.Nodes) > len(widest.Nodes) {
 				widest = r.Layout
 			}

@@ -217,6 +217,30 @@ func TestAFencedDiskNamesTheOrdersThatOnlyItHas(t *testing.T) {
 	})
 }
 
+func TestARevokedOperatorCannotTakeOverThroughFencedNodes(t *testing.T) {
+	slow.Test(t)
+	simulate(t, withGroups(oneGroup(3), 4, 4), func(w *world) {
+		s := &scenario{world: w}
+		mallory, serving, fenced := s.issue("mallory", time.Hour), s.machines[:2], s.machines[2:]
+		s.awaitHealth()
+		serving[0].kill()
+		time.Sleep(3 * time.Second)
+		s.write(fenced[0], 40)
+		time.Sleep(time.Second)
+		fenced[0].kill()
+		fenced[1].kill()
+		serving[0].start()
+		s.recoverWithLoss(serving[0])
+		startAll(fenced...)
+		s.awaitKept(fenced...)
+		s.mustRevoke(serving[0], "mallory")
+		plan, err := call(fenced[0].bearer(mallory), api.PlanRecovery, &recantpb.PlanRecoveryRequest{LeaveOut: []string{serving[0].name, serving[1].name}})
+		if recantpb.CodeOf(err) != recantpb.Code_CODE_FORBIDDEN {
+			t.Errorf("she gets the plan %v, %v", plan, err)
+		}
+	})
+}
+
 // Most keepers hold no replica of the policy's group, and have the revocation that its old disks lack.
 func TestARevocationThatOnlyTheKeepersHaveOutlastsAWrongVouch(t *testing.T) {
 	slow.Test(t)

@@ -167,7 +167,7 @@ func TestAlteredHistoryIsNeitherRestoredNorBackedUp(t *testing.T) {
 	original.Restart(0)
 	if _, err := backup.Take(ctx, original.Backups(), to, false, &backup.Progress{}); err == nil || !strings.Contains(err.Error(), "altered") {
 		t.Errorf("backing up altered history: %v", err)
-	} else if !strings.Contains(err.Error(), "contradicted") || !strings.Contains(err.Error(), "--full") {
+	} else if !strings.Contains(err.Error(), "vouched for") || !strings.Contains(err.Error(), "--full") {
 		t.Errorf("the refusal shows no way on to someone who chose that history: %v", err)
 	}
 

@@ -53,7 +53,6 @@ func (p parting) keepThird() {
 	giveUpHistoryOf(p.vouched...)
 	time.Sleep(4 * time.Second)
 	p.recover(p.vouched[0])
-	p.third.disk.Remove("/salvage")
 	p.acked = p.ofThird
 	p.awaitHealth()
 }
@@ -102,6 +101,7 @@ func TestANodeWithAnotherLayoutIsFencedUntilTheOperatorChooses(t *testing.T) {
 				if record, err := get(p.third, s.acked[len(s.acked)-1].Key); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
 					t.Errorf("a read through %s gave %v, %v", p.third, record, err)
 				}
+				p.third.disk.Remove("/salvage")
 				choose(p)
 				s.requireAudit(p.third)
 				s.setReplaceAfter(1200) // the layout moves on

@@ -124,7 +124,6 @@ func (m *machine) salvage() string {
 func giveUpHistoryOf(machines ...*machine) {
 	for _, m := range machines {
 		m.lose(dataDir)
-		m.disk.Remove("/salvage")
 	}
 	startAll(machines...)
 }

@@ -35,6 +35,7 @@ func TestAReplicaThatWasReplacedAfterAWrongVouchIsFenced(t *testing.T) {
 				if s.requireSalvaged(old[0], third, ofThird) == 0 {
 					t.Fatal("the vouch gave up no write")
 				}
+				third.disk.Remove("/salvage")
 				giveUpHistoryOf(third)
 				s.awaitRest()
 				s.awaitAdvice("")

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +40,13 @@ func TestACutOffNodeStopsAnsweringForThePast(t *testing.T) {
 		}
 		heal()
 		s.awaitHealth()
+		s.await(func() error { // a replica can follow a heartbeat before its node has the time
+			status, err := leader.status()
+			if slices.ContainsFunc(status.GetNodes(), func(n *recantpb.NodeStatus) bool { return n.WaitingForTime != "" }) {
+				return fmt.Errorf("a node waits for the time: %v", status)
+			}
+			return err
+		})
 		want(leader, recantpb.Code_CODE_UNSPECIFIED, "once the cut has healed")
 	})
 }

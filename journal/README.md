@@ -29,6 +29,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |
 | [healing](healing.md) | Voting before history has arrived |
 | [splitting](splitting.md) | Splitting groups while they serve |
+| [placement-by-bytes](placement-by-bytes.md) | Disks of unequal size, and moves that settle |
 | [membership](membership.md) | Who decides a group's members, and how replicas move safely |
 | [scale](scale.md) | Relays, small parts of batches, and what runs on many machines showed |
 | [slow-clusters](slow-clusters.md) | Timeouts and elections that follow measured round trips and syncs |

@@ -39,7 +39,9 @@ func pulseEvery(l *cluster.Layout) time.Duration {
 func (c *Control) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { c.sendPulses(ctx) })
+	var disk diskGauge
+	wg.Go(func() { disk.watch(ctx, c.host.Store) })
+	wg.Go(func() { c.sendPulses(ctx, &disk) })
 	for {
 		select {
 		case id := <-c.host.View.Ahead:
@@ -51,7 +53,7 @@ func (c *Control) Run(ctx context.Context) {
 	}
 }
 
-func (c *Control) sendPulses(ctx context.Context) {
+func (c *Control) sendPulses(ctx context.Context, disk *diskGauge) {
 	meters := map[*replica.Replica]*meter{}
 	for ctx.Err() == nil {
 		layout, newer := c.host.View.Watch()
@@ -60,6 +62,9 @@ func (c *Control) sendPulses(ctx context.Context) {
 			continue
 		}
 		pulse := c.newPulse(layout, meters)
+		if layout.ActiveFormat() >= cluster.Format3 {
+			pulse.Disk = disk.last.Load()
+		}
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.
 			others := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == c.host.Self })

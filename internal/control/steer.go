@@ -100,13 +100,16 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 			continue
 		}
 		next := plan.Next(layout, facts)
+		if last = facts; next == planned { // sizes change all the time, and an idle cluster must write nothing
+			continue
+		}
 		err := c.update(ctx, r, func(_ *store.Writer, newest *cluster.Layout) (*cluster.Layout, error) {
 			if newest.Version != layout.Version {
 				return newest, nil
 			}
 			return next, nil
 		})
-		if planned, last = nil, facts; err == nil && next == layout {
+		if planned = nil; err == nil && next == layout {
 			planned = layout
 		}
 	}
@@ -128,6 +131,7 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			NoRoomToSplit: pulse.GetNoRoomToSplit(),
 			NeededBytes:   pulse.GetNeededBytes(),
 			SpareBytes:    pulse.GetSpareBytes(),
+			Disk:          diskFacts(pulse.GetDisk()),
 			Cramped:       time.Since(pulse.filled) < crampedFor,
 			Format:        cluster.Format(pulse.GetFormat()),
 		}

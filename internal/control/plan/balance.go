@@ -36,8 +36,8 @@ func Reweigh(last map[cluster.GroupID]int, loads []float64) map[cluster.GroupID]
 	return weights
 }
 
-// balanceReplicas moves a group from a full node to an empty one if that brings the two closer, and
-// leaves the group no more crowded.
+// balanceReplicas moves a group from a node with many to one with few if that brings the two closer,
+// leaves the group no more crowded, and leaves room on the disk.
 func (p *planner) balanceReplicas() {
 	nodes := slices.Clone(p.usable)
 	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return p.tallies[a].held - p.tallies[b].held })
@@ -59,7 +59,7 @@ func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID) bool 
 	var bestRest []cluster.NodeID
 	fewest := math.MaxInt
 	for _, g := range groups {
-		if p.tallies[from].held-p.tallies[to].held <= p.weight(g) || slices.Contains(p.Wanted(g), to) {
+		if p.tallies[from].held-p.tallies[to].held <= p.weight(g) || slices.Contains(p.Wanted(g), to) || !p.staysPut(g, from, to, fillSlack) {
 			continue
 		}
 		rest := cluster.Without(p.Wanted(g), from)

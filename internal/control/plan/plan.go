@@ -1,8 +1,8 @@
 // Package plan decides where replicas and leaders should be. It reads no clock and no network: the
 // same layout and facts give the same next layout.
 //
-// In order, it replaces replicas on dead nodes, empties draining ones, separates replicas that share a
-// machine or a zone, and evens out replicas and then leaders. Each step of the last three strictly
+// In order, it replaces replicas on dead nodes, empties draining ones, relieves disks that are filling, separates replicas
+// that share a machine or a zone, and evens out replicas and then leaders. Each step of the last four strictly
 // improves a score, so under steady facts the plans come to an end. A cluster that has outgrown its groups then splits them.
 package plan
 
@@ -49,6 +49,8 @@ type NodeFacts struct {
 	NoRoomToSplit bool
 	// NeededBytes is what another node must then have as SpareBytes, to hold those groups and split them.
 	NeededBytes, SpareBytes uint64
+	// Disk is nil before format 3, and until the node has measured it.
+	Disk *Disk
 	// Format is the newest that its build supports, or zero if it has not been heard.
 	Format cluster.Format
 }
@@ -60,6 +62,7 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 		p.takeStock()
 		p.finishSplits()
 		p.repair()
+		p.relieveDisks()
 		if !p.continueRound() {
 			p.spread()
 			p.balanceReplicas()
@@ -80,6 +83,8 @@ type planner struct {
 	// tallies are by ID, and follow the draft.
 	tallies []tally
 	usable  []cluster.NodeID
+	// sizes has the bytes of each group's largest replica.
+	sizes map[cluster.GroupID]int64
 }
 
 type tally struct {
@@ -88,6 +93,8 @@ type tally struct {
 	// hotLed counts only those that weigh more than one.
 	held, led, hotLed  int
 	incoming, outgoing int
+	// volume is nil if the node's disk is not known.
+	volume *volume
 }
 
 func (p *planner) takeStock() {
@@ -95,6 +102,7 @@ func (p *planner) takeStock() {
 		delete(p.Moves, g)
 	}
 	p.tallies = make([]tally, len(p.Nodes)+1)
+	p.measureDisks()
 	needed := map[cluster.NodeID]bool{}
 	for _, g := range p.WithControl() {
 		p.count(g, +1)
@@ -120,6 +128,7 @@ func (p *planner) takeStock() {
 func (p *planner) count(g cluster.GroupID, sign int) {
 	wanted, joining := p.Wanted(g), p.Moves[g].Joining
 	for _, id := range wanted {
+		p.countBytes(g, id, int64(sign))
 		t := &p.tallies[id]
 		if t.held += sign * p.weight(g); sign > 0 {
 			t.groups = append(t.groups, g)
@@ -188,7 +197,7 @@ func (p *planner) canImprove(g cluster.GroupID) bool {
 }
 
 func (p *planner) canReceive(id cluster.NodeID, copies int) bool {
-	return p.up(id) && p.hasRoom(id, copies) && p.tallies[id].incoming < copies
+	return p.up(id) && !p.unmeasured(id) && p.hasRoom(id, copies) && p.tallies[id].incoming < copies
 }
 
 // hasRoom lets only a repair try a cramped node again.
@@ -197,28 +206,31 @@ func (p *planner) hasRoom(id cluster.NodeID, copies int) bool {
 	return !heard.DiskFull && (!heard.Cramped || copies == repairCopies)
 }
 
-// target returns the best node to join some replicas, and its crowding with them. It returns zero
+// target returns the best node to join some replicas of a group, and its crowding with them. It returns zero
 // while all the least crowded nodes are busy or briefly down, as waiting beats a worse place.
-func (p *planner) target(rest []cluster.NodeID, copies int) (best cluster.NodeID, least cluster.Crowding) {
+func (p *planner) target(g cluster.GroupID, rest []cluster.NodeID, copies int) (best cluster.NodeID, least cluster.Crowding) {
 	least = math.MaxInt
 	for _, id := range p.usable {
-		if slices.Contains(rest, id) || !p.hasRoom(id, copies) {
+		if slices.Contains(rest, id) || !p.hasRoom(id, copies) || !p.fits(g, id) {
 			continue
 		}
 		crowding := p.CrowdingWith(rest, id)
 		if crowding < least {
 			best, least = 0, crowding
 		}
-		if crowding == least && p.canReceive(id, copies) && (best == 0 || p.suitsBetter(id, best, rest)) {
+		if crowding == least && p.canReceive(id, copies) && (best == 0 || p.suitsBetter(g, id, best, rest)) {
 			best = id
 		}
 	}
 	return best, least
 }
 
-func (p *planner) suitsBetter(a, b cluster.NodeID, rest []cluster.NodeID) bool {
+func (p *planner) suitsBetter(g cluster.GroupID, a, b cluster.NodeID, rest []cluster.NodeID) bool {
 	if cramped := p.facts.Nodes[b-1].Cramped; cramped != p.facts.Nodes[a-1].Cramped {
 		return cramped
+	}
+	if tight := p.tight(b, g); tight != p.tight(a, g) && !p.shareDisk(a, b) {
+		return tight
 	}
 	if held := p.tallies[a].held - p.tallies[b].held; held != 0 {
 		return held < 0

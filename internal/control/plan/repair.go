@@ -35,7 +35,7 @@ func (p *planner) repair() {
 // replace may choose a node that the group is leaving, which calls the move off.
 func (p *planner) replace(g cluster.GroupID, old cluster.NodeID) {
 	rest := cluster.Without(p.Wanted(g), old)
-	if id, _ := p.target(rest, repairCopies); id != 0 {
+	if id, _ := p.target(g, rest, repairCopies); id != 0 {
 		p.place(g, append(rest, id))
 	}
 }
@@ -51,7 +51,7 @@ func (p *planner) fitControl() {
 	case len(p.Control) < seats && p.canRepair(g):
 		wanted := slices.Clone(p.Control)
 		for len(wanted) < seats {
-			id, _ := p.target(wanted, repairCopies)
+			id, _ := p.target(g, wanted, repairCopies)
 			if id == 0 {
 				return
 			}
@@ -104,7 +104,7 @@ func (p *planner) spread() {
 		var bestGain cluster.Crowding
 		for _, leaver := range slices.Backward(wanted) {
 			rest := cluster.Without(wanted, leaver)
-			id, crowding := p.target(rest, balanceCopies)
+			id, crowding := p.target(g, rest, balanceCopies)
 			if gain := p.CrowdingWith(rest, leaver) - crowding; id != 0 && gain > bestGain {
 				best, bestGain = slices.Concat(rest, []cluster.NodeID{id}), gain
 			}

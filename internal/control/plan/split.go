@@ -115,7 +115,7 @@ func (p *planner) makeRoomToSplit() {
 			}
 			if i := slices.IndexFunc(p.usable, func(to cluster.NodeID) bool {
 				return to > from && p.tallies[to].held == 0 && p.facts.Nodes[to-1].SpareBytes >= heard.NeededBytes &&
-					p.canReceive(to, balanceCopies) && p.CrowdingWith(rest, to) <= p.CrowdingWith(rest, from)
+					p.canReceive(to, balanceCopies) && p.staysPut(g, from, to, 0) && p.CrowdingWith(rest, to) <= p.CrowdingWith(rest, from)
 			}); i >= 0 {
 				p.place(g, append(rest, p.usable[i]))
 				break

@@ -128,7 +128,9 @@ type Pulse struct {
 	// What another node would then need above its reserve, to hold those groups and split them.
 	NeededBytes uint64 `protobuf:"varint,14,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	// What is free above the reserve of its store's volume.
-	SpareBytes    uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	SpareBytes uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	// Since format 3.
+	Disk          *Disk `protobuf:"bytes,16,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,150 @@ func (x *Pulse) GetSpareBytes() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetDisk() *Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// Disk is a plan.Disk.
+type Disk struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Volume         uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	SizeBytes      int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	ReserveBytes   int64                  `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	LeastFreeBytes int64                  `protobuf:"varint,4,opt,name=least_free_bytes,json=leastFreeBytes,proto3" json:"least_free_bytes,omitempty"`
+	MostFreeBytes  int64                  `protobuf:"varint,5,opt,name=most_free_bytes,json=mostFreeBytes,proto3" json:"most_free_bytes,omitempty"`
+	Replicas       []*ReplicaSize         `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Disk) Reset() {
+	*x = Disk{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disk) ProtoMessage() {}
+
+func (x *Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disk.ProtoReflect.Descriptor instead.
+func (*Disk) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Disk) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *Disk) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetLeastFreeBytes() int64 {
+	if x != nil {
+		return x.LeastFreeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetMostFreeBytes() int64 {
+	if x != nil {
+		return x.MostFreeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetReplicas() []*ReplicaSize {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaSize) Reset() {
+	*x = ReplicaSize{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaSize) ProtoMessage() {}
+
+func (x *ReplicaSize) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaSize.ProtoReflect.Descriptor instead.
+func (*ReplicaSize) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaSize) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaSize) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type LedGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -243,7 +389,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +401,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +414,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -329,7 +475,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +487,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +500,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Amendment) GetHave() uint64 {
@@ -480,7 +626,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +638,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +651,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetReplaceAfterNs() int64 {
@@ -554,7 +700,7 @@ type Finalization struct {
 
 func (x *Finalization) Reset() {
 	*x = Finalization{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +712,7 @@ func (x *Finalization) String() string {
 func (*Finalization) ProtoMessage() {}
 
 func (x *Finalization) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +725,7 @@ func (x *Finalization) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalization.ProtoReflect.Descriptor instead.
 func (*Finalization) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Finalization) GetFormat() uint32 {
@@ -606,7 +752,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +764,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +777,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeState) GetName() string {
@@ -656,7 +802,7 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\rLayoutVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
 	"\rLayoutChanges\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\"\x9c\x02\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\xc3\x02\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12'\n" +
@@ -668,7 +814,19 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\x10no_room_to_split\x18\r \x01(\bR\rnoRoomToSplit\x12!\n" +
 	"\fneeded_bytes\x18\x0e \x01(\x04R\vneededBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x0f \x01(\x04R\n" +
-	"spareBytes\"\x97\x01\n" +
+	"spareBytes\x12%\n" +
+	"\x04disk\x18\x10 \x01(\v2\x11.recant.wire.DiskR\x04disk\"\xea\x01\n" +
+	"\x04Disk\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x03 \x01(\x03R\freserveBytes\x12(\n" +
+	"\x10least_free_bytes\x18\x04 \x01(\x03R\x0eleastFreeBytes\x12&\n" +
+	"\x0fmost_free_bytes\x18\x05 \x01(\x03R\rmostFreeBytes\x124\n" +
+	"\breplicas\x18\x06 \x03(\v2\x18.recant.wire.ReplicaSizeR\breplicas\"9\n" +
+	"\vReplicaSize\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x97\x01\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x121\n" +
@@ -714,33 +872,37 @@ func file_internal_replication_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_control_proto_rawDescData
 }
 
-var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*LayoutVersion)(nil),  // 0: recant.wire.LayoutVersion
 	(*LayoutChanges)(nil),  // 1: recant.wire.LayoutChanges
 	(*Pulse)(nil),          // 2: recant.wire.Pulse
-	(*LedGroup)(nil),       // 3: recant.wire.LedGroup
-	(*Amendment)(nil),      // 4: recant.wire.Amendment
-	(*Settings)(nil),       // 5: recant.wire.Settings
-	(*Finalization)(nil),   // 6: recant.wire.Finalization
-	(*NodeState)(nil),      // 7: recant.wire.NodeState
-	(*Membership)(nil),     // 8: recant.wire.Membership
-	(*recantpb.Error)(nil), // 9: recant.v1.Error
+	(*Disk)(nil),           // 3: recant.wire.Disk
+	(*ReplicaSize)(nil),    // 4: recant.wire.ReplicaSize
+	(*LedGroup)(nil),       // 5: recant.wire.LedGroup
+	(*Amendment)(nil),      // 6: recant.wire.Amendment
+	(*Settings)(nil),       // 7: recant.wire.Settings
+	(*Finalization)(nil),   // 8: recant.wire.Finalization
+	(*NodeState)(nil),      // 9: recant.wire.NodeState
+	(*Membership)(nil),     // 10: recant.wire.Membership
+	(*recantpb.Error)(nil), // 11: recant.v1.Error
 }
 var file_internal_replication_wire_control_proto_depIdxs = []int32{
-	3, // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
-	8, // 1: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
-	7, // 2: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
-	5, // 3: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
-	6, // 4: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
-	9, // 5: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
-	0, // 6: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
-	1, // 7: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
+	3,  // 1: recant.wire.Pulse.disk:type_name -> recant.wire.Disk
+	4,  // 2: recant.wire.Disk.replicas:type_name -> recant.wire.ReplicaSize
+	10, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
+	9,  // 4: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
+	7,  // 5: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
+	8,  // 6: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
+	11, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
+	0,  // 8: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
+	1,  // 9: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
+	9,  // [9:10] is the sub-list for method output_type
+	8,  // [8:9] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_control_proto_init() }
@@ -749,7 +911,7 @@ func file_internal_replication_wire_control_proto_init() {
 		return
 	}
 	file_internal_replication_wire_log_proto_init()
-	file_internal_replication_wire_control_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_replication_wire_control_proto_msgTypes[6].OneofWrappers = []any{
 		(*Amendment_Join)(nil),
 		(*Amendment_SetState)(nil),
 		(*Amendment_Settings)(nil),
@@ -762,7 +924,7 @@ func file_internal_replication_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_control_proto_rawDesc), len(file_internal_replication_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

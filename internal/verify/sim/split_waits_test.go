@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -137,14 +136,7 @@ func TestHeirsStayOffDisksThatAreAboutToFill(t *testing.T) {
 			m.disk.SetFree(nearlyFull)
 		}
 		time.Sleep(time.Minute)
-		var refused error
-		for i := 0; i < 20 && refused == nil; i++ {
-			_, refused = s.tryWrite(founders[0])
-		}
-		if refused != nil && !strings.Contains(refused.Error(), "nearly full") {
-			t.Errorf("a write gave %v", refused)
-		}
-		knownbug.Shows(t, "heirs-return-to-nearly-full-disks", refused)
+		s.write(founders[0], 20)
 		s.leaveFree(roomy)
 		s.awaitRest()
 	})

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"fmt"
+	"hash/fnv"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DiskBytes returns about how much of a disk a copy of the replica would take. It may read the disk.
+func (g *Group) DiskBytes() int64 {
+	total, _ := g.store.db.SpaceBytes(g.space()) // rows that cannot be read are reported by their readers
+	for _, col := range g.columns {
+		total += col.StoredBytes()
+	}
+	return total + g.live.files.Bytes() + int64(g.index.StoredBytes())
+}
+
+// VolumeID is the same for all the stores on one filesystem of one running machine. It is zero if that cannot be told.
+func (s *Store) VolumeID() uint64 {
+	info, err := s.fs.Stat(s.dir)
+	if err != nil || info.DeviceID() == (vfs.DeviceID{}) {
+		return 0
+	}
+	machine, _ := os.Hostname()
+	if boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil { // containers share it, unlike the name
+		machine = string(boot)
+	}
+	id := fnv.New64a()
+	_, _ = fmt.Fprint(id, machine, info.DeviceID()) // a hash takes every write
+	return id.Sum64()
+}

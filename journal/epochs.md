@@ -44,6 +44,7 @@ Its log's tail has to be applied to be read. So the node stops for the salvage, 
 - **Empty voters were first marked as having lost writes.** A source that then rebooted before they had their copies left the group waiting for a second recovery. They have lost nothing in the new epoch.
 - **A commit waited for its answer.** A machine that loses power closes no connection, so the operator's call took 20 s. It is now sent again after 2 s.
 - **A tail that is not known to be committed was taken for unacknowledged.** [It may be either](bugs/acknowledged-tail-leaves-no-gap.md).
+- **A fenced disk was to give nothing.** If the only survivor was healing, its shards then stayed unreadable beside a whole disk, which waited for them for ever. A healing replica now asks fenced nodes too.
 - **Tombstones seemed harmless.** One from an earlier epoch would spread that epoch's incarnations, and put every member in doubt. They are dropped.
 
 ## Costs

@@ -46,8 +46,8 @@ func oldRowsRequest(upTo Place, from string) []byte {
 
 // Supply answers a request from another replica's Heal. It need not be Whole, or even sound, to give the segments that it has.
 func (g *Group) Supply(w io.Writer, request []byte) error {
-	if err := g.Disowned(); err != nil {
-		return err
+	if g.disowned.Load() { // one that is only disputed may share its older history
+		return errDisowned
 	}
 	r, out := codec.NewReader(request), &chunkWriter{w: w}
 	switch r.Byte() {

@@ -3,6 +3,8 @@ package epoch
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
+	"io"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -21,6 +23,7 @@ const (
 	opThaw    op = "thaw"
 	opCommit  op = "commit"
 	opCompare op = "compare"
+	opSupply  op = "supply"
 	// A fenced node asks these of one that serves.
 	opStart op = "start"
 	opChain op = "chain"
@@ -34,6 +37,9 @@ type request struct {
 	Nonce    uint64         `json:"nonce,omitempty"`
 	Plan     *recovery.Plan `json:"plan,omitempty"`
 	Points   []point        `json:"points,omitempty"`
+	// Wanted is a store's request for history, which any of Groups may have.
+	Wanted []byte            `json:"wanted,omitempty"`
+	Groups []cluster.GroupID `json:"groups,omitempty"`
 	// Epoch is the one that a fenced node takes the other to serve in.
 	Epoch recovery.Epoch `json:"epoch,omitempty"`
 	Shard uint32         `json:"shard,omitempty"`
@@ -64,7 +70,7 @@ func newCaller(identity *cluster.Identity, dial peer.DialFunc) (caller, error) {
 
 // ask fails only as unavailable.
 func (c caller) ask(ctx context.Context, node cluster.Node, req request) (r reply, _ error) {
-	if err := peer.AskRecoverer(ctx, c.dial, c.tls, node, req, &r); err != nil {
+	if err := peer.AskRecoverer(ctx, c.dial, c.tls, node, req, func(in io.Reader) error { return json.NewDecoder(in).Decode(&r) }); err != nil {
 		r = reply{Error: err.Error()}
 	}
 	return r, r.failure(node)
@@ -111,14 +117,16 @@ func (k *Keeper) learnNodes(l *cluster.Layout) {
 }
 
 // Answer implements peer.Recoverer. A node that joined after this one's layout has the authority's word for it.
-func (k *Keeper) Answer(ctx context.Context, name string, text []byte) any {
+func (k *Keeper) Answer(ctx context.Context, name string, text []byte, w io.Writer) error {
 	var req request
 	if err := strict.JSON(text, &req); err != nil {
-		return reply{Error: err.Error()}
+		return json.NewEncoder(w).Encode(reply{Error: err.Error()})
 	}
 	from, _ := k.Layout().Named(name)
-	from.Name = name
-	return k.answer(ctx, from, req)
+	if from.Name = name; req.Op == opSupply && from.State != cluster.Removed {
+		return k.supply(req, w)
+	}
+	return json.NewEncoder(w).Encode(k.answer(ctx, from, req))
 }
 
 func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) reply {
@@ -130,12 +138,10 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 		if r.Presence = k.presence(); r.Presence.Known == req.Presence.Known {
 			r.Presence.Start = nil
 		}
-	case req.Op == opStart || req.Op == opChain:
+	case req.Op == opStart || req.Op == opChain || req.Op == opGaps: // a lost node may be removed before its disk turns up
 		r, err = k.help(ctx, req)
 	case from.State == cluster.Removed:
 		err = recantpb.Invalidf("node %s has been removed from the cluster", from.Name)
-	case req.Op == opGaps:
-		r, err = k.help(ctx, req)
 	case req.Op == opCompare:
 		r.Chains = k.chainsAt(req.Points)
 	default:

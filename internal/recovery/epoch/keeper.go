@@ -62,8 +62,8 @@ type Keeper struct {
 	dataEpoch recovery.Epoch
 	shown     atomic.Pointer[shown]
 
-	// meeting has the nodes that are being met, and parted when each was last seen in an epoch that has parted from this one.
-	meeting, parted sync.Map
+	// meeting has the nodes that are being met. The others have when each was last seen in an epoch that has parted from this one, or fenced.
+	meeting, parted, fencedPeers sync.Map
 	// widest is the layout with the most nodes, of those that others have reported.
 	widest atomic.Pointer[cluster.Layout]
 }
@@ -93,6 +93,7 @@ func New(c Config) (*Keeper, error) {
 	k.ctx, k.stop = context.WithCancelCause(context.Background())
 	k.chain = route.Register(c.Router, "epoch.Chain", route.Leader, confirmedChain)
 	h.Peers.OnRecovery(k)
+	h.FencedSources = k
 	k.show()
 	k.takeSide()
 	return k, nil
@@ -195,13 +196,15 @@ func (k *Keeper) Status() Status {
 	return status
 }
 
-// partedFor outlasts the pause between two meetings.
-const partedFor = 5 * meetEvery
+// lately outlasts the pause between two meetings.
+const lately = 5 * meetEvery
 
 // Parted returns the running nodes whose epoch comes of a separate recovery.
-func (k *Keeper) Parted() (nodes []cluster.NodeID) {
+func (k *Keeper) Parted() []cluster.NodeID { return k.metLately(&k.parted) }
+
+func (k *Keeper) metLately(met *sync.Map) (nodes []cluster.NodeID) {
 	for _, n := range k.Layout().Nodes {
-		if seen, ok := k.parted.Load(n.ID); ok && time.Since(seen.(time.Time)) < partedFor { //nolint:forcetypeassert // the map holds nothing else
+		if seen, ok := met.Load(n.ID); ok && time.Since(seen.(time.Time)) < lately { //nolint:forcetypeassert // the map holds nothing else
 			nodes = append(nodes, n.ID)
 		}
 	}

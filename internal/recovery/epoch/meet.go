@@ -66,6 +66,9 @@ func (k *Keeper) Estranged(id cluster.NodeID) {
 func (k *Keeper) Meet(ctx context.Context, id cluster.NodeID) (Status, error) {
 	own := k.presence()
 	r, err := k.askNode(ctx, id, request{Op: opMeet, Presence: presence{Known: own.Known}})
+	if r.Presence.Status.Fenced != "" {
+		k.fencedPeers.Store(id, time.Now())
+	}
 	if err != nil || r.Presence.Known == own.Known {
 		return r.Presence.Status, err
 	}

@@ -104,12 +104,18 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 		return "", err
 	}
 	data.Log.Warn("salvaged changes that the cluster lacks", "file", path, "gaps", len(gaps))
+	if len(gaps) == 0 {
+		return "", nil
+	}
 	orders, err := salvage.Orders(changesIn(found))
-	if err == nil && len(gaps) > 0 && d.into.Layout.Node(data.Self.ID).State != cluster.Removed { // or else its word no longer counts
+	if err == nil {
 		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
 	}
-	if slices.ContainsFunc(found, func(s surplus) bool { return s.committed }) {
+	switch {
+	case slices.ContainsFunc(found, func(s surplus) bool { return s.committed }):
 		kept = "it holds committed writes that the cluster lacks, which are in " + path + orders
+	case orders != "" || d.into.Layout.Node(data.Self.ID).State == cluster.Removed: // nothing else would tell an operator
+		kept = "it holds writes that may have been acknowledged, and that the cluster lacks, which are in " + path + orders
 	}
 	return kept, err
 }

@@ -74,8 +74,8 @@ func (c sidedConn) Close() error {
 
 // Recoverer is a node's part in recoveries.
 type Recoverer interface {
-	// Answer takes a request of AskRecoverer, from the node with a name. Both it and the reply are JSON.
-	Answer(ctx context.Context, from string, request []byte) (reply any)
+	// Answer takes a request of AskRecoverer, from the node with a name. It is JSON.
+	Answer(ctx context.Context, from string, request []byte, reply io.Writer) error
 	// Estranged hints that a node is on another side. It must not block.
 	Estranged(node cluster.NodeID)
 }
@@ -90,12 +90,12 @@ func (t *Transport) estranged(node cluster.NodeID) {
 }
 
 // AskRecoverer sends a request to a node on any side, and waits for the reply until ctx ends.
-func AskRecoverer(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, request, reply any) error {
+func AskRecoverer(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, request any, read func(reply io.Reader) error) error {
 	err := converse(ctx, dial, own, node, recoverProtocol, handshakeTimeout, func(conn *tls.Conn) error {
 		if err := errors.Join(json.NewEncoder(conn).Encode(request), conn.SetDeadline(time.Time{})); err != nil {
 			return err
 		}
-		return json.NewDecoder(io.LimitReader(conn, maxMessageBytes)).Decode(reply)
+		return read(conn)
 	})
 	if errors.Is(err, ErrFormat1) {
 		return fmt.Errorf("node %s runs an earlier release", node.Name)
@@ -111,5 +111,5 @@ func (t *Transport) serveRecovery(ctx context.Context, conn *tls.Conn) error {
 	if err := json.NewDecoder(io.LimitReader(conn, maxMessageBytes)).Decode(&request); err != nil {
 		return err
 	}
-	return json.NewEncoder(conn).Encode(t.recoverer.Answer(ctx, nameOn(conn), request))
+	return t.recoverer.Answer(ctx, nameOn(conn), request, conn)
 }

@@ -55,6 +55,9 @@ type Config struct {
 // Host runs all of a node's replicas.
 type Host struct {
 	Config
+	// FencedSources may be set before Run.
+	FencedSources FencedSources
+
 	holding               atomic.Pointer[holding]
 	onLead, onLeadControl []func(context.Context, *Replica)
 

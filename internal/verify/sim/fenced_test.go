@@ -245,3 +245,23 @@ func TestRecoveringFromTheFencedSideFencesTheOther(t *testing.T) {
 		giveUpHistoryOf(other)
 	})
 }
+
+func TestASurvivorThatWasHealingHealsFromAFencedDisk(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		survivor, whole, lost := s.machines[0], s.machines[1], s.machines[2]
+		s.write(whole, 150)
+		survivor.lose(dataDir)
+		survivor.start()
+		release := survivor.stallHealing()
+		survivor.awaitState("healing")
+		killSettled(whole)
+		s.destroy(lost)
+		release()
+		s.standIn(survivor, lost)
+		time.Sleep(5 * time.Second)
+		if plan := s.recover(survivor); plan.Groups[0].LacksHistoryTo == 0 {
+			t.Fatalf("the plan is %v", plan)
+		}
+		whole.start()
+	})
+}

@@ -217,6 +217,26 @@ func TestAWriteThatWasAcknowledgedJustBeforeACrashIsNotLostInSilence(t *testing.
 	})
 }
 
+func TestAnOrderFromJustBeforeACrashIsNamed(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		holder, others := s.roles()
+		putBack := s.copyDisks(others...)
+		mustCall(holder, api.Vouch, &recantpb.VouchRequest{Node: holder.name, Reason: "an order of one write"})
+		holder.losePower(0)
+		putBack()
+		s.startForVouch(others...)
+		s.recover(others[0])
+		holder.start()
+		s.await(func() error {
+			if advice := s.adviceOf(others[0]); !strings.Contains(advice, `"_vouch/`+holder.name) {
+				return fmt.Errorf("the advice is %q", advice)
+			}
+			return nil
+		})
+		giveUpHistoryOf(holder)
+	})
+}
+
 func TestATailThatIsProvedUnacknowledgedLeavesNoGap(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, others := s.roles()

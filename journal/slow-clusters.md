@@ -33,6 +33,32 @@ Its simulated tests passed, and real processes under load then showed three thin
 | A node handed its groups to "much quicker" ones | Their figures were a second older than its own | It must be slower for a round trip |
 | In the simulation of that, each group had two elections | Its preferred node asked for it back, which stops writes for three rounds | No handover for balance while a round takes over half a second. With the row above, the first read's wait fell from 17 s to 13 |
 
+## Measured
+
+Three node processes on three cores of a busy shared machine, with up to five such clusters at once, each under `recant drill --rate 1000 --records 100000`. A proxy delayed the peers' port for 60 s, and a patched build
+slept in each `fdatasync`, of which a commit has two. The 200 ms row had 10,000 records and used `strace`. One run each, and no wrong answer.
+
+| Changes a second, of 1,000 offered | Before | After |
+| --- | --- | --- |
+| Messages 400 ms late, while that lasted | 0 | 965 |
+| Messages 1 s late, the same | 0 | 526, with none in the first 20 s |
+| Syncs of 200 ms | 732 | 958 |
+| Syncs of 1 s | It could not issue the drill's tokens | 837, with a median save of 3.9 s |
+
+With 10,000 records the second row gave 266, and the last drill failed twice, as one visit used up its two minutes. At 4 s a save, it had probably kept losing the race for one of the 100 hot keys.
+
+In the simulation of a sound cluster, the longest save after a kill is 5 ms, and after a power loss 256 to 310 ms, both before and after.
+
+**A lost zone needed no change.** Six nodes in three zones shared those cores at 6,000 changes a second, half their peak. A separate client made 100 saves a second.
+
+| Its longest save, in two runs | Before | After |
+| --- | --- | --- |
+| Both nodes killed | 62; 57 ms | 58; 63 ms |
+| Both stopped with SIGSTOP | 281; 292 ms | 244; 326 ms |
+
+No save failed, and no work was dropped. The staff's p99 was back at its earlier level within 2 s. In the first runs of the new build it later reached 1.2 and 0.6 s, which the second did not repeat.
+Whether the gates hold again could not be shown: that machine missed the 25 ms before any fault, even at 2,000 changes a second.
+
 ## What is left
 
 A sudden jump to a delay of 1 s looks like silence at first. Connections are dropped and leaders replaced, and service resumes after 13 s in the simulation, and about 20 s on real processes.

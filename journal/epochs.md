@@ -45,6 +45,7 @@ Its log's tail has to be applied to be read. So the node stops for the salvage, 
 - **A commit waited for its answer.** A machine that loses power closes no connection, so the operator's call took 20 s. It is now sent again after 2 s.
 - **A tail that is not known to be committed was taken for unacknowledged.** [It may be either](bugs/acknowledged-tail-leaves-no-gap.md).
 - **A fenced disk was to give nothing.** If the only survivor was healing, its shards then stayed unreadable beside a whole disk, which waited for them for ever. A healing replica now asks fenced nodes too.
+- **The newest layout that any node knew to be committed seemed enough.** A setting that was acknowledged 10 ms before a power cut was lost in a true vouch. The plan now starts from the end of the control group's best log.
 - **Tombstones seemed harmless.** One from an earlier epoch would spread that epoch's incarnations, and put every member in doubt. They are dropped.
 
 ## Costs
@@ -52,4 +53,3 @@ Its log's tail has to be applied to be read. So the node stops for the salvage, 
 - A node that was only down during a recovery must fill again.
 - A contradiction in one group stops the whole node, where it stopped one replica.
 - A fenced node lends no clock. A node that is alone beside fenced ones may need `--trust-clock`.
-- A change of layout that only a lost leader knew to be committed is lost, as the control group begins anew.

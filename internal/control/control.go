@@ -99,6 +99,21 @@ func (c *Control) Newest() *cluster.Layout {
 	return c.host.Layout()
 }
 
+// Logged returns the layouts in this node's replica of the control group, from the last that it has applied. It leaves out what cannot be read.
+func (c *Control) Logged(ctx context.Context) (layouts []*cluster.Layout) {
+	r := c.host.Replica(cluster.ControlGroup)
+	if r == nil {
+		return nil
+	}
+	texts, _ := r.LoggedRows(ctx, store.Control, layoutRow)
+	for _, text := range texts {
+		if l := new(cluster.Layout); strict.JSON(text, l) == nil {
+			layouts = append(layouts, l)
+		}
+	}
+	return layouts
+}
+
 func (c *Control) layoutIn(row func(store.Table, string) ([]byte, error)) (*cluster.Layout, error) {
 	known := c.host.Layout()
 	version, err := row(store.Control, versionRow)

@@ -214,7 +214,7 @@ const handoverPatience = 750 * time.Millisecond
 
 // Ready returns nil if the node knows the time, and a leader for each of its groups.
 func (o overseer) Ready() error {
-	if err := o.host.Clock.Ready(); err != nil {
+	if err := cmp.Or(o.keeper.Fenced(), o.host.Clock.Ready()); err != nil {
 		return err
 	}
 	tooLong := time.After(handoverPatience)

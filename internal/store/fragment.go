@@ -136,3 +136,14 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 	}
 	return steps, after, nil
 }
+
+// RowsSetBy returns the values that a log entry gives a row, in order. They alias the entry.
+func RowsSetBy(entry []byte, t Table, key string) (values [][]byte, _ error) {
+	steps, _, err := parseEntry(nil, entry, 0)
+	for i := range steps {
+		if s := &steps[i]; s.kind == stepSetRow && s.table == t && string(s.key) == key {
+			values = append(values, s.value)
+		}
+	}
+	return values, err
+}

@@ -119,7 +119,7 @@ func (s *survey) keep(epoch Epoch) error {
 		return refuse("every disk is empty; put a data folder back, or restore from a backup")
 	}
 	overruled := func(r Report) bool { return r.Contradicted && slices.ContainsFunc(inEpoch, r.yieldsTo) }
-	s.layout = newestLayout(slices.DeleteFunc(slices.Clone(inEpoch), overruled))
+	s.layout = lastLayout(slices.DeleteFunc(slices.Clone(inEpoch), overruled))
 	s.reports = slices.DeleteFunc(s.reports, func(r Report) bool {
 		return r.Epoch != epoch && r.hasData() || overruled(r) || !s.layout.Has(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
 	})

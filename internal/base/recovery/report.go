@@ -26,6 +26,8 @@ type Report struct {
 	SignIn json.RawMessage `json:"sign_in,omitempty"`
 	// Layout is the newest that the node knows.
 	Layout *cluster.Layout `json:"layout"`
+	// Logged has the layouts in its replica of the control group, from the last that it has applied.
+	Logged []*cluster.Layout `json:"logged,omitempty"`
 	// Replicas has every trace of a group: also parents that were split, replicas that the layout no longer lists, and tombstones.
 	Replicas []Replica `json:"replicas,omitempty"`
 }

@@ -68,7 +68,7 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	replicas, latest, err := k.Host.Outline(k.ctx)
 	r := recovery.Report{
 		Node: k.Host.Self, Epoch: k.dataEpoch, Frozen: k.Folder.frozen(), Nonce: nonce,
-		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Replicas: replicas,
+		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
 	}
 	if f := k.Folder.fence; f != nil && f.By != nil {
 		r.FencedBy = epochOf(f.By)

@@ -26,6 +26,7 @@ import (
 // Control is the node's part in keeping the layout.
 type Control interface {
 	Newest() *cluster.Layout
+	Logged(context.Context) []*cluster.Layout
 	AddGaps(context.Context, []cluster.Gap) error
 }
 

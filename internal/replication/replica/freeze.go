@@ -3,7 +3,10 @@ package replica
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -175,4 +178,28 @@ func outlineOf(m *wire.Membership) recovery.Members {
 		Version: m.GetVersion(), Entry: recovery.Entry(restart.EntryOf(m)), Layout: m.GetPlan(),
 		Voters: convert[cluster.NodeID](m.GetVoters()), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
 	}
+}
+
+// LoggedRows returns a row's stored value, if it has one, and then each that the rest of the log gives it, committed or not.
+func (r *Replica) LoggedRows(ctx context.Context, t store.Table, key string) (values [][]byte, _ error) {
+	var tail []*raftpb.Entry
+	err := r.host.inLoop(ctx, func() {
+		tail, _ = r.log.Entries(min(r.store.Applied().Index, r.log.end().Index)+1, r.log.end().Index+1, math.MaxUint64) // it has none if a copy has overtaken it
+	})
+	if err != nil {
+		return nil, err
+	}
+	if stored, err := r.store.Row(t, key); err != nil {
+		return nil, err
+	} else if stored != nil {
+		values = append(values, stored)
+	}
+	for _, e := range slices.DeleteFunc(tail, changesMembers) {
+		set, err := store.RowsSetBy(e.Data, t, key)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, set...)
+	}
+	return values, nil
 }

@@ -25,6 +25,11 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 	patience := cmd.Flags().Duration("wait-whole", 0, "wait this long for every node to be up and every shard to have all its replicas, or else exit with 1")
 	once := a.calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := c.Service().Status(ctx, &recantpb.StatusRequest{})
+		// Only a fenced node sees one as up, and it cannot see the shards. The client asks the nodes in turn.
+		fenced := func(n *recantpb.NodeStatus) bool { return n.Up && n.Fenced != "" }
+		for try := 1; try < len(status.GetNodes()) && slices.ContainsFunc(status.Nodes, fenced); try++ {
+			status, err = c.Service().Status(ctx, &recantpb.StatusRequest{})
+		}
 		if err != nil {
 			return err
 		}
@@ -119,14 +124,14 @@ func nodeTable(nodes []*recantpb.NodeStatus) [][]string {
 func nodeState(n *recantpb.NodeStatus) string {
 	state := "up"
 	switch {
-	case n.Dead && !n.Up:
-		state = "dead"
-	case !n.Up:
-		state = "down"
 	case n.Fenced != "":
 		state = "fenced"
 	case n.Frozen:
 		state = "frozen"
+	case n.Dead && !n.Up:
+		state = "dead"
+	case !n.Up:
+		state = "down"
 	case n.DiskFull:
 		state = "disk full"
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -290,4 +291,19 @@ func TestANodeThatIsContradictedWithNoRecoveryIsFenced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAChangeOfLayoutFromJustBeforeACrashOutlastsARecovery(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
+		name := s.awaitRest().Control.Leader
+		leader, spare := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })], s.machines[3]
+		succeed(t, leader.ask(drain, spare))
+		cutPower(s.machines...)
+		s.startForVouch(s.except(leader)...)
+		s.recover(spare)
+		if n := mustCall(spare, api.Status, &recantpb.StatusRequest{}).Nodes[3]; n.State != "drained" {
+			t.Errorf("the drain was acknowledged, and the status has %v", n)
+		}
+		leader.start()
+	})
 }

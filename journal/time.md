@@ -71,6 +71,8 @@ Three rules had rested on nobody relying on a wide span:
 - A keeper with a wide span dropped it at once. It now does so only if every node follows it. With a node missing, it keeps what lies within 10 ms of most clocks, and slews the rest away in 50 s.
 - A reply's token was the newest stamp on the node, which doubt can put so far ahead that others call it invalid. In that case it now covers only what replies have shown.
 
+At first the nodes of a minority still took the part from each other every 3 s. Over links of 1 ms their doubt was about 2 s after 45 minutes, and not 1.1. They now wait a minute, unless they hear more clocks than the keeper does.
+
 A wrong guess: a partition of 40 s would show the bug. Simulated clocks do not drift, so the best guess was right. It took a start over slow links.
 
 ## A start

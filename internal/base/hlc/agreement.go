@@ -35,7 +35,7 @@ const (
 	// newsLife is how long a keeper, or a peer's votes, count after they were last heard of.
 	newsLife = 1500 * time.Millisecond
 	// termPatience is how long a keeper has to be followed, before others claim its part. It leaves time for a step.
-	termPatience = 3 * time.Second
+	termPatience, minorityPatience = 3 * time.Second, time.Minute
 	// trustPatience is how long a node whose clock is trusted first listens for the time.
 	trustPatience = 3 * time.Second
 	// trustedDoubt is the most that such a node has while most nodes cannot be heard.
@@ -214,7 +214,7 @@ func (a *Agreement) Settle() {
 	}
 	switch {
 	case a.keeper != nil && (!found || !best.beats(a.news)):
-	case !found || a.clock.Known() && !best.Known || now-a.followedAt > a.stretch(termPatience):
+	case !found || a.clock.Known() && !best.Known || now-a.followedAt > a.patienceWith(best, now):
 		a.claim(now)
 	default:
 		a.follow(now, best)
@@ -237,6 +237,14 @@ func (a *Agreement) Settle() {
 }
 
 func (a *Agreement) hearsMost(n News) bool { return n.Followed || int(n.Heard) >= a.voters.majority() }
+
+// patienceWith is long for a keeper that lacks a majority but hears as many clocks as this node does, as each claim adds a link's doubt.
+func (a *Agreement) patienceWith(keeper News, now time.Duration) time.Duration {
+	if !a.hearsMost(keeper) && int(keeper.Heard) > len(a.peersOn(keeper, now)) {
+		return minorityPatience
+	}
+	return a.stretch(termPatience)
+}
 
 // hasNearPeer is false where all links are slow. Another keeper would then be no better, and would add its own doubt to everyone's.
 func (a *Agreement) hasNearPeer(now time.Duration) bool {

@@ -108,3 +108,12 @@ func TestALongOutageLeavesLittleDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatAreCutOffTogetherDoubtLittleMoreThanOneAlone(t *testing.T) {
+	withCluster(t, "abcd", func(c *testCluster) {
+		c.delay = func(_, _ *testNode) time.Duration { return 2 * time.Millisecond }
+		c.start(c.nodes[:2]...)
+		c.talk(10*time.Minute, c.ordered)
+		c.sure(share(10*time.Minute, wanderPPM) * 5 / 4)()
+	})
+}

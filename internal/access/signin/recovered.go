@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/system/repair"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -24,16 +25,17 @@ type sharedCopy struct {
 	// Whole says that the node has forgotten no version that it ever saved.
 	Whole bool   `json:"whole,omitempty"`
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Stored is the record in the node's own replica. No poll may have fetched that yet, or the file may be lost.
+	Stored *sharedCopy `json:"stored,omitempty"`
 }
 
 // Copy returns this node's policy, for its report. The clock is then past its version.
 func (f *Follower) Copy() json.RawMessage {
 	c := sharedCopy{Whole: f.copy.whole.Load(), Epoch: f.router.Layout().LastRecovery().Epoch}
 	c.Version, c.Value = f.signer.Adopted()
-	// The replica may have applied a version that no poll has fetched, or the file may be lost.
 	if r := f.host.Replica(f.router.Layout().GroupOf(auth.PolicyKey)); r != nil {
-		if stored, err := r.Store().Record(auth.PolicyKey, hlc.Max); err == nil && stored.Version > c.Version {
-			c.Version, c.Value = stored.Version, stored.Value
+		if stored, err := r.Store().Record(auth.PolicyKey, hlc.Max); err == nil {
+			c.Stored = &sharedCopy{Version: stored.Version, Value: stored.Value}
 		}
 	}
 	f.host.Clock.Observe(c.Version)
@@ -41,43 +43,55 @@ func (f *Follower) Copy() json.RawMessage {
 	return text
 }
 
-// Recovered returns the policy with which a plan's layout starts, given the listed nodes' copies. If a revocation may be in
-// none of them, that voids every token, and notes the one that applies the plan.
-func Recovered(signer *auth.Signer, layout *cluster.Layout, copies map[cluster.NodeID]json.RawMessage, token string) (start json.RawMessage, voids bool, err error) {
-	var newest sharedCopy
-	var whole []cluster.NodeID
-	for id, text := range copies {
+// newestCopy returns the newest policy in some reports, and the nodes whose copies are whole. Beside a contradicted
+// disk only records count: a copy may be of the history that is being dropped, although that had the same epoch.
+func newestCopy(layout *cluster.Layout, reports []recovery.Report, contradicted bool) (newest sharedCopy, whole []cluster.NodeID, _ error) {
+	for _, r := range reports {
 		var c sharedCopy
-		if err := json.Unmarshal(text, &c); err != nil {
-			return nil, false, err
+		if err := json.Unmarshal(r.SignIn, &c); err != nil {
+			return newest, nil, err
 		}
 		if c.Epoch != formerEpoch(layout) { // an empty disk may be listed whatever it once held
 			continue
 		}
-		if c.Version > newest.Version {
+		if c.Stored != nil && c.Stored.Version > newest.Version {
+			newest = *c.Stored
+		}
+		if c.Version > newest.Version && !contradicted {
 			newest = c
 		}
 		if c.Whole {
-			whole = append(whole, id)
+			whole = append(whole, r.Node)
 		}
+	}
+	return newest, whole, nil
+}
+
+// Recovered returns the policy with which a plan's layout starts, given the listed nodes' reports. If a revocation may be in
+// none of them, that voids every token, and notes the one that applies the plan.
+func Recovered(signer *auth.Signer, layout *cluster.Layout, reports []recovery.Report, token string) (start json.RawMessage, voids bool, err error) {
+	contradicted := slices.ContainsFunc(reports, func(r recovery.Report) bool { return r.Contradicted })
+	newest, whole, err := newestCopy(layout, reports, contradicted)
+	if err != nil {
+		return nil, false, err
 	}
 	p, err := signer.ParsePolicy(newest.Value)
 	if err != nil {
 		return nil, false, err
 	}
-	// The node that was called may be an empty one, which knows of no revocation. An epoch that is given up has operators of its own.
-	givesUpEpoch := layout.LastRecovery().Epoch > formerEpoch(layout)+1
+	// The node that was called may be an empty one, which knows of no revocation. A history that is given up has operators of its own.
+	givesUp := contradicted || layout.LastRecovery().Epoch > formerEpoch(layout)+1
 	by, void, err := signer.VerifyRecovering(token)
 	if last := p.Signing.Recoverer; void != nil && (last == nil || last.Replaced) {
 		err = void
 	}
-	if err == nil && !givesUpEpoch {
+	if err == nil && !givesUp {
 		err = p.Refuses(by)
 	}
 	if err != nil {
 		return nil, false, err
 	}
-	if voids = givesUpEpoch || mayLackChange(p, layout, whole); voids {
+	if voids = givesUp || mayLackChange(p, layout, whole); voids {
 		if err := signer.VoidAll(p, token, by); err != nil {
 			return nil, false, err
 		}

@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"testing"
@@ -8,8 +9,34 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+func reportsWith(copies ...sharedCopy) (reports []recovery.Report) {
+	for i, c := range copies {
+		text, _ := json.Marshal(c)
+		reports = append(reports, recovery.Report{Node: cluster.NodeID(i + 1), SignIn: text})
+	}
+	return reports
+}
+
+// Every copy is whole, and of the history that is dropped.
+func TestGoingBackToAContradictedDiskTakesItsRecordAndVoidsTokens(t *testing.T) {
+	signer := auth.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "c", time.Now)
+	token, _, _ := signer.Issue(auth.Grant{Subject: "olga", Roles: auth.AllRoles, TTL: time.Hour})
+	dropped := sharedCopy{Version: 30, Whole: true, Value: []byte(`{"revoked_subjects":{"bob":"2999-01-01T00:00:00Z"}}`)}
+	kept := dropped
+	kept.Stored = &sharedCopy{Version: 20, Value: []byte(`{"revoked_subjects":{"ann":"2999-01-01T00:00:00Z"}}`)}
+	reports := reportsWith(dropped, dropped, kept)
+	reports[2].Contradicted = true
+	layout := &cluster.Layout{Shards: 1, Nodes: []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Recoveries: []cluster.Recovery{{Epoch: 1, At: 100}}}
+	var start sharedCopy
+	text, voids, err := Recovered(signer, layout, reports, token)
+	if err != nil || !voids || json.Unmarshal(text, &start) != nil || !bytes.Contains(start.Value, []byte(`"ann"`)) {
+		t.Errorf("the start is %s, %v, %v", start.Value, voids, err)
+	}
+}
 
 func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 	const at = 100
@@ -41,10 +68,7 @@ func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 				Shards: 512, Nodes: []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}},
 				Recoveries: []cluster.Recovery{{Epoch: c.epoch, At: at}}, Gaps: []cluster.Gap{c.gap},
 			}
-			copies := map[cluster.NodeID]json.RawMessage{}
-			for i, shared := range append(c.others, revoking) {
-				copies[cluster.NodeID(i+1)], _ = json.Marshal(shared)
-			}
+			copies := reportsWith(append(c.others, revoking)...)
 			if _, _, err := Recovered(signer, layout, copies, tokens["ann"]); err == nil && c.epoch == 1 {
 				t.Error("a node that has not heard of her revocation lets ann recover")
 			}
@@ -90,8 +114,7 @@ func TestAVoidTokenRecoversOnlyUntilItIsReplacedRevokedOrExpired(t *testing.T) {
 		if err := signer.Adopt(50, value); err != nil {
 			t.Fatal(err)
 		}
-		own, _ := json.Marshal(sharedCopy{Version: 50, Value: value})
-		if _, _, err := Recovered(signer, layout, map[cluster.NodeID]json.RawMessage{1: own}, token); (err == nil) != (end == nil) {
+		if _, _, err := Recovered(signer, layout, reportsWith(sharedCopy{Version: 50, Value: value}), token); (err == nil) != (end == nil) {
 			t.Errorf("%s: another recovery gives %v", name, err)
 		}
 	}

@@ -93,8 +93,8 @@ func (s *Service) driver(c Caller, reason string, request uint64) drive.Driver {
 	}
 	return drive.Driver{
 		Nodes: s.deps.Recoveries, Order: order,
-		StartSignIn: func(layout *cluster.Layout, copies map[cluster.NodeID]json.RawMessage) (json.RawMessage, bool, error) {
-			return signin.Recovered(s.deps.Signer, layout, copies, c.token)
+		StartSignIn: func(layout *cluster.Layout, reports []recovery.Report) (json.RawMessage, bool, error) {
+			return signin.Recovered(s.deps.Signer, layout, reports, c.token)
 		},
 	}
 }

@@ -42,8 +42,8 @@ type Nodes interface {
 type Driver struct {
 	Nodes Nodes
 	Order recovery.Order
-	// StartSignIn makes a new epoch's sign-in policy from the listed nodes' copies, and says whether it voids all tokens.
-	StartSignIn func(*cluster.Layout, map[cluster.NodeID]json.RawMessage) (start json.RawMessage, voids bool, err error)
+	// StartSignIn makes a new epoch's sign-in policy from the listed nodes' reports, and says whether it voids all tokens.
+	StartSignIn func(*cluster.Layout, []recovery.Report) (start json.RawMessage, voids bool, err error)
 }
 
 // Draft is a plan, with what else an operator must know of it.
@@ -60,8 +60,8 @@ func (d Driver) Plan(ctx context.Context, leaveOut []string) (Draft, error) {
 	for try := 1; err == nil && try < followTries && aboutToFollow(reports) && wait.Sleep(ctx, followPause); try++ {
 		reports, err = d.gather(ctx, leaveOut)
 	}
-	if err == nil && slices.ContainsFunc(reports, func(r recovery.Report) bool { return r.FencedBy != "" }) {
-		err = d.checkNoneIsLater(ctx, leaveOut)
+	if i := slices.IndexFunc(reports, func(r recovery.Report) bool { return r.FencedBy != "" || r.Contradicted }); err == nil && i >= 0 {
+		err = d.checkNoneIsLater(ctx, leaveOut, reports[i].Contradicted)
 	}
 	if err != nil {
 		return Draft{}, err
@@ -69,14 +69,15 @@ func (d Driver) Plan(ctx context.Context, leaveOut []string) (Draft, error) {
 	return d.draft(ctx, reports)
 }
 
-// checkNoneIsLater refuses to fence running nodes of a later epoch. This node has let the caller in by a policy that lacks their revocations.
-func (d Driver) checkNoneIsLater(ctx context.Context, names []string) error {
+// checkNoneIsLater refuses to fence running nodes of a later epoch, or any in favour of a contradicted disk.
+// This node has let the caller in by a policy that lacks their revocations.
+func (d Driver) checkNoneIsLater(ctx context.Context, names []string, contradicted bool) error {
 	layout := d.Nodes.Layout()
 	nodes := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return !slices.Contains(names, n.Name) })
 	for _, r := range d.reportsOf(ctx, nodes) {
-		if r.Epoch.Descends(recovery.Epoch(layout.Epoch)) {
+		if r.Epoch.Descends(recovery.Epoch(layout.Epoch)) || contradicted && !r.Contradicted {
 			return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN,
-				"%s runs in a later epoch, and a fenced node cannot tell whether your token is good there. To give that epoch up, stop its nodes first", layout.Node(r.Node).Name)
+				"%s runs on a later history, and a fenced node cannot tell whether your token is good there. To give that history up, stop its nodes first", layout.Node(r.Node).Name)
 		}
 	}
 	return nil
@@ -123,13 +124,13 @@ func (d Driver) draft(ctx context.Context, reports []recovery.Report) (Draft, er
 	if err != nil {
 		return Draft{}, err
 	}
-	draft, copies := Draft{Plan: plan}, map[cluster.NodeID]json.RawMessage{}
+	draft := Draft{Plan: plan}
 	for _, r := range reports {
 		if plan.Lists(recovery.Disk{Node: r.Node, Nonce: r.Nonce}) {
-			draft.Reports, copies[r.Node] = append(draft.Reports, r), r.SignIn
+			draft.Reports = append(draft.Reports, r)
 		}
 	}
-	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan.Layout, copies); err != nil {
+	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan.Layout, draft.Reports); err != nil {
 		return Draft{}, err
 	}
 	return draft, d.Nodes.Compare(ctx, draft.Reports)

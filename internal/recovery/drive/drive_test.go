@@ -108,7 +108,7 @@ func (n *fakeNodes) String() (text string) {
 }
 
 func (n *fakeNodes) driver() Driver {
-	return Driver{Nodes: n, StartSignIn: func(*cluster.Layout, map[cluster.NodeID]json.RawMessage) (json.RawMessage, bool, error) {
+	return Driver{Nodes: n, StartSignIn: func(*cluster.Layout, []recovery.Report) (json.RawMessage, bool, error) {
 		return nil, false, nil
 	}}
 }

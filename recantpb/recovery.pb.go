@@ -188,7 +188,7 @@ type GroupPlan struct {
 	// Only for a gap: its reason, and the version up to which nothing is lost.
 	Why    string `protobuf:"bytes,7,opt,name=why,proto3" json:"why,omitempty"`
 	KeptTo uint64 `protobuf:"fixed64,8,opt,name=kept_to,json=keptTo,proto3" json:"kept_to,omitempty"`
-	// Set if some old history up to that version is on no node that goes on. Current values are not affected.
+	// Set if some old history up to that version is on no node that goes on. Records from before it may be unreadable until a disk that has it returns.
 	LacksHistoryTo uint64 `protobuf:"fixed64,9,opt,name=lacks_history_to,json=lacksHistoryTo,proto3" json:"lacks_history_to,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -47,6 +47,9 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		g := l.judge()
 		if p.From != p.After {
 			g.Verdict, g.Why, g.Trusted = Gap, "the writes of epoch "+p.After.Describe()+" are given up", nil
+			for _, fenced := range filter(s.reports, func(r Report) bool { return r.FencedSince != 0 }) { // it may have run on beside that epoch
+				g.Since = min(g.Since, fenced.FencedSince)
+			}
 		}
 		lines, p.Groups = append(lines, l), append(p.Groups, g)
 	}
@@ -74,6 +77,8 @@ type survey struct {
 	// layout is the newest of theirs.
 	layout *cluster.Layout
 	traces map[cluster.GroupID][]trace
+	// fenced are the nodes that have answered, and whose data cannot go on.
+	fenced []cluster.NodeID
 }
 
 // trace is a replica or a tombstone, and where it is.
@@ -121,7 +126,11 @@ func (s *survey) keep(epoch Epoch) error {
 	overruled := func(r Report) bool { return r.Contradicted && slices.ContainsFunc(inEpoch, r.yieldsTo) }
 	s.layout = lastLayout(slices.DeleteFunc(slices.Clone(inEpoch), overruled))
 	s.reports = slices.DeleteFunc(s.reports, func(r Report) bool {
-		return r.Epoch != epoch && r.hasData() || overruled(r) || !s.layout.Has(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
+		if r.Epoch != epoch && r.hasData() || overruled(r) {
+			s.fenced = append(s.fenced, r.Node)
+			return true
+		}
+		return !s.layout.Has(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
 	})
 	for _, report := range s.reports {
 		for _, r := range report.Replicas {

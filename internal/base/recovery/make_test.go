@@ -155,10 +155,17 @@ func TestFencedDisksGoOnOnlyIfNoOtherHasData(t *testing.T) {
 	}
 }
 
+func TestTheGapCoversAnEpochThatFencedDisksRanOnBeside(t *testing.T) {
+	r := atRest(3, 3)
+	r[0].FencedBy, r[0].FencedSince, r[1].Epoch, r[1].Replicas = "a.", 60, "a.", nil
+	equal(t, mustMake(t, r[:2]...).Layout.Gaps, []cluster.Gap{{Epoch: 2, LastShard: 3, After: 60, UpTo: 500}})
+}
+
 func TestARefusalSaysWhatToDo(t *testing.T) {
 	for want, spoil := range map[string]func(r []Report) []Report{
 		"no node is left":                       func([]Report) []Report { return nil },
 		"start more of n2, n3, or an empty":     func(r []Report) []Report { return r[:1] },
+		"A fenced node (n1) counts":             func(r []Report) []Report { r[0].FencedBy, r[1].Epoch = "a.", "a."; return r[:2] },
 		"restore from a backup":                 func(r []Report) []Report { r[0].Replicas, r[1].Replicas = nil, nil; return r[:2] },
 		"n1 and n2 come of separate recoveries": func(r []Report) []Report { r[0].Epoch, r[1].Epoch = "a.", "b."; return r },
 		"n1 has data of a group that no layout": func(r []Report) []Report { r[0].Replicas[0].Group = 7; return r },

@@ -15,6 +15,8 @@ type Report struct {
 	Epoch Epoch          `json:"epoch,omitempty"`
 	// FencedBy is the later epoch that has fenced the disk, if one has.
 	FencedBy Epoch `json:"fenced_by,omitempty"`
+	// FencedSince is then below the version of every change that the later epochs have made or lost.
+	FencedSince hlc.Timestamp `json:"fenced_since,omitempty"`
 	// Contradicted says that it is fenced because a group has gone on without entries that it holds as committed.
 	Contradicted bool `json:"contradicted,omitempty"`
 	// A Frozen node's replicas do not change. It takes only a plan that lists its Nonce, which only the answer to a freeze has.

@@ -74,8 +74,8 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	for len(filter(seated, s.lists)) <= len(wanted)/2 {
 		spare := filter(s.reports, func(r Report) bool { return !slices.Contains(seated, r.Node) })
 		if len(spare) == 0 || len(seated) == len(wanted) {
-			return nil, refuse("a majority of %s takes %d nodes, and only %s can go on; start more of %s, or an empty folder from \"recant stand-in\" for one that is lost",
-				s.layout.Describe(g), len(wanted)/2+1, s.names(filter(seated, s.lists)...), s.names(cluster.Without(wanted, filter(seated, s.lists)...)...))
+			return nil, refuse("a majority of %s takes %d nodes, and only %s can go on; start more of %s, or an empty folder from \"recant stand-in\" for one that is lost%s",
+				s.layout.Describe(g), len(wanted)/2+1, s.names(filter(seated, s.lists)...), s.names(cluster.Without(wanted, filter(seated, s.lists)...)...), s.whyOthersCannot())
 		}
 		add(slices.MinFunc(spare, func(a, b Report) int {
 			return cmp.Or(cmp.Compare(s.layout.Node(a.Node).State, s.layout.Node(b.Node).State), // active ones first
@@ -86,4 +86,15 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	// The layout's order is kept, as it spreads the leaders.
 	newcomers := cluster.Without(seated, wanted...)
 	return append(cluster.Without(wanted, cluster.Without(wanted, seated...)...), newcomers...), nil
+}
+
+// whyOthersCannot explains the nodes that may be running, and do not count.
+func (s *survey) whyOthersCannot() (why string) {
+	if len(s.fenced) > 0 {
+		why = ". A fenced node (" + s.names(s.fenced...) + ") counts once it is started with its data folder moved aside"
+	}
+	if s.layout.ActiveFormat() < cluster.Format3 {
+		why += ". A node on the last release counts once it is upgraded"
+	}
+	return why
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -71,11 +72,27 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
 	}
 	if f := k.Folder.fence; f != nil && f.By != nil {
-		r.FencedBy = epochOf(f.By)
+		r.FencedBy, r.FencedSince = epochOf(f.By), since(f.By, k.dataEpoch.Number())
 	} else {
 		r.Contradicted = f != nil
 	}
 	return r, err
+}
+
+// since returns where a layout's history may first have left that of an earlier epoch.
+func since(later *cluster.Layout, epoch uint64) hlc.Timestamp {
+	first := hlc.Max
+	for _, r := range later.Recoveries {
+		if r.Epoch > epoch {
+			first = min(first, r.At)
+		}
+	}
+	for _, gap := range later.Gaps {
+		if gap.Epoch > epoch+1 { // it may cover an epoch that was given up, and is not listed
+			first = min(first, max(gap.After, 1))
+		}
+	}
+	return first
 }
 
 func (k *Keeper) freeze(nonce uint64) error {

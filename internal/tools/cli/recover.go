@@ -148,7 +148,7 @@ func noteOn(g *recantpb.GroupPlan) string {
 		notes = append(notes, "after "+when(g.KeptTo)+", as "+g.Why)
 	}
 	if g.LacksHistoryTo != 0 {
-		notes = append(notes, "no node in reach has all the history before "+when(g.LacksHistoryTo))
+		notes = append(notes, "no node in reach has all the history before "+when(g.LacksHistoryTo)+", so records from before then may be unreadable until a disk that has it returns")
 	}
 	return strings.Join(notes, "; ")
 }

@@ -23,6 +23,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [restart-machine](restart-machine.md) | The restart rules as a state machine that the model calls |
 | [epochs](epochs.md) | Applying a recovery: frozen hosts, epochs in the handshake, fences and salvage |
 | [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
+| [recovery](recovery.md) | One plan for the whole cluster in place of vouches, and its model |
 | [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |
 | [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |
 | [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |

@@ -126,7 +126,7 @@ func TestClusterSaysWhenToRecoverAndShowsThePlan(t *testing.T) {
 			return object{"shards": 512, "shards_available": 0, "epoch": 2, "advice": []string{"Run recant cluster recover."},
 				"nodes": []object{
 					{"name": "n3", "zone": "n3", "waiting_for_time": "the clocks differ"},
-					{"name": "n2", "zone": "n2", "up": true, "fenced": "left out", "state": "active", "clock_offset_ms": 0, "stored_bytes": 0, "disk_free_bytes": 0},
+					{"name": "n2", "zone": "n2", "fenced": "left out", "state": "active"},
 				},
 				"groups": []object{{"first_shard": 0, "last_shard": 511, "replicas": replicas}}}
 		},

@@ -20,7 +20,7 @@ import (
 
 // TestRecoveringSeeds has disasters strike while groups move and split, and an operator recover from each, under load.
 // Every acknowledged write must be served, or lie in a reported gap, or be on a disk that has yet to return. That last is
-// allowed only after a vouch for an old disk. In the end all disks return, and whatever is not served must be in their salvage.
+// allowed only after a vouch for an old disk. In the end all disks return, and whatever is not served must be in a gap and in their salvage.
 func TestRecoveringSeeds(t *testing.T) {
 	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+4)/5; seed++ {
@@ -288,7 +288,7 @@ func (d *disasters) account(allBack bool) (served []*recantpb.Ref) {
 			switch {
 			case record.Version == ref.Version:
 				served = append(served, ref)
-			case !inGap && slices.Index(d.acked, ref) >= d.misled:
+			case !inGap && (allBack || slices.Index(d.acked, ref) >= d.misled):
 				d.t.Fatalf("%v, in shard %d, was acknowledged. It reads as %v, and the gaps are %v", ref, shard, record, gaps)
 			case allBack && !strings.Contains(d.salvaged, string(valueOf(ref.Key))):
 				d.t.Fatalf("%v, in shard %d, is lost, and no disk that returned has salvaged it", ref, shard)

@@ -50,7 +50,7 @@ function nodeTable(nodes, scaleMs) {
     [h('span.offset', { '--fraction': (ms / scaleMs).toFixed(2), 'data-tone': Math.abs(ms) > NOTABLE_OFFSET_MS ? 'warn' : 'busy' }), signedMs(ms)];
   return table([
     { title: 'Node', cell: ({ name, zone }) => [h('strong', name), zone !== name && h('span.muted', ' ', zone)] },
-    { title: 'State', cell: (node) => [badge(!node.up ? 'down' : node.fenced ? 'fenced' : node.frozen ? 'frozen' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' && node.state)], style: 'tight' },
+    { title: 'State', cell: (node) => [badge(node.fenced ? 'fenced' : node.frozen ? 'frozen' : !node.up ? 'down' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' && node.state)], style: 'tight' },
     { title: 'Release', cell: ({ release }) => release ?? '–' },
     { title: 'Clock offset', cell: ifUp(offset), style: 'number' },
     { title: 'Shards held', cell: (node) => count(node.shards_held), style: 'number' },

@@ -1,7 +1,7 @@
-# Going back to a contradicted disk kept the other side's sign-in policy
+# Going back to a contradicted disk could keep the other side's sign-in policy
 
-- **Found by:** A model tester, on real processes, before any release.
-- **How it showed:** Two old disks and a stand-in went on with no recovery, and the third disk returned and was fenced. The operator emptied the others and recovered from it. A token that its history had revoked could write.
-- **Cause:** The emptied nodes' copies were newer, and of the same epoch, which is all that told histories apart.
+- **Found by:** A model tester, before any release.
+- **How it showed:** Only in a unit test. Given a contradicted disk, and most keepers with whole copies of the other side's policy, a plan took that policy and voided no token. The tester's script, on real processes, got no revoked token through, before the fix or after it.
+- **Cause:** Those copies were newer, and of the same epoch, which is all that told histories apart.
 - **Fix:** A plan that lists a contradicted disk takes the policy from the replicas' records alone, and voids every token.
 - **Test:** `TestGoingBackToAContradictedDiskTakesItsRecordAndVoidsTokens`, in internal/access/signin.

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harbor-mutual/recant/internal/api/console"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // relay stands between the browser and a node, to lose replies or to hang as a stopped process does.
@@ -135,6 +136,7 @@ func TestAResolveWhoseReplyWasLost(t *testing.T) {
 }
 
 func TestEveryChangeIsSafeToRepeat(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(2)
 	r := s.signInByRelay(b)
@@ -214,6 +216,7 @@ func TestAPauseWhoseReplyWasLost(t *testing.T) {
 }
 
 func TestAHungNodeIsNoticed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel() // it mostly waits for time limits
 	b, s := open(t)
 	r := s.signInByRelay(b)
@@ -249,6 +252,7 @@ func TestACausalTokenFromTheFutureIsDropped(t *testing.T) {
 }
 
 func TestAGatewaysErrorCountsAsALostReply(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(1)
 	r := s.signInByRelay(b)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // plan makes a plan in the console, from the filter in a query, and returns its ID.
@@ -23,6 +25,7 @@ func (b *tab) plan(query string, suspend bool) string {
 }
 
 func TestResolveAllCountsOnlyWhatIsOpen(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(3)
 	s.signIn(b, "ann", "auditor", "operator", "resolver")
@@ -71,6 +74,7 @@ func TestKeysOfDotsAreSettledSingly(t *testing.T) {
 }
 
 func TestAPlanOffersNothingThatWouldBeRefused(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(2)
 	call[object](s, "PUT", "/v1/settings/second_operator", object{"required": true})
@@ -95,6 +99,7 @@ func TestAPlanOffersNothingThatWouldBeRefused(t *testing.T) {
 }
 
 func TestAPlanShowsThatItSuspendedAnActor(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(2)
 	s.signIn(b, "ann", "auditor", "operator", "resolver")
@@ -120,6 +125,7 @@ func TestAPlanShowsThatItSuspendedAnActor(t *testing.T) {
 }
 
 func TestErrorsSpeakTheConsolesLanguage(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(1)
 	s.signIn(b, "ann", "auditor", "operator", "resolver")
@@ -176,6 +182,7 @@ func TestARestoreSaysWhatItErases(t *testing.T) {
 }
 
 func TestAnUndoneRollbackSaysSo(t *testing.T) {
+	slow.Test(t)
 	b, s := open(t)
 	s.contested(1)
 	s.write(1, func(int) object {

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The writers make one attempt each, so no retry of theirs hides an error.
 func TestACleanStopCostsCallersNothing(t *testing.T) {
+	slow.Test(t)
 	const writers, longest = 4, 300 * time.Millisecond
 	sh := oneGroup(3)
 	sh.groups = 6
@@ -66,6 +68,7 @@ func TestWritesResumeWithinTwoSeconds(t *testing.T) {
 // A deaf leader cannot know which follower has more of its log. If it picks the other, that one is refused
 // its votes, and the group must not then wait for a timeout.
 func TestADeafLeaderIsReplacedQuicklyIfItsSuccessorIsBehind(t *testing.T) {
+	slow.Test(t)
 	const limit = 1400 * time.Millisecond
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		for round := range 8 {

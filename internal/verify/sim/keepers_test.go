@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -24,6 +25,7 @@ func (s *scenario) nearSide() []*machine {
 }
 
 func TestNodesThatJoinDuringASplitAcknowledgeNoRevocation(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 5, 1), func(s *scenario) {
 		token, near := s.issue("leaked", time.Hour), s.nearSide()
 		far := s.except(near...)
@@ -75,6 +77,7 @@ func TestNodesThatAreRemovedDuringASplitServeNobody(t *testing.T) {
 }
 
 func TestTheKeepersFollowTheMembers(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(3), func(s *scenario) {
 		for number := 4; number <= 7; number++ {
 			s.grow(number, "")
@@ -148,6 +151,7 @@ func forgetRevocation(t *testing.T, before func(*machine) (comeBack func())) (br
 }
 
 func TestAnOldDiskDoesNotMakeAMajority(t *testing.T) {
+	slow.Test(t)
 	for _, reboot := range []bool{false, true} {
 		err := forgetRevocation(t, func(m *machine) func() {
 			image := m.disk.Snapshot()
@@ -177,6 +181,7 @@ func TestAMachineThatWasLeftDoesNotMakeAMajority(t *testing.T) {
 
 // The far side never hears of the move, so it would take the old machine for the node's only one.
 func TestAKeeperThatMovesDuringASplitDoesNotCount(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		holders, rest := s.policyHolders()
@@ -231,6 +236,7 @@ func TestARebootedKeeperCountsOnlyInARecovery(t *testing.T) {
 
 // The others were sure a moment before the revocation, and say so for two seconds.
 func TestAStartingNodeGoesByNoNewsFromBeforeItsStart(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, manyGroups(5), func(s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		holders, rest := s.policyHolders()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -92,6 +93,7 @@ func TestADoubtfulReplicaDoesNotVote(t *testing.T) {
 }
 
 func TestADoubtfulReplicaDoesNotCampaign(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, old, third := s.forget(true)
 		s.requireNoService(old, third)
@@ -101,6 +103,7 @@ func TestADoubtfulReplicaDoesNotCampaign(t *testing.T) {
 
 // After the first start the mark matches the old disk, so only the log can remember the doubt.
 func TestDoubtOutlastsARestart(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, old, third := s.forget(true)
 		old.awaitState("doubtful", leader)
@@ -114,6 +117,7 @@ func TestDoubtOutlastsARestart(t *testing.T) {
 
 // The old disk hears from everyone, but the only holder of the writes dies before it has caught up.
 func TestAReplicaBelowItsFloorHelpsNobodyToLead(t *testing.T) {
+	slow.Test(t)
 	for name, oldIsAhead := range map[string]bool{"voting": false, "campaigning": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -167,6 +171,7 @@ func TestAnAcknowledgementFromJustBeforeTheRestore(t *testing.T) {
 
 // A candidate wins on a vote that its giver has since forgotten. If that one voted again, the term would have two leaders.
 func TestAVoteFromJustBeforeTheRestore(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(5), func(s *scenario) {
 		first, others := s.roles()
 		time.Sleep(time.Second) // each has logged what is committed
@@ -205,6 +210,7 @@ func TestAVoteFromJustBeforeTheRestore(t *testing.T) {
 
 // Each old disk learns of the write from its one holder, who never has a majority to pass it on. Or the second learns of it from the first.
 func TestTwoOldDisks(t *testing.T) {
+	slow.Test(t)
 	for name, told := range map[string]int{"both hear the holder": 2, "one hears the other": 1} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, oneGroup(5), func(s *scenario) {
@@ -255,6 +261,7 @@ func TestARestartedProcessTakesPartAtOnce(t *testing.T) {
 }
 
 func TestARebootedNodeWaitsForADeadOneUntilItIsVouchedFor(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		dead, others := s.roles()
 		rebooted, third := others[0], others[1]
@@ -359,6 +366,7 @@ func TestAnEmptiedNodeRejoinsWhileWritesGoOn(t *testing.T) {
 }
 
 func TestEmptiedDisksAreNotANewCluster(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		s.awaitHealth()
 		backup := s.machines[0].disk.Snapshot()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -77,6 +78,7 @@ func (r *lossAhead) loseWhat(missed func()) {
 }
 
 func TestARepeatedRollbackThatEndsAtTheFirstCutSparesTheMendedJob(t *testing.T) {
+	slow.Test(t)
 	runRevival(t, func(r *lossAhead) {
 		keys := []string{r.keyIn(0, "policy/"), r.keyIn(r.apart, "policy/")}
 		sel := &recantpb.Selector{Actors: []string{"job"}}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -16,6 +17,7 @@ func (m *machine) keepOnlyIdentity() {
 
 // The holder of the writes stays doubtful, as it cannot reach enough of the others. But it runs, and answers the old disk.
 func TestARepeatedVouchKeepsWhatARunningNodeHolds(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(5), func(s *scenario) {
 		leader, others := s.roles()
 		old, holder, behind := others[0], others[1], others[2:]
@@ -47,6 +49,7 @@ func TestARepeatedVouchKeepsWhatARunningNodeHolds(t *testing.T) {
 
 // The first was down when it was removed, and the others have only their identities. They know only each other.
 func TestRemovedNodesDoNotFoundTheShardsAgain(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct{ rebooted, cutOff bool }{
 		"rebooted and cut off": {true, true},
 		"in reach":             {},

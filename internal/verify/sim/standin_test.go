@@ -46,6 +46,7 @@ func (s *scenario) acceptLostMajority(via *machine) {
 }
 
 func TestEveryShardIsRevivedFromTheLastNode(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		replicas, left int
 		leads, reboots bool
@@ -138,6 +139,7 @@ func (s *scenario) requireNoSecondHistory(left *machine, standIns, lost []*machi
 }
 
 func TestTheOtherShardsServeOnWhileOneIsRevived(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 7, 7), func(s *scenario) {
 		s.replaceAfter(5)
 		status := s.awaitRest()
@@ -165,6 +167,7 @@ func TestTheOtherShardsServeOnWhileOneIsRevived(t *testing.T) {
 
 // The control group's survivors lack its last layouts, which the other nodes have acted on.
 func TestTheControlGroupIsRevivedFromReplicasThatAreBehind(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 7, 1), func(s *scenario) {
 		seats := holders(s.awaitRest().Control, s.machines)
 		left, lost := seats[2:4], set(seats[0], seats[1], seats[4]) // the first three have the shards
@@ -245,6 +248,7 @@ func (s *scenario) loseAfterMoves(c missedMoves) (left, lost []*machine) {
 }
 
 func TestStandInsReviveAGroupWhoseSurvivorMissedMoves(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]missedMoves{
 		"one":                     {replicas: 3, left: 1, replaced: 1},
 		"two":                     {replicas: 3, left: 1, replaced: 2},
@@ -315,6 +319,7 @@ func (s *scenario) loseAfterSplit(sealed bool) (left *machine, lost, standIns []
 }
 
 func TestStandInsReviveAGroupWhoseSurvivorMissedASplit(t *testing.T) {
+	slow.Test(t)
 	for _, sealed := range []bool{true, false} {
 		t.Run(fmt.Sprint("sealed=", sealed), func(t *testing.T) {
 			runScenario(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {

@@ -13,7 +13,7 @@ func adviseOnReturns(status *recantpb.StatusResponse) (advice []string) {
 		for _, r := range g.GetReplicas() {
 			if g.Leader == "" && r.State == "joining" && len(r.WaitingFor) == 1 {
 				advice = append(advice, fmt.Sprintf("%s was down for long, and some shards cannot give it its vote back while %s is down. Start %[2]s. "+
-					"If its disk is lost, start it with an empty one, or start a stand-in for it. Those shards lose nothing by that, unless the third node's disk is an older copy.", r.Node, r.WaitingFor[0]))
+					"If its disk is lost, start it with an empty one, or start a stand-in for it. It fills from the third node or, if that has rebooted since, waits for a recovery.", r.Node, r.WaitingFor[0]))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -13,12 +14,13 @@ import (
 // have said that they know of no newer layout. Only if those are old copies too is it the same as after a power cut.
 //
 // If the disks that are known to have lost something are a majority, the rest may lack acknowledged writes, and only an
-// operator may give those up.
+// operator may give those up. A node that is away is known to lack writes too. So beside it, one lost disk
+// may go on only from the other's if that is not in doubt.
 
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
 func (m *Machine) mayBeFormer() bool {
 	p, placed := m.poll, m.config.Cluster.Placement()
-	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() {
+	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() || m.Known.GetAway() != 0 && p.anyLost() && !p.tally.anySound() {
 		return true
 	}
 	return !p.tally.anySound() && !p.justMade && (!m.config.Cluster.LayoutConfirmed() || m.patient())
@@ -33,6 +35,8 @@ func (m *Machine) patient() bool { return m.ticks < m.poll.patientUntil }
 func (p *poll) mostlyLost() bool {
 	return p.tally.mostly(func(id cluster.NodeID) bool { return p.lost[id] })
 }
+
+func (p *poll) anyLost() bool { return slices.Contains(slices.Collect(maps.Values(p.lost)), true) }
 
 // Blocked reports whether the group has enough voters up to serve, and yet this one waits for a missing node or an operator.
 func (m *Machine) Blocked() bool {

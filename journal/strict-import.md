@@ -24,7 +24,7 @@ A rule of thumb can now cost a flag, but cannot choose a reading. Where none fir
 ID and no known word, such as `3000,XYZ,600`, is still stored: nothing in the file tells it from data.
 
 Stored types go by the majority of a prefix's first records, so that one `"n/a"` among numbers does not refuse every later file. The import
-does not adopt the stored type by itself, since the stored one may be the mistake. JSON carries its own types, and is not compared.
+adopts the stored type only [where that had to be text](bugs/import-refuses-second-file.md), since otherwise it may be the mistake. JSON carries its own types, and is not compared.
 
 ## Cost
 

@@ -18,9 +18,10 @@ func (h header) rowAbove(row tableRow) (tableRow, bool) {
 	return tableRow{}, false
 }
 
-// alike reports whether two cells have as many words, and both or neither have digits and signs.
+// alike reports whether two cells have as many words, and both or neither have digits and signs, or end as a label does.
 func alike(a, b cell) bool {
-	return !a.blank() && len(strings.Fields(a.text)) == len(strings.Fields(b.text)) && a.onlyWords() == b.onlyWords()
+	return !a.blank() && len(strings.Fields(a.text)) == len(strings.Fields(b.text)) && a.onlyWords() == b.onlyWords() &&
+		strings.HasSuffix(a.text, ":") == strings.HasSuffix(b.text, ":")
 }
 
 func (h header) errAboveHeader(title tableRow) error {

@@ -43,3 +43,10 @@ func TestATitleThatIsTheKeysNameIsNotTakenForTheHeader(t *testing.T) {
 	}
 	checkReadings(t, []reading{{"policy\n\"policy;a\"\nb;c\n", Options{Key: "policy"}, []string{"2 policy;a ", "3 b;c "}}})
 }
+
+func TestALabelAboveTheHeaderIsATitle(t *testing.T) {
+	checkReadings(t, []reading{
+		{"Date:,2027-01-05,\nid,name,premium\nP-1,Ann,5\n", Options{Key: "id"}, []string{"3 P-1 "}},
+		{"C:,system\ndrive,use\nD:,data\n", Options{Key: "drive"}, []string{`stop: invalid: line 1: "C:" is above the header`}},
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,7 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Of each place's records, at least leastStored are read, and up to mostStored while some column has not been met.
+// Of each place's records, at least leastStored are read, and up to mostStored while some column is unsettled.
 const (
 	leastStored = 100
 	mostStored  = 100_000
@@ -47,34 +48,96 @@ func (p places) add(prefix, key string) {
 	}
 }
 
-// checkStored refuses a type that only the file's cells suggest, if most of the stored records have another.
+// storedField is what a place's records have for one column.
+type storedField struct {
+	count map[string]int
+	// code and words are the strings that had to be text.
+	code  bool
+	words []string
+}
+
+// enoughWords is more than a field of amounts has ways to say "n/a".
+const enoughWords = 3
+
+func (f *storedField) observe(value jsontext.Value) {
+	kind, ok := typeOfKind[value.Kind()]
+	if !ok {
+		return
+	}
+	f.count[kind]++
+	var text string
+	if kind != typeText || f.needsText() || json.Unmarshal(value, &text) != nil {
+		return
+	}
+	f.code = isCode(text)
+	if _, boolean := booleanOf(text); !boolean && !isPlainNumber(text) && strings.ContainsFunc(text, unicode.IsLetter) && !slices.Contains(f.words, text) {
+		f.words = append(f.words, text)
+	}
+}
+
+func (f *storedField) needsText() bool { return f.code || len(f.words) == enoughWords }
+
+// otherType returns the commonest type, if it is commoner than the given one.
+func (f *storedField) otherType(kind string) string {
+	if usual := slices.MaxFunc(types, func(a, b string) int { return f.count[a] - f.count[b] }); f.count[usual] > f.count[kind] {
+		return usual
+	}
+	return ""
+}
+
+// settles reports whether more records are unlikely to change what becomes of a column.
+func (f *storedField) settles(c *column) bool {
+	return len(f.count) > 0 && (f.otherType(c.kind) != typeText || f.needsText())
+}
+
+// checkStored compares each type that only the file's cells suggest with that of most stored records. Where those
+// had to be text, as postal codes do, so is the column. Any other difference is refused, as either side may be the mistake.
 func (s *sheet) checkStored(p places) error {
 	inferred := slices.DeleteFunc(slices.Clone(s.columns), func(c *column) bool { return c.declared || c.kind == "" })
 	if s.options.Stored == nil || s.whole || len(inferred) == 0 {
 		return nil
 	}
-	for _, at := range slices.SortedFunc(maps.Keys(p), func(a, b place) int { return strings.Compare(p[a], p[b]) }) {
-		counts, err := s.storedTypes(at, inferred)
+	sorted := slices.SortedFunc(maps.Keys(p), func(a, b place) int { return strings.Compare(p[a], p[b]) })
+	stored := map[place]map[*column]*storedField{}
+	for _, at := range sorted {
+		fields, err := s.storedFields(at, inferred)
 		if client.CodeOf(err) == client.CodeForbidden { // the token may have a longer prefix
-			counts, err = s.storedTypes(place{p[at], at.slashes}, inferred)
+			fields, err = s.storedFields(place{p[at], at.slashes}, inferred)
 		}
 		if err != nil {
 			return fmt.Errorf("comparing the columns with the records under %q, which a --type for each column would spare: %w", at.prefix, err)
 		}
+		stored[at] = fields
+		for c, f := range fields {
+			if f.otherType(c.kind) == typeText && f.needsText() {
+				c.kind = typeText
+			}
+		}
+	}
+	for _, at := range sorted {
 		for _, c := range inferred {
-			count := counts[c]
-			if usual := slices.MaxFunc(types, func(a, b string) int { return count[a] - count[b] }); count[usual] > count[c.kind] {
-				return recantpb.Invalidf("the column %.40q reads as %s, but the records under %.100q have it as %s; to match them, add %s, or to differ, %s",
-					c.name, c.kind, at.prefix, usual, c.typeFlag(usual), c.typeFlag(c.kind))
+			if usual := stored[at][c].otherType(c.kind); usual != "" {
+				return c.errDiffers(at.prefix, usual)
 			}
 		}
 	}
 	return nil
 }
 
-// storedTypes counts the types that a place's first records have for each column.
-func (s *sheet) storedTypes(at place, columns []*column) (map[*column]map[string]int, error) {
-	counts, read := map[*column]map[string]int{}, 0
+func (c *column) errDiffers(prefix, usual string) error {
+	advice := "to match them, add " + c.typeFlag(usual) + ", or to differ,"
+	if c.seen.code {
+		advice = "it has a code such as 01234, so import those again with " + c.typeFlag(typeText) + " --overwrite, or to differ, add"
+	}
+	return recantpb.Invalidf("the column %.40q reads as %s, but the records under %.100q have it as %s; %s %s", c.name, c.kind, prefix, usual, advice, c.typeFlag(c.kind))
+}
+
+// storedFields reads a place's first records.
+func (s *sheet) storedFields(at place, columns []*column) (map[*column]*storedField, error) {
+	stored, read := map[*column]*storedField{}, 0
+	for _, c := range columns {
+		stored[c] = &storedField{count: map[string]int{}}
+	}
 	for record, err := range s.options.Stored(at.prefix) {
 		if err != nil {
 			return nil, err
@@ -83,17 +146,14 @@ func (s *sheet) storedTypes(at place, columns []*column) (map[*column]map[string
 		if strings.Count(record.Key, "/") == at.slashes {
 			_ = json.Unmarshal(record.Value, &fields) // anything but an object has no fields
 		}
+		settled := true
 		for _, c := range columns {
-			if kind, ok := typeOfKind[fields[c.name].Kind()]; ok {
-				if counts[c] == nil {
-					counts[c] = map[string]int{}
-				}
-				counts[c][kind]++
-			}
+			stored[c].observe(fields[c.name])
+			settled = settled && stored[c].settles(c)
 		}
-		if read++; read >= mostStored || read >= leastStored && len(counts) == len(columns) {
+		if read++; read >= mostStored || read >= leastStored && settled {
 			break
 		}
 	}
-	return counts, nil
+	return stored, nil
 }

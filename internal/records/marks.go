@@ -9,11 +9,12 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Only a group's leader knows its open conflicts, and a snapshot is read from any replica. But the leaders give the
-// snapshot its cut, and say with that whether they have any. Only then are they asked about the keys that were read.
+// snapshot its cut, and with that the marks of its keys. A scan has no keys yet, so it asks again if they hold any mark.
 
 // Marker knows the open conflicts of the groups that a node leads.
 type Marker interface {
@@ -34,25 +35,52 @@ func (s *Records) MarkWith(m Marker) { s.marker = m }
 // leadersTellMarks is false in format 2, whose nodes lack the calls.
 func (s *Records) leadersTellMarks() bool { return s.router.Layout().ActiveFormat() >= cluster.Format3 }
 
-// snapshot returns the time that a caller asked for or, with none, a cut of the groups and whether its records need AddMarks.
-func (s *Records) snapshot(ctx context.Context, groups []cluster.GroupID, after, asked hlc.Timestamp) (_ hlc.Timestamp, marked bool, _ error) {
-	if asked != 0 {
-		return asked, false, s.router.Clock().Admit(ctx, asked)
+// leadersMarks are the leaders' replies to one question.
+type leadersMarks map[cluster.GroupID]*wire.MarkedStamp
+
+// any reports whether some key may have an open conflict, even one that was not asked about.
+func (l leadersMarks) any() bool {
+	for _, reply := range l {
+		if reply.GetMarked() {
+			return true
+		}
 	}
-	if !s.leadersTellMarks() {
-		cut, err := s.router.Now(ctx, groups, after)
-		return cut, false, err
-	}
-	cut, stamps, err := route.Cut(ctx, s.router, s.markedStamp, groups, after)
-	for _, stamp := range stamps {
-		marked = marked || stamp.GetMarked()
-	}
-	return cut, marked, err
+	return false
 }
 
-func (s *Records) confirmMarkedStamp(ctx context.Context, r *replica.Replica, _ *wire.Stamp) (*wire.MarkedStamp, error) {
-	stamp, err := r.Confirm(ctx)
-	return &wire.MarkedStamp{At: uint64(stamp), Marked: s.marker.MayMark(r)}, err
+func (l leadersMarks) addTo(records []*recantpb.Record) {
+	open := map[string][]string{}
+	for _, reply := range l {
+		for _, marked := range reply.GetOpen() {
+			open[marked.Key] = marked.OpenConflicts
+		}
+	}
+	for _, record := range records {
+		record.OpenConflicts = open[record.Key]
+	}
+}
+
+// snapshot returns the time that a caller asked for or, with none, a cut of the parts' groups and the marks of their keys.
+// It asks for the parts again after a split.
+func (s *Records) snapshot(ctx context.Context, keys []string, parts func() []part, after, asked hlc.Timestamp) (hlc.Timestamp, leadersMarks, error) {
+	if asked != 0 {
+		return asked, nil, s.router.Clock().Admit(ctx, asked)
+	}
+	if !s.leadersTellMarks() {
+		cut, err := s.router.Now(ctx, groupsOf(parts()), after)
+		return cut, nil, err
+	}
+	return s.askLeaders(ctx, admit.TicketOf(ctx).Caller(), keys, parts, after)
+}
+
+func (s *Records) askLeaders(ctx context.Context, caller string, keys []string, parts func() []part, after hlc.Timestamp) (hlc.Timestamp, leadersMarks, error) {
+	return route.Cut(ctx, s.router, s.marks, after, func() map[cluster.GroupID]*wire.Reads {
+		reqs := map[cluster.GroupID]*wire.Reads{}
+		for _, p := range parts() {
+			reqs[p.group] = &wire.Reads{Keys: pick(keys, p.items), Caller: caller, Bulk: len(keys) > 0 && isBulk(ctx, len(keys))}
+		}
+		return reqs
+	})
 }
 
 // AddMarks gives some records the conflicts that are open on their keys now.
@@ -64,34 +92,23 @@ func (s *Records) AddMarks(ctx context.Context, caller string, records []*recant
 	for i, record := range records {
 		keys[i] = record.Key
 	}
-	replies, err := route.Replan(func() (map[cluster.GroupID]*recantpb.GetResponse, error) {
-		reqs := map[cluster.GroupID]*wire.Reads{}
-		for _, p := range s.splitKeys(keys) {
-			reqs[p.group] = &wire.Reads{Keys: pick(keys, p.items), Caller: caller, Bulk: isBulk(ctx, len(keys))}
-		}
-		return s.marks.CallAll(ctx, reqs)
-	})
-	open := map[string][]string{}
-	for _, reply := range replies {
-		for _, marked := range reply.GetRecords() {
-			open[marked.Key] = marked.OpenConflicts
-		}
-	}
-	for _, record := range records {
-		record.OpenConflicts = open[record.Key]
-	}
+	_, marks, err := s.askLeaders(ctx, caller, keys, func() []part { return s.splitKeys(keys) }, 0)
+	marks.addTo(records)
 	return err
 }
 
-// findMarks replies with those of the keys that have an open conflict.
-func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
-	if _, err := r.Confirm(ctx); err != nil {
-		return nil, err
+// findMarks replies with a confirmed stamp, and those of the keys that have an open conflict.
+func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.Reads) (*wire.MarkedStamp, error) {
+	stamp, err := r.Confirm(ctx)
+	resp := &wire.MarkedStamp{At: uint64(stamp), Marked: s.marker.MayMark(r)}
+	if err != nil || !resp.Marked || len(req.Keys) == 0 {
+		return resp, err
 	}
-	records := make([]*recantpb.Record, len(req.Keys))
+	room, records := make([]recantpb.Record, len(req.Keys)), make([]*recantpb.Record, len(req.Keys))
 	for i, key := range req.Keys {
-		records[i] = &recantpb.Record{Key: key}
+		room[i].Key, records[i] = key, &room[i]
 	}
-	err := s.paced(ctx, req, func() error { return s.marker.Mark(r, records) })
-	return &recantpb.GetResponse{Records: slices.DeleteFunc(records, func(r *recantpb.Record) bool { return len(r.OpenConflicts) == 0 })}, err
+	err = s.paced(ctx, req, func() error { return s.marker.Mark(r, records) })
+	resp.Open = slices.DeleteFunc(records, func(r *recantpb.Record) bool { return len(r.OpenConflicts) == 0 })
+	return resp, err
 }

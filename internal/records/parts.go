@@ -53,6 +53,14 @@ func (s *Records) splitKeys(keys []string) []part {
 	return s.split(len(keys), func(i int) (string, bool) { return keys[i], true })
 }
 
+// everyGroup returns a part with no items for each group.
+func (s *Records) everyGroup() (parts []part) {
+	for _, g := range s.router.Layout().AllGroups() {
+		parts = append(parts, part{group: g})
+	}
+	return parts
+}
+
 func groupsOf(parts []part) []cluster.GroupID {
 	groups := make([]cluster.GroupID, len(parts))
 	for i, p := range parts {

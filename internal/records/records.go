@@ -56,8 +56,7 @@ type Records struct {
 	writeKeyed, writeOnce *route.Method[*wire.Writes, *recantpb.WriteResponse]
 	readNow, readPast     *route.Method[*wire.Reads, *recantpb.GetResponse]
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
-	markedStamp           *route.Method[*wire.Stamp, *wire.MarkedStamp]
-	marks                 *route.Method[*wire.Reads, *recantpb.GetResponse]
+	marks                 *route.Method[*wire.Reads, *wire.MarkedStamp]
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
 	// readSizes is for reads, and rewrites for writes.
@@ -77,7 +76,6 @@ func New(rt *route.Router, b *budget.Budget) *Records {
 	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead)
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
-	s.markedStamp = route.Register(rt, "records.Stamp", route.Leader, s.confirmMarkedStamp)
 	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks)
 	return s
 }

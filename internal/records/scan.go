@@ -46,7 +46,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 		start = position.Key + "\x00"
 	}
 	groups := s.router.Layout().AllGroups()
-	asOf, marked, err := s.snapshot(ctx, groups, by.After, position.AsOf)
+	asOf, marks, err := s.snapshot(ctx, nil, s.everyGroup, by.After, position.AsOf)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 	if err != nil {
 		return nil, err
 	}
-	if marked && !recantpb.IsSystemKey(req.Prefix) {
+	if marks.any() && !recantpb.IsSystemKey(req.Prefix) {
 		position.Version = markedScan
 	}
 	if position.Version == markedScan {

@@ -19,7 +19,15 @@ var errBehind = errors.New("the replica is behind")
 // Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
 // the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
 func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
-	cut, _, err := Cut(ctx, rt, rt.stamp, groups, after)
+	cut, _, err := Cut(ctx, rt, rt.stamp, after, func() map[cluster.GroupID]*wire.Stamp {
+		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.Stamp, len(groups))
+		for _, g := range groups {
+			for _, present := range layout.HeirsOf(g) {
+				reqs[present.Group] = &wire.Stamp{}
+			}
+		}
+		return reqs
+	})
 	return cut, err
 }
 
@@ -29,17 +37,10 @@ type Stamped interface {
 	GetAt() uint64
 }
 
-// Cut is Now by a method whose replies tell more, and returns those too.
-func Cut[Resp Stamped](ctx context.Context, rt *Router, m *Method[*wire.Stamp, Resp], groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, map[cluster.GroupID]Resp, error) {
-	stamps, err := Replan(func() (map[cluster.GroupID]Resp, error) {
-		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.Stamp, len(groups))
-		for _, g := range groups {
-			for _, present := range layout.HeirsOf(g) {
-				reqs[present.Group] = &wire.Stamp{}
-			}
-		}
-		return m.CallAll(ctx, reqs)
-	})
+// Cut is Now by a method whose replies tell more, and returns those too. It asks for the requests again after a split.
+func Cut[Req Message, Resp Stamped](ctx context.Context, rt *Router, m *Method[Req, Resp], after hlc.Timestamp,
+	requests func() map[cluster.GroupID]Req) (hlc.Timestamp, map[cluster.GroupID]Resp, error) {
+	stamps, err := Replan(func() (map[cluster.GroupID]Resp, error) { return m.CallAll(ctx, requests()) })
 	cut := max(after, 1)
 	for _, stamp := range stamps {
 		cut = max(cut, hlc.Timestamp(stamp.GetAt()))

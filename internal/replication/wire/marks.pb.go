@@ -7,6 +7,7 @@
 package wire
 
 import (
+	recantpb "github.com/harbor-mutual/recant/recantpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,9 +24,11 @@ const (
 
 // MarkedStamp is a leader's confirmed stamp, and whether any of its keys may have an open conflict.
 type MarkedStamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            uint64                 `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
-	Marked        bool                   `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	At     uint64                 `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	Marked bool                   `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
+	// Those of the keys asked about that do, each with only its open_conflicts.
+	Open          []*recantpb.Record `protobuf:"bytes,3,rep,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,14 +77,22 @@ func (x *MarkedStamp) GetMarked() bool {
 	return false
 }
 
+func (x *MarkedStamp) GetOpen() []*recantpb.Record {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
 var File_internal_replication_wire_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_marks_proto_rawDesc = "" +
 	"\n" +
-	"%internal/replication/wire/marks.proto\x12\vrecant.wire\"5\n" +
+	"%internal/replication/wire/marks.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\\\n" +
 	"\vMarkedStamp\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x06R\x02at\x12\x16\n" +
-	"\x06marked\x18\x02 \x01(\bR\x06markedB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\x06marked\x18\x02 \x01(\bR\x06marked\x12%\n" +
+	"\x04open\x18\x03 \x03(\v2\x11.recant.v1.RecordR\x04openB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_marks_proto_rawDescOnce sync.Once
@@ -97,14 +108,16 @@ func file_internal_replication_wire_marks_proto_rawDescGZIP() []byte {
 
 var file_internal_replication_wire_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_replication_wire_marks_proto_goTypes = []any{
-	(*MarkedStamp)(nil), // 0: recant.wire.MarkedStamp
+	(*MarkedStamp)(nil),     // 0: recant.wire.MarkedStamp
+	(*recantpb.Record)(nil), // 1: recant.v1.Record
 }
 var file_internal_replication_wire_marks_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: recant.wire.MarkedStamp.open:type_name -> recant.v1.Record
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_marks_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -27,9 +28,13 @@ func (k *Keeper) AskForHistory(ctx context.Context, node cluster.NodeID, g clust
 	return peer.AskRecoverer(ctx, k.dial, k.tls, k.nodeOf(node), req, read)
 }
 
-// supply uses the first of the groups that this node has, as it may have missed a split.
+// supply uses the first of the groups that this node has, or of their heirs, as either side may have missed a split.
 func (k *Keeper) supply(req request, w io.Writer) error {
+	groups := slices.Clone(req.Groups)
 	for _, g := range req.Groups {
+		groups = append(groups, lineOf(k.Layout(), g)...)
+	}
+	for _, g := range groups {
 		if r := k.Host.Replica(g); r != nil && r.Store().Applied().Index > 0 {
 			return r.Store().Supply(w, req.Wanted)
 		}

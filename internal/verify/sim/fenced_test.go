@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -263,5 +264,43 @@ func TestASurvivorThatWasHealingHealsFromAFencedDisk(t *testing.T) {
 			t.Fatalf("the plan is %v", plan)
 		}
 		whole.start()
+	})
+}
+
+// The survivor may hold too little even to give a copy, so the recovery is asked for again once the disk is back.
+func TestASurvivorHealsFromFencedHeirsThatItHasNeverHeardOf(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		survivor, whole, lost := s.machines[0], s.machines[1], s.machines[2]
+		s.write(whole, 150)
+		survivor.lose(dataDir)
+		survivor.start()
+		release := survivor.stallHealing()
+		survivor.awaitState("healing")
+		survivor.stop()
+		release()
+
+		s.machines = s.except(survivor)
+		added := s.grow(4, "")
+		s.replaceAfter(5)
+		s.awaitRest()
+		s.splitInto(2)
+		s.awaitGroups(2)
+		time.Sleep(5 * time.Second) // for the parent to be dropped
+		whole.kill()
+		s.destroy(added, lost)
+
+		s.machines = append(set(survivor), s.machines...)
+		survivor.start()
+		s.standIn(survivor, lost)
+		time.Sleep(5 * time.Second)
+		req := &recantpb.RecoverRequest{Plan: mustCall(survivor, api.PlanRecovery, &recantpb.PlanRecoveryRequest{}).Id, AcceptLoss: true}
+		reply, err := call(survivor, api.Recover, req)
+		if whole.start(); err != nil {
+			s.await(func() error { reply, err = call(survivor, api.Recover, req); return err })
+		}
+		s.token = cmp.Or(reply.Token, s.token)
+		s.awaitKept(whole) // it has the records of those orders
+		giveUpHistoryOf(whole)
 	})
 }

@@ -26,7 +26,7 @@ A pure function, `recovery.Make`, turns the nodes' reports into the plan. [archi
 | A move that is under way | The last committed voters are seated | With the layout's wanted nodes, the model finds two plans with no gap that both serve |
 | A joint membership | Counts as two | The old voters alone prove that nothing is lost, but no longer keep two plans apart |
 | A floor beyond every log in reach | `vouched` | It was `gap` at first. That broke the promise that a vouch ends the wait for an entry which only a dead leader held |
-| A plan's ID | A digest of the epoch, the nodes and the shards with gaps | A digest of the whole plan changes with each write to a healthy shard |
+| A plan's ID | A digest of the epoch, the nodes, the disks to vouch for and the gaps | A digest of the whole plan changes with each write to a healthy shard. The first had only which shards had gaps, and so outlasted a disk that went back |
 | Two operators at once | The first listed node must take a plan before the others are sent it | Otherwise each run could commit on some nodes, and leave two epochs with no majority |
 | An upgrade that is not finalized | The plan finalizes it | A finalize needs every node, so such a cluster would have had no way on |
 
@@ -42,7 +42,9 @@ It found four flaws in the design as first written:
 
 Three other failures were the model's own: it finished splits too early, kept acknowledgements of replicas that had left, and forbade acknowledging a write that the plan had kept.
 
-It then passed 40,000 walks, with 13.6 million verdicts and 14,322 new epochs that served. It finds 12 planted mistakes, the rarest after 5,519 walks.
+The model missed one that a tester found on real processes. When fenced disks were preferred, the gap began at their last stamp, which can be after the writes of the epoch that is given up. The model had not asked for those writes, and now does.
+
+It passed 40,000 walks, with 13.6 million verdicts and 14,322 new epochs that served. It finds 12 planted mistakes, the rarest after 5,519 walks.
 A thirteenth, ignoring a seal, was not found in 150 s, and has a test of its own.
 
 ## What it costs

@@ -69,7 +69,7 @@ func (x *PlanRecoveryRequest) GetLeaveOut() []string {
 // RecoveryPlan says how the cluster would go on from the nodes that can be reached.
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It stays the same for as long as the epoch, the nodes and the shards with gaps do.
+	// It stays the same for as long as the epoch, the nodes, the trusted disks and the gaps do.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The one that it begins.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`

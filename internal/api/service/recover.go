@@ -72,7 +72,7 @@ func (s *Service) applyPlan(ctx context.Context, c Caller, req *recantpb.Recover
 	case err != nil:
 		return err
 	case draft.ID() != req.Plan:
-		return recantpb.Invalidf("%.40q is not the plan any more, as the nodes in reach or the shards with gaps are others; nothing was done. Read the new plan first", req.Plan)
+		return recantpb.Invalidf("%.40q is not the plan any more, as the nodes in reach, their disks or the gaps have changed; nothing was done. Read the new plan first", req.Plan)
 	case draft.Loses() && !req.AcceptLoss:
 		return recantpb.Invalidf("this plan may lose acknowledged writes, so nothing was done. Bring back more nodes, or else add --accept-loss (accept_loss in the API)")
 	}

@@ -41,9 +41,9 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 			return nil, err
 		}
 		resp := waitingIn(status, req.Node)
-		anyNode := func(is func(*recantpb.NodeStatus) bool) bool { return slices.ContainsFunc(status.Nodes, is) }
+		fenced := slices.ContainsFunc(status.Nodes, func(n *recantpb.NodeStatus) bool { return n.Fenced != "" })
 		switch {
-		case refusal != nil && status.ShardsAvailable < status.Shards && anyNode(func(n *recantpb.NodeStatus) bool { return n.Fenced != "" }):
+		case refusal != nil && status.ShardsAvailable < status.Shards && fenced:
 			return nil, refusal
 		case len(resp.Nodes) == 0 && req.All:
 			return resp, nil
@@ -53,8 +53,6 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 			return nil, refusal
 		case draft.Loses():
 			return nil, recantpb.Invalidf("%s, so nothing was done. To read the plan, run: recant cluster recover", recantpb.VouchWouldLose)
-		case anyNode(func(n *recantpb.NodeStatus) bool { return n.Up && n.NewestFormat == uint32(cluster.FirstRolling) }):
-			return nil, recantpb.Invalidf("a running node is on the last release, and would be fenced, so nothing was done; upgrade it first")
 		}
 		if resp.Risk = vouchRisk; describePlan(draft).Finalizes {
 			resp.Risk += " The upgrade is now finalized, so the last release cannot be put back."

@@ -9,6 +9,9 @@ package recovery
 import (
 	"fmt"
 	"strings"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 // Epoch is the digests of the plans that have led to it, oldest first, each followed by a dot. A cluster that has never
@@ -40,4 +43,20 @@ func (e Epoch) Describe() string {
 		return "0"
 	}
 	return fmt.Sprintf("%d (%s)", e.Number(), strings.Split(string(e), ".")[e.Number()-1])
+}
+
+// PartedAt returns where a layout's history may first have left that of an earlier epoch.
+func PartedAt(later *cluster.Layout, epoch uint64) hlc.Timestamp {
+	first := hlc.Max
+	for _, r := range later.Recoveries {
+		if r.Epoch > epoch {
+			first = min(first, r.At)
+		}
+	}
+	for _, gap := range later.Gaps {
+		if gap.Epoch > epoch+1 { // it may cover an epoch that was given up, and is not listed
+			first = min(first, max(gap.After, 1))
+		}
+	}
+	return first
 }

@@ -47,8 +47,10 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		g := l.judge()
 		if p.From != p.After {
 			g.Verdict, g.Why, g.Trusted = Gap, "the writes of epoch "+p.After.Describe()+" are given up", nil
-			for _, fenced := range filter(s.reports, func(r Report) bool { return r.FencedSince != 0 }) { // it may have run on beside that epoch
-				g.Since = min(g.Since, fenced.FencedSince)
+			for _, r := range reports { // the old disks may have run on beside that epoch, and may have yet to hear of it
+				if g.Since = min(g.Since, PartedAt(r.Layout, p.From.Number())); r.FencedBy != "" {
+					g.Since = min(g.Since, r.FencedSince)
+				}
 			}
 		}
 		lines, p.Groups = append(lines, l), append(p.Groups, g)

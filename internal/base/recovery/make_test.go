@@ -135,7 +135,7 @@ func TestASpareNodeMakesUpAMajority(t *testing.T) {
 	r := atRest(5, 3)
 	p := mustMake(t, r[0], r[3], r[4])
 	equal(t, p.Layout.Wanted(0), nodes{1, 2, 4})
-	equal(t, p.Layout.Control, nodes{1, 2, 4})
+	equal(t, p.Layout.Control, nodes{1, 4, 5})
 }
 
 func TestFencedDisksGoOnOnlyIfNoOtherHasData(t *testing.T) {
@@ -189,6 +189,22 @@ func TestAnIDOutlastsWritesAndFreezesButNotANewGap(t *testing.T) {
 	r[0].Replicas[0].Standing = Lost
 	lossy := mustMake(t, r...)
 	equal(t, []bool{lossy.ID() == first.ID(), lossy.WorseThan(first), first.WorseThan(lossy)}, []bool{false, true, false})
+}
+
+func TestAnIDChangesIfADiskGoesBackOrNeedsAVouch(t *testing.T) {
+	r := atRest(3, 3)[:2]
+	last := mustMake(t, r...)
+	for _, worsen := range []func(){
+		func() { r[0].Replicas[0].Standing = Rebooted },
+		func() { r[1].Replicas[0].Standing = Rebooted },
+		func() { r[1].Replicas = nil },
+		func() { r[0].Replicas[0].Stamp-- },
+	} {
+		worsen()
+		next := mustMake(t, r...)
+		equal(t, []bool{next.ID() == last.ID(), next.WorseThan(last), last.WorseThan(next)}, []bool{false, true, false})
+		last = next
+	}
 }
 
 func TestEpochsDescendOrPart(t *testing.T) {

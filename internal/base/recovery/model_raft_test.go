@@ -40,6 +40,7 @@ type modelDisk struct {
 	epoch, fencedBy Epoch
 	nonce           uint64
 	layout          *cluster.Layout
+	fencedSince     hlc.Timestamp
 	replicas        map[cluster.GroupID]*modelReplica
 	// swapped says that the node has been given another disk in this epoch, so an operator would be wrong to vouch for it.
 	swapped bool

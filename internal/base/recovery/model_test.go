@@ -120,7 +120,7 @@ func (m *model) walk() {
 }
 
 func (m *model) reportOf(d *modelDisk) Report {
-	report := Report{Node: d.node, Epoch: d.epoch, FencedBy: d.fencedBy, Nonce: d.nonce, Layout: d.layout}
+	report := Report{Node: d.node, Epoch: d.epoch, FencedBy: d.fencedBy, FencedSince: d.fencedSince, Nonce: d.nonce, Layout: d.layout}
 	for _, g := range d.groups() {
 		r := d.replicas[g]
 		said := Replica{Group: g, Standing: r.standing, Term: r.term, Floor: r.floor, Known: r.known, Log: Log{Committed: endOf(r.log[:r.commit])}}
@@ -174,6 +174,10 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 	for _, d := range p.Disks {
 		disks[d.Node] = diskOf(d)
 	}
+	owed := m.truths[p.From].acked
+	if p.After != p.From {
+		owed = slices.Concat(owed, m.truths[p.After].acked)
+	}
 	for _, g := range p.Groups {
 		m.verdicts[g.Verdict]++
 		voters, kept := p.Layout.Wanted(g.Range.Group), disks[g.Source].replicas[g.From].log
@@ -185,7 +189,7 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 			p.whole[shard] = g.Verdict != Gap && !wrong
 			p.sole[shard] = p.whole[shard] && slices.Contains(disks[g.Source].replicas[g.From].applied().Voters, g.Source)
 		}
-		for _, e := range m.truths[p.From].acked {
+		for _, e := range owed {
 			switch inGap := func(gap cluster.Gap) bool { return gap.HasShard(e.shard) && gap.Spans(e.stamp) }; {
 			case !g.Range.Span().Has(e.shard):
 			case int(e.Index) <= len(kept) && kept[e.Index-1] == e:
@@ -253,7 +257,7 @@ func (m *model) take(d *modelDisk, p *modelPlan) {
 	if admitted := m.ignoresNonce && slices.Contains(p.Nodes(), d.node) && d.epoch == p.From; !admitted && !p.Lists(Disk{d.node, d.nonce}) {
 		return
 	}
-	d.epoch, d.fencedBy, d.nonce, d.layout = p.Epoch(), "", 0, p.Layout
+	d.epoch, d.fencedBy, d.nonce, d.layout, d.fencedSince = p.Epoch(), "", 0, p.Layout, 0
 	for _, r := range d.replicas {
 		if !m.keepsUnseated {
 			r.standing, r.match = Lost, nil
@@ -289,7 +293,7 @@ func (m *model) meet(d, peer *modelDisk) {
 	if m.take(d, m.plans[peer.epoch]); d.epoch == peer.epoch {
 		return
 	}
-	if d.fencedBy = peer.epoch; m.IntN(2) == 0 {
+	if d.fencedBy, d.fencedSince = peer.epoch, PartedAt(peer.layout, d.epoch.Number()); m.IntN(2) == 0 {
 		*d = modelDisk{node: d.node, epoch: peer.epoch, layout: peer.layout, replicas: map[cluster.GroupID]*modelReplica{}, swapped: true}
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -43,6 +44,8 @@ type Order struct {
 // Plan is all that the nodes need to begin an epoch.
 type Plan struct {
 	Order Order `json:"order"`
+	// Agreed is the ID of the plan that the operator read, once the frozen nodes have given this one, which is no worse.
+	Agreed string `json:"agreed,omitempty"`
 	// From is the epoch of the data that goes on, and After the one that the new epoch follows. They differ
 	// only if fenced disks are recovered, and the new epoch must then fence the disks that had fenced those.
 	From  Epoch `json:"from,omitempty"`
@@ -128,31 +131,31 @@ func (p *Plan) Holding(shard uint32) Group {
 	return p.Groups[i]
 }
 
-// ID names what an operator agrees to: the epoch that ends, the nodes that go on, and the shards that may lose something.
-// It stays the same while healthy groups take writes, move or split, and when the nodes freeze.
+// ID names what an operator agrees to: the epoch that ends, the nodes that go on, the disks to vouch for, and what each shard may lose.
+// It stays the same while healthy groups take writes, move or split.
 func (p *Plan) ID() string {
-	var gaps, lacking []uint32
+	var losses [][3]uint64
 	for shard := range p.Layout.Shards {
-		g := p.Holding(shard)
-		if g.Verdict == Gap {
-			gaps = append(gaps, shard)
-		}
-		if g.Lacks != 0 {
-			lacking = append(lacking, shard)
+		if g := p.Holding(shard); g.Verdict == Gap {
+			losses = append(losses, [3]uint64{uint64(shard), uint64(g.Since) + 1, uint64(min(g.Lacks, 1))})
+		} else if g.Lacks != 0 {
+			losses = append(losses, [3]uint64{uint64(shard), 0, 1})
 		}
 	}
-	return digest(p.Layout.ID, p.From, p.After, p.Nodes(), gaps, lacking)
+	return cmp.Or(p.Agreed, digest(p.Layout.ID, p.From, p.After, p.Nodes(), p.Trusted(), losses))
 }
 
-// WorseThan reports whether any shard fares worse than in a plan that an operator has agreed to.
+// WorseThan reports whether an operator who has agreed to another plan must be asked again.
 func (p *Plan) WorseThan(agreed *Plan) bool {
+	trusted := agreed.Trusted()
 	for shard := range p.Layout.Shards {
 		now, then := p.Holding(shard), agreed.Holding(shard)
-		if now.Verdict.WorseThan(then.Verdict) || now.Lacks != 0 && then.Lacks == 0 {
+		if now.Verdict.WorseThan(then.Verdict) || now.Verdict == Gap && now.Since < then.Since || now.Lacks != 0 && then.Lacks == 0 ||
+			then.Verdict == Vouched && len(cluster.Without(now.Trusted, trusted...)) > 0 {
 			return true
 		}
 	}
-	return false
+	return p.From != agreed.From || p.After != agreed.After || !slices.Equal(p.Nodes(), agreed.Nodes())
 }
 
 func digest(parts ...any) string {

@@ -3,11 +3,15 @@ package recovery
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
+
+// ErrEarlierRelease is why a node that runs can give no report.
+var ErrEarlierRelease = errors.New("runs an earlier release")
 
 // Report is what one node says of its disk.
 type Report struct {

@@ -71,7 +71,11 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	}
 	add(first...)
 	add(filter(s.layout.Holders(g), s.lists)...)
-	for len(filter(seated, s.lists)) <= len(wanted)/2 {
+	enough := len(wanted)/2 + 1
+	if g == cluster.ControlGroup { // it has nothing to copy, and with a bare majority one reboot would stop it
+		enough = max(enough, min(len(wanted), len(s.reports)))
+	}
+	for len(filter(seated, s.lists)) < enough {
 		spare := filter(s.reports, func(r Report) bool { return !slices.Contains(seated, r.Node) })
 		if len(spare) == 0 || len(seated) == len(wanted) {
 			return nil, refuse("a majority of %s takes %d nodes, and only %s can go on; start more of %s, or an empty folder from \"recant stand-in\" for one that is lost%s",

@@ -29,17 +29,18 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	if err == nil {
 		final, err = d.draft(ctx, frozen)
 	}
-	if err == nil && (final.ID() != agreed.ID() || final.WorseThan(agreed.Plan) || final.VoidsTokens && !agreed.VoidsTokens) {
+	if err == nil && (final.WorseThan(agreed.Plan) || final.VoidsTokens && !agreed.VoidsTokens) {
 		err = ErrWorse
 	}
 	if err == nil {
+		final.Agreed = agreed.ID()
 		if err = d.commit(ctx, final.Plan, nodes[:1]); err != nil && !d.neverTakes(ctx, final.Plan) {
 			return Draft{}, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the nodes are frozen, and the plan may be committed (%v); run the recovery again", err)
 		}
 	}
 	if err != nil {
 		// One that does not hear stays frozen, and the status asks for another recovery.
-		_, _ = each(ctx, frozen, freezeWithin, func(ctx context.Context, r recovery.Report) (any, error) {
+		_, _ = each(ctx, frozen, d.Nodes.Stretch(freezeWithin), func(ctx context.Context, r recovery.Report) (any, error) {
 			return nil, d.Nodes.Thaw(ctx, recovery.Disk{Node: r.Node, Nonce: r.Nonce})
 		})
 		return Draft{}, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
@@ -51,11 +52,11 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 // freeze asks again once all have answered, to show that they were frozen at one time. A node that had been
 // given an older disk in between could have left doubt with the help of one that was yet to freeze.
 func (d Driver) freeze(ctx context.Context, nodes []cluster.NodeID) ([]recovery.Report, error) {
-	frozen, err := each(ctx, nodes, freezeWithin, d.Nodes.Freeze)
+	frozen, err := each(ctx, nodes, d.Nodes.Stretch(freezeWithin), d.Nodes.Freeze)
 	if err != nil {
 		return frozen, err
 	}
-	again, err := each(ctx, nodes, freezeWithin, d.Nodes.Report)
+	again, err := each(ctx, nodes, d.Nodes.Stretch(freezeWithin), d.Nodes.Report)
 	if slices.ContainsFunc(again, func(r recovery.Report) bool { return !r.Frozen }) {
 		err = ErrWorse
 	}
@@ -63,13 +64,13 @@ func (d Driver) freeze(ctx context.Context, nodes []cluster.NodeID) ([]recovery.
 }
 
 func (d Driver) commit(ctx context.Context, plan *recovery.Plan, nodes []cluster.NodeID) error {
-	_, err := each(ctx, nodes, commitWithin, func(ctx context.Context, id cluster.NodeID) (any, error) { return nil, d.Nodes.Commit(ctx, id, plan) })
+	_, err := each(ctx, nodes, d.Nodes.Stretch(commitWithin), func(ctx context.Context, id cluster.NodeID) (any, error) { return nil, d.Nodes.Commit(ctx, id, plan) })
 	return err
 }
 
 // neverTakes thaws the first node, and reports whether that has come before the plan, which it then refuses.
 func (d Driver) neverTakes(ctx context.Context, plan *recovery.Plan) bool {
-	ctx, cancel := context.WithTimeout(ctx, freezeWithin)
+	ctx, cancel := context.WithTimeout(ctx, d.Nodes.Stretch(freezeWithin))
 	defer cancel()
 	if d.Nodes.Thaw(ctx, plan.Disks[0]) != nil {
 		return false

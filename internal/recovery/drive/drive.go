@@ -6,6 +6,7 @@ package drive
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// reportWithin is how long a node has to answer before a plan leaves it out.
+	// reportWithin is how long a node has to answer before a plan leaves it out. Like the other limits, it is stretched among slow nodes.
 	reportWithin = 2 * time.Second
 	// askedAtOnce handshakes fit in that time on one core.
 	askedAtOnce = 64
@@ -31,6 +32,7 @@ const (
 type Nodes interface {
 	Layout() *cluster.Layout
 	Now() hlc.Timestamp
+	Stretch(time.Duration) time.Duration
 	Report(context.Context, cluster.NodeID) (recovery.Report, error)
 	Compare(context.Context, []recovery.Report) error
 	Freeze(context.Context, cluster.NodeID) (recovery.Report, error)
@@ -85,7 +87,7 @@ func (d Driver) checkNoneIsLater(ctx context.Context, names []string, contradict
 
 // reportsOf returns those that come in time.
 func (d Driver) reportsOf(ctx context.Context, nodes []cluster.Node) []recovery.Report {
-	reports, _ := each(ctx, nodes, reportWithin, func(ctx context.Context, n cluster.Node) (recovery.Report, error) { return d.Nodes.Report(ctx, n.ID) })
+	reports, _ := each(ctx, nodes, d.Nodes.Stretch(reportWithin), d.report)
 	return reports
 }
 
@@ -98,6 +100,9 @@ func (d Driver) gather(ctx context.Context, leaveOut []string) (reports []recove
 		})
 		asked = len(widest.Nodes)
 		for _, r := range d.reportsOf(ctx, nodes) {
+			if r.Layout == nil {
+				return nil, recantpb.Invalidf("cannot recover: %s runs an earlier release, which takes no part in that; upgrade it first, or else leave it out", widest.Node(r.Node).Name)
+			}
 			if reports = append(reports, r); len(r.Layout.Nodes) > len(widest.Nodes) {
 				widest = r.Layout
 			}
@@ -109,6 +114,15 @@ func (d Driver) gather(ctx context.Context, leaveOut []string) (reports []recove
 		}
 	}
 	return reports, ctx.Err()
+}
+
+// report gives a node of an earlier release an empty one. It is not lost, so it must not be fenced unasked.
+func (d Driver) report(ctx context.Context, n cluster.Node) (recovery.Report, error) {
+	r, err := d.Nodes.Report(ctx, n.ID)
+	if errors.Is(err, recovery.ErrEarlierRelease) {
+		return recovery.Report{Node: n.ID}, nil
+	}
+	return r, err
 }
 
 // aboutToFollow reports whether a node is frozen, and another has begun a later epoch.

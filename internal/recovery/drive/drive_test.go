@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,7 @@ func (n *fakeNodes) call(op string, id cluster.NodeID, act func(*disk) error) (r
 }
 
 func (n *fakeNodes) Layout() *cluster.Layout                        { return n.layout }
+func (*fakeNodes) Stretch(d time.Duration) time.Duration            { return d }
 func (*fakeNodes) Now() hlc.Timestamp                               { return 1 }
 func (*fakeNodes) Compare(context.Context, []recovery.Report) error { return nil }
 
@@ -175,6 +177,22 @@ func TestTwoRunsAtOnceBeginOneEpochAtMost(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestANodeOfAnEarlierReleaseIsNotFencedUnasked(t *testing.T) {
+	n := newNodes(t)
+	n.carry = func(_ string, id cluster.NodeID, act func() error) error {
+		if id == 2 {
+			return recovery.ErrEarlierRelease
+		}
+		return act()
+	}
+	if _, err := n.driver().Plan(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "n2 runs an earlier release") {
+		t.Errorf("the plan gave %v", err)
+	}
+	if got := n.plan(t, "n2").Fenced; !slices.Equal(got, []cluster.NodeID{2}) {
+		t.Errorf("the plan fences %v", got)
+	}
 }
 
 func TestAPlanFindsNodesThatOnlyOthersKnow(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -71,7 +72,9 @@ func newCaller(identity *cluster.Identity, dial peer.DialFunc) (caller, error) {
 // ask fails only as unavailable.
 func (c caller) ask(ctx context.Context, node cluster.Node, req request) (r reply, _ error) {
 	if err := peer.AskRecoverer(ctx, c.dial, c.tls, node, req, func(in io.Reader) error { return json.NewDecoder(in).Decode(&r) }); err != nil {
-		r = reply{Error: err.Error()}
+		if r = (reply{Error: err.Error()}); errors.Is(err, recovery.ErrEarlierRelease) {
+			return r, errors.Join(r.failure(node), recovery.ErrEarlierRelease)
+		}
 	}
 	return r, r.failure(node)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -30,6 +29,9 @@ func (k *Keeper) Report(ctx context.Context, node cluster.NodeID) (recovery.Repo
 	r, err := k.askNode(ctx, node, request{Op: opReport})
 	return r.Report, err
 }
+
+// Stretch returns how long to wait for a call on a new connection, given the wait among quick nodes.
+func (k *Keeper) Stretch(wait time.Duration) time.Duration { return k.Host.Peers.Stretch(wait, 4) }
 
 // Freeze has a node leave its epoch and report. The report has a new nonce.
 func (k *Keeper) Freeze(ctx context.Context, node cluster.NodeID) (recovery.Report, error) {
@@ -72,27 +74,11 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
 	}
 	if f := k.Folder.fence; f != nil && f.By != nil {
-		r.FencedBy, r.FencedSince = epochOf(f.By), since(f.By, k.dataEpoch.Number())
+		r.FencedBy, r.FencedSince = epochOf(f.By), recovery.PartedAt(f.By, k.dataEpoch.Number())
 	} else {
 		r.Contradicted = f != nil
 	}
 	return r, err
-}
-
-// since returns where a layout's history may first have left that of an earlier epoch.
-func since(later *cluster.Layout, epoch uint64) hlc.Timestamp {
-	first := hlc.Max
-	for _, r := range later.Recoveries {
-		if r.Epoch > epoch {
-			first = min(first, r.At)
-		}
-	}
-	for _, gap := range later.Gaps {
-		if gap.Epoch > epoch+1 { // it may cover an epoch that was given up, and is not listed
-			first = min(first, max(gap.After, 1))
-		}
-	}
-	return first
 }
 
 func (k *Keeper) freeze(nonce uint64) error {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
@@ -98,7 +99,7 @@ func AskRecoverer(ctx context.Context, dial DialFunc, own *tls.Config, node clus
 		return read(conn)
 	})
 	if errors.Is(err, ErrFormat1) {
-		return fmt.Errorf("node %s runs an earlier release", node.Name)
+		return fmt.Errorf("node %s %w", node.Name, recovery.ErrEarlierRelease)
 	}
 	return err
 }

@@ -118,7 +118,7 @@ func cautionsOf(plan *recantpb.RecoveryPlan) (cautions []string) {
 		}
 	}
 	add(!slices.ContainsFunc(plan.Groups, func(g *recantpb.GroupPlan) bool { return g.Verdict != "proved" }),
-		`Every shard has a majority that is not in doubt. Unless "recant cluster status" asks for a recovery, none is needed.`)
+		`Nothing is lost. But if "recant cluster status" shows a leader for every shard and the control group, no recovery is needed.`)
 	add(plan.Loses, "Acknowledged writes may be lost, and so may suspensions and rollbacks. If a missing node can come back with its disk, start it and plan again.")
 	add(plan.Loses && len(plan.Fenced) > 0, "Make sure that the nodes to be fenced are stopped. Most of a shard's replicas, running out of reach, would go on serving.")
 	add(plan.VoidsTokens, "A revocation may be lost, so every token will be void. The command will print a new one for you.")

@@ -3,6 +3,7 @@ package servicetest
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
@@ -22,6 +23,7 @@ func newLoneNode(p parts) *loneNode {
 	return &loneNode{parts: p, layout: layout}
 }
 
+func (*loneNode) Stretch(d time.Duration) time.Duration            { return d }
 func (*loneNode) Self() cluster.NodeID                             { return 1 }
 func (*loneNode) Fenced() error                                    { return nil }
 func (n *loneNode) Layout() *cluster.Layout                        { return n.layout }

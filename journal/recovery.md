@@ -43,9 +43,20 @@ It found four flaws in the design as first written:
 Three other failures were the model's own: it finished splits too early, kept acknowledgements of replicas that had left, and forbade acknowledging a write that the plan had kept.
 
 The model missed one that a tester found on real processes. When fenced disks were preferred, the gap began at their last stamp, which can be after the writes of the epoch that is given up. The model had not asked for those writes, and now does.
+It then showed two more forms of that: old disks that had yet to hear of the later epoch, and a later epoch that had itself given theirs up.
 
-It passed 40,000 walks, with 13.6 million verdicts and 14,322 new epochs that served. It finds 12 planted mistakes, the rarest after 5,519 walks.
+It passes 10,000 walks, with 3.4 million verdicts and 3,554 new epochs that served. It finds 12 planted mistakes, the rarest after 5,519 walks.
 A thirteenth, ignoring a seal, was not found in 150 s, and has a test of its own.
+
+## What the simulation found
+
+Of 400 seeds with disasters amid moves and splits, three failed after the first fixes:
+
+| Failure | Fix |
+| --- | --- |
+| The control group had a fenced node in one of its three seats, so one reboot stopped it, though a spare ran | A plan fills its seats from the nodes that go on |
+| The best log was a healing newcomer's, and the only whole replica was too far behind to catch up from it. No leader was ever elected | The plan is refused, and says what to start or leave out |
+| With one voter away, an old disk and a stand-in served by themselves, before any plan | That is in the rules of doubt, and not of recovery |
 
 ## What it costs
 

@@ -8,6 +8,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -47,6 +48,9 @@ func (e Epoch) Describe() string {
 
 // PartedAt returns where a layout's history may first have left that of an earlier epoch.
 func PartedAt(later *cluster.Layout, epoch uint64) hlc.Timestamp {
+	if epoch > 0 && later.LastRecovery().Epoch > epoch && !slices.ContainsFunc(later.Recoveries, func(r cluster.Recovery) bool { return r.Epoch == epoch }) {
+		return 0 // it gave that epoch up, and so may have kept anything that the epoch had lost
+	}
 	first := hlc.Max
 	for _, r := range later.Recoveries {
 		if r.Epoch > epoch {

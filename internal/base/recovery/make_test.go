@@ -163,6 +163,10 @@ func TestTheGapCoversAnEpochThatFencedDisksRanOnBeside(t *testing.T) {
 
 func TestARefusalSaysWhatToDo(t *testing.T) {
 	for want, spoil := range map[string]func(r []Report) []Report{
+		"some in between are on neither": func(r []Report) []Report {
+			r[0].Replicas[0].Log.Committed, r[0].Replicas[0].Stamp, r[0].Replicas[0].Lacks = Entry{2, 20}, 200, 150
+			return r[:2]
+		},
 		"no node is left":                       func([]Report) []Report { return nil },
 		"start more of n2, n3, or an empty":     func(r []Report) []Report { return r[:1] },
 		"A fenced node (n1) counts":             func(r []Report) []Report { r[0].FencedBy, r[1].Epoch = "a.", "a."; return r[:2] },

@@ -73,7 +73,10 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	add(filter(s.layout.Holders(g), s.lists)...)
 	enough := len(wanted)/2 + 1
 	if g == cluster.ControlGroup { // it has nothing to copy, and with a bare majority one reboot would stop it
-		enough = max(enough, min(len(wanted), len(s.reports)))
+		usable := filter(s.reports, func(r Report) bool {
+			return s.layout.Node(r.Node).State == cluster.Active || slices.Contains(seated, r.Node)
+		})
+		enough = max(enough, min(len(wanted), len(usable)))
 	}
 	for len(filter(seated, s.lists)) < enough {
 		spare := filter(s.reports, func(r Report) bool { return !slices.Contains(seated, r.Node) })

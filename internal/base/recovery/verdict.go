@@ -49,6 +49,13 @@ func (s *survey) lineOf(r cluster.Range) (*line, error) {
 			return nil, refuse("%s and %s hold different histories of %s; leave out the node whose history is not to go on", s.names(l.source.node), s.names(t.node), r)
 		}
 	}
+	// A whole replica catches up only from one that has the history in between.
+	if _, found := l.supplier(); !found {
+		if i := slices.IndexFunc(l.logs, func(t trace) bool { return t.Lacks == 0 && slices.Contains(s.layout.Holders(r.Group), t.node) }); i >= 0 {
+			return nil, refuse("%s has the later writes of %s and only %s the earlier ones, and some in between are on neither; start a node that has them all, leave out %[1]s, or restore from a backup",
+				s.names(l.source.node), r, s.names(l.logs[i].node))
+		}
+	}
 	return l, nil
 }
 

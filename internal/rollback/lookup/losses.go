@@ -16,7 +16,7 @@ import (
 )
 
 // maxKept is far more than the end of a log has. A gap has more only if a fenced side went on serving beside the
-// recovered one, and is then followed only that far.
+// recovered one. Its later changes then count as lost, so that a trace lists too much and misses nothing.
 const maxKept = 1 << 17
 
 // Losses are the versions in some gaps, but for the few at the end of each surviving log.
@@ -44,18 +44,19 @@ func (s *Lookup) LossesIn(ctx context.Context, gaps []*recantpb.Gap) (*Losses, e
 		if err != nil {
 			return nil, err
 		}
-		known := cluster.GapOf(gap)
-		for _, reply := range replies {
-			if len(reply.Refs) == maxKept {
-				known.UpTo = min(known.UpTo, hlc.Timestamp(reply.Refs[maxKept-1].Version))
-			}
-			for _, ref := range reply.Refs {
-				l.kept[change.Ref{Key: ref.Key, Version: hlc.Timestamp(ref.Version)}] = true
-			}
-		}
-		l.gaps = append(l.gaps, known)
+		l.add(cluster.GapOf(gap), replies)
 	}
 	return l, nil
+}
+
+// add takes every version in a gap for lost, but for those that its groups have listed.
+func (l *Losses) add(gap cluster.Gap, replies map[cluster.GroupID]*pb.Refs) {
+	for _, reply := range replies {
+		for _, ref := range reply.Refs {
+			l.kept[change.Ref{Key: ref.Key, Version: hlc.Timestamp(ref.Version)}] = true
+		}
+	}
+	l.gaps = append(l.gaps, gap)
 }
 
 func (s *Lookup) handleBetween(ctx context.Context, r *replica.Replica, req *pb.Range) (*pb.Refs, error) {

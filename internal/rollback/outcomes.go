@@ -28,7 +28,7 @@ func (s *Rollbacks) ListRollbackKeys(ctx context.Context, by records.Author, req
 			return nil, err
 		}
 	}
-	if err := s.trace.Await(ctx, l.Pass, l.At.AsOf); err != nil {
+	if err := s.trace.AwaitReadable(ctx, l.Pass, l.At.AsOf); err != nil {
 		return nil, err
 	}
 	keys, next, err := fanout.FillPage(l.At.Key, fanout.PageRows(req.GetLimit()), func(from string, limit uint32) ([]*recantpb.KeyOutcome, string, error) {

@@ -1,9 +1,10 @@
-# Open: a full follower that is far behind makes no majority
+# A full follower that was far behind made no majority
 
-It is what remains of [orders-on-spent-disks-jam-reads](orders-on-spent-disks-jam-reads.md).
+It was what remained of [orders-on-spent-disks-jam-reads](orders-on-spent-disks-jam-reads.md).
 
 - **Found by:** A model developer, in the simulation. It has not been shown on processes.
-- **How it shows:** A follower that has spent half of its reserve misses more entries than its peers keep in memory. The leader then stops. Two of three replicas are up, but reads are `unavailable` until the leader is back or the follower has room. Nothing is lost.
-- **Cause:** A node keeps 128 MiB of applied entries over all its groups, and may have fewer after a restart. A follower that lacks older ones must fetch them or a copy, and `receive` (internal/replication/replica/raft.go) starts no fetch on a nearly full disk. Orders add to such a backlog now that they go on past half of the reserve. A backlog that does not fit in what is left of the reserve has the same result.
-- **Fix:** None was built. A copy has no bound that fits in the reserve. Refusing orders while any replica lags would again leave a leaked token good.
-- **Test:** `TestASpentFollowerTakesABacklogThatHasLeftTheLeadersMemory`, in internal/verify/sim, which is expected to fail.
+- **How it showed:** A follower that had spent half of its reserve missed more entries than its peers keep in memory. The leader then stopped. Two of three replicas were up, but reads were `unavailable` until the leader was back or the follower had room. Nothing was lost.
+- **Cause:** A follower that lacks older entries must fetch them or a copy, and `receive` (internal/replication/replica/raft.go) started no fetch on a nearly full disk.
+- **Fix:** Such a follower [is replaced](../placement-by-bytes.md) while its group has a majority, if a node has room. If it is needed first, it fetches entries from the leader's log, down to a sixteenth of its reserve. They count [as debts](backlog-fills-spent-follower.md) until the fetch's own checkpoint. Refusing orders while any replica lags would again have left a leaked token good.
+- **Cost:** The backlog comes out of the reserve. One that does not fit there, or has left the peers' logs, still leaves the group without a majority until there is room. A copy has no bound that fits in the reserve.
+- **Test:** `TestASpentFollowerTakesABacklogThatHasLeftTheLeadersMemory` and `TestAFollowerThatCannotCatchUpIsReplacedWhileItsGroupHasAMajority`, in internal/verify/sim.

@@ -1,9 +1,10 @@
-# Open: disks that are deep in their reserve refuse some lists of conflicts
+# Disks that were deep in their reserve refused some lists of conflicts
 
-It is what remains of [spent-reserve-refuses-orders](spent-reserve-refuses-orders.md).
+It was what remained of [spent-reserve-refuses-orders](spent-reserve-refuses-orders.md).
 
 - **Found by:** A model developer, and then reproduced in the simulation.
-- **How it shows:** With 400 MiB of a 1 GiB reserve free on every node, a list of conflicts whose trace has something to save is `unavailable`. It works once there is room.
-- **Cause:** `checkSpace` (internal/replication/replica/space.go) gives a trace a quarter of the reserve.
-- **Fix:** None was built. A trace's rows have no bound, so a larger share only moves the limit, and takes the room that revocations and orders need. The list would have to be answered from rows that are not saved.
-- **Test:** `TestDisksWithHalfTheirReserveGoneListConflicts`, in internal/verify/sim, which is expected to fail.
+- **How it showed:** With 400 MiB of a 1 GiB reserve free on every node, a list of conflicts whose trace had something to save was `unavailable`.
+- **Cause:** `checkSpace` (internal/replication/replica/space.go) gives a trace a quarter of the reserve, and lists read only saved rows. A larger share would only move the limit, and take the room that revocations need.
+- **Fix:** A trace goes on when a save finds no room, and each leader lays its unsaved spans over the saved rows. No stored watermark counts them. The list's calls say that they read in this way, and a leader that has not reached the list's moment refuses, so a new one cannot give a short list.
+- **Cost:** A second copy of the unsaved spans, which the bounds on a trace's memory do not count. Each page has the driver ask every group twice. It needs format 3. A trace that must save to stay within its memory, or to adopt its plan's rows, is still refused. Marks wait for room.
+- **Test:** `TestDisksWithHalfTheirReserveGoneListConflicts` and `TestAListFromMemoryLosesNothingWhenLeadersChange`, in internal/verify/sim, and `TestOverlaysReadLikeSavedRows`, in internal/rollback/trace.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -37,7 +38,7 @@ type Index struct {
 	lookingUp chan struct{}
 }
 
-// state is what a group's leader keeps in memory. All of it can be read back from the store.
+// state is what a group's leader keeps in memory. All of it can be read back from the store, or traced again.
 type state struct {
 	lead  *term.Term
 	over  <-chan struct{}
@@ -54,6 +55,8 @@ type state struct {
 	hurry    *hurry
 	profiles review.Cache
 	heads    review.Heads
+	// overlays has each pass's *trace.Overlay, by its rows' prefix.
+	overlays sync.Map
 }
 
 // New has the node's reads marked, with markBytes of memory for all the groups that it leads.

@@ -9,7 +9,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -24,6 +23,7 @@ type View struct {
 	Filter  review.Filter
 
 	state *state
+	rows  trace.Rows
 	// headsAdvanced is set at the first profile. Most pages need none.
 	headsAdvanced bool
 }
@@ -34,22 +34,22 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 	if err != nil {
 		return nil, err
 	}
-	// A deposed leader could have reached the moment without holding the rows saved since.
-	if _, err := r.Confirm(ctx); err != nil {
+	asOf := hlc.Timestamp(scope.GetAsOf())
+	rows, err := s.Rows(ctx, r, scope.GetPass(), asOf)
+	if err != nil {
 		return nil, err
 	}
-	asOf := hlc.Timestamp(scope.GetAsOf())
 	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
 	e := review.NewReader(ctx, job, r.Store(), scope.GetTargets())
-	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st}, nil
+	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st, rows: rows}, nil
 }
 
 // Keys yields, in order, the listed keys that have the filter's prefix, among a few others.
 func (d *View) Keys(from string) iter.Seq2[*trace.History, error] {
 	return func(yield func(*trace.History, error) bool) {
-		for h, err := range trace.Listed(table.SpaceOf(d.Replica, table.IndexRows(d.Pass)), d.Filter.GetPrefix(), from, d.AsOf) {
+		for h, err := range trace.Listed(d.rows, d.Filter.GetPrefix(), from, d.AsOf) {
 			if err == nil {
 				err = d.Job.Step(d.Ctx)
 			}

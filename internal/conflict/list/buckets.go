@@ -63,7 +63,7 @@ func (s *Lists) groupConflicts(ctx context.Context, by records.Author, req *reca
 
 // Count calls add, from one goroutine at a time, with parts of the buckets in a scope.
 func (s *Lists) Count(ctx context.Context, scope *pb.Scope, by review.Facets, add func(*recantpb.ConflictGroup) error) error {
-	if err := s.trace.Await(ctx, scope.GetPass(), hlc.Timestamp(scope.GetAsOf())); err != nil {
+	if err := s.trace.AwaitReadable(ctx, scope.GetPass(), hlc.Timestamp(scope.GetAsOf())); err != nil {
 		return err
 	}
 	return fanout.ReadThrough(ctx, s.rt.Layout().AllGroups(),

@@ -21,6 +21,7 @@ import (
 // Trace is all that listing and resolving conflicts ask of the trace. Package tracer documents the methods.
 type Trace interface {
 	Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error
+	AwaitReadable(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error
 	Now(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
 	AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
 	Entry(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, key string) (*pb.ConflictResponse, error)
@@ -69,3 +70,6 @@ func needToExpand(req *pb.ExpandRequest) route.Need {
 func needToQuery(req *pb.QueryRequest) route.Need {
 	return route.Need{Caller: req.GetScope().GetCaller(), Buffers: true}
 }
+
+// Index returns the conflict indexes that the lists are read from.
+func (s *Lists) Index() *index.Index { return s.index }

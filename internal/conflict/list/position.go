@@ -60,7 +60,7 @@ func (s *Lists) OpenTraced(ctx context.Context, after hlc.Timestamp, id string, 
 	if l.IsEmpty() {
 		return l, nil
 	}
-	return l, s.trace.Await(ctx, l.Pass, l.At.AsOf)
+	return l, s.trace.AwaitReadable(ctx, l.Pass, l.At.AsOf)
 }
 
 func (s *Lists) fixMoment(ctx context.Context, l *Position, after, asOf hlc.Timestamp) (err error) {

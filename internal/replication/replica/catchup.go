@@ -81,9 +81,11 @@ var errNeedsCopy = errors.New("the source's log does not go on from this replica
 // error, what it has applied is durable.
 func (r *Replica) followLog(ctx context.Context, source cluster.NodeID) error {
 	h, from := r.host, r.store.Applied()
-	if from.Index == 0 || r.store.Damaged() || source == 0 || h.disk.full() {
+	if from.Index == 0 || r.store.Damaged() || source == 0 || h.disk.full() && !r.fetch.needed {
 		return errNeedsCopy
 	}
+	room := &fetchRoom{host: h, needed: r.fetch.needed}
+	defer room.settle()
 	chain, err := r.store.Chain(from.Stamp)
 	if err != nil {
 		return errNeedsCopy
@@ -97,7 +99,7 @@ func (r *Replica) followLog(ctx context.Context, source cluster.NodeID) error {
 		for err == nil {
 			var batch *wire.Entries
 			if batch, err = receive(); err == nil {
-				err = r.applyFollowed(batch)
+				err = r.applyFollowed(batch, room)
 			}
 		}
 		return err
@@ -116,13 +118,13 @@ func (r *Replica) followLog(ctx context.Context, source cluster.NodeID) error {
 	return err
 }
 
-func (r *Replica) applyFollowed(batch *wire.Entries) error {
+func (r *Replica) applyFollowed(batch *wire.Entries, room *fetchRoom) error {
 	defer r.changed.fire()
-	switch {
-	case batch.NeedsCopy:
+	if batch.NeedsCopy {
 		return errNeedsCopy
-	case r.host.disk.full():
-		return r.host.errDiskFull()
+	}
+	if err := room.take(batch.SizeVT()); err != nil {
+		return err
 	}
 	for _, e := range batch.Entries {
 		if last := r.store.Applied().Index; e.Index != last+1 {

@@ -39,6 +39,7 @@ type fetchState struct {
 	notBefore int
 	attempts  int
 	failed    bool // the last attempt
+	needed    bool // so it may fetch entries into the reserve
 	waited    int
 	cancel    context.CancelFunc
 }

@@ -37,3 +37,34 @@ func (h *Host) settleDebts() {
 	}
 	h.disk.owed.Store(diskCost(total))
 }
+
+// fetchRoom is what one fetch of entries owes.
+type fetchRoom struct {
+	host *Host
+	// needed lets it go into the reserve.
+	needed bool
+	owed   uint64
+}
+
+// take fails unless there is room for some more entries.
+func (f *fetchRoom) take(entryBytes int) error {
+	d := &f.host.disk
+	if !d.full() {
+		return nil
+	}
+	if f.needed {
+		f.owed += diskCost(entryBytes)
+		if d.fetched.Add(diskCost(entryBytes)); d.leaves(lastReserveShare, d.debts()) {
+			return nil
+		}
+	}
+	return f.host.errDiskFull()
+}
+
+// settle is for after the fetch's checkpoint.
+func (f *fetchRoom) settle() {
+	if f.owed > 0 {
+		_ = f.host.measureDisk() // watchDisk reports a failure
+		f.host.disk.fetched.Add(-f.owed)
+	}
+}

@@ -42,22 +42,37 @@ func (r *Replica) takes(m *raftpb.Message) bool {
 	if !r.refuses(m.Entries) {
 		return true
 	}
-	h, s := r.host, &r.election.refusals
-	last, leadersLast := m.Entries[len(m.Entries)-1].GetIndex(), m.GetRejectHint()
-	if max(last, leadersLast) <= m.GetCommit() {
-		return false
-	}
-	if s.tick == 0 || s.commit != m.GetCommit() {
-		s.commit, s.tick = m.GetCommit(), h.ticks
-	}
-	if h.ticks < s.tick+neededTicks || !h.disk.leaves(lastReserveShare, h.disk.owed.Load()+roomToTake(m)) {
+	h, last := r.host, m.Entries[len(m.Entries)-1].GetIndex()
+	if !r.needed(max(last, m.GetRejectHint()), m.GetCommit()) || !h.disk.leaves(lastReserveShare, h.disk.debts()+roomToTake(m)) {
 		return false
 	}
 	if last <= m.GetCommit() { // a backlog may be long, so the disk is measured again before the next part
-		s.tick = h.ticks
+		r.election.refusals.tick = h.ticks
 	}
 	r.owe(bytesOf(m.Entries))
 	return true
+}
+
+// needed reports whether the leader's last entries have stayed uncommitted without this replica.
+func (r *Replica) needed(leadersLast, commit uint64) bool {
+	h, s := r.host, &r.election.refusals
+	if leadersLast <= commit {
+		return false
+	}
+	if s.tick == 0 || s.commit != commit {
+		s.commit, s.tick = commit, h.ticks
+	}
+	return h.ticks >= s.tick+neededTicks
+}
+
+// mayFetch reports whether a follower may do as its leader asks. A full one does only while it is needed, and then takes no copy.
+func (r *Replica) mayFetch(m *raftpb.Message) bool {
+	h := r.host
+	if !h.disk.full() {
+		return true
+	}
+	r.fetch.needed = r.needed(m.GetRejectHint(), m.GetCommit()) && r.store.Applied().Index > 0 && h.ticks >= r.fetch.notBefore
+	return r.fetch.needed
 }
 
 // roomToTake asks only room in the log for uncommitted entries, though they are then owed in full. The leader

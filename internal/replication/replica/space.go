@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,7 +44,11 @@ type diskSpace struct {
 	log, store volume
 	// owed is the cost of all replicas' debts. Only the loop changes it.
 	owed atomic.Uint64
+	// fetched is the same for entries that have been fetched into the reserve.
+	fetched atomic.Uint64
 }
+
+func (d *diskSpace) debts() uint64 { return d.owed.Load() + d.fetched.Load() }
 
 // leaves reports whether a share of each reserve would be free after writing so many bytes.
 func (d *diskSpace) leaves(share float64, bytes uint64) bool {
@@ -58,7 +63,7 @@ func (d *diskSpace) full() bool { return !d.leaves(1, 0) }
 func (d *diskSpace) spent() bool { return !d.leaves(0.5, 0) }
 
 // exhausted reports whether the disk is too near its last reserve to be counted on for an essential write.
-func (d *diskSpace) exhausted() bool { return !d.leaves(2*lastReserveShare, d.owed.Load()) }
+func (d *diskSpace) exhausted() bool { return !d.leaves(2*lastReserveShare, d.debts()) }
 
 // refuses reports whether a follower must leave entries to the others. It takes the control
 // group's, and changes of members, as those are what brings a node with room.
@@ -110,6 +115,11 @@ func (h *Host) measureDisk() error {
 func (h *Host) errDiskFull() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the disk of node %s is nearly full (%d MiB free); writes resume when there is room",
 		h.Layout().Node(h.Self).Name, h.disk.free()>>20)
+}
+
+// LacksRoom reports whether a write was refused by checkSpace, on whichever node. Only its code and its text travel.
+func LacksRoom(err error) bool {
+	return recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE && strings.Contains(err.Error(), "nearly full")
 }
 
 // whileRoom breaks off a copy, or a reply with history, once half of the reserve has gone. Many may be under way, and a

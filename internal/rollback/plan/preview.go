@@ -21,7 +21,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -142,20 +141,21 @@ var outcomeOf = map[trace.Kind]recantpb.Outcome{
 
 // handleSample shows the first keys of each outcome, and counts the fields of one key in a stride.
 func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.SampleRequest) (*pb.SampleResponse, error) {
-	if _, err := r.Confirm(ctx); err != nil {
+	cut := hlc.Timestamp(req.GetTargets().GetCut())
+	rows, err := s.lists.Index().Rows(ctx, r, req.GetPass(), cut)
+	if err != nil {
 		return nil, err
 	}
 	e := review.NewReader(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), req.GetTargets())
 	defer e.Job.Pause()
 	var after hlc.Timestamp
-	var err error
 	if req.GetFrom() != "" {
 		if after, err = hlc.Parse(req.GetFrom()); err != nil {
 			return nil, err
 		}
 	}
 	resp, began, fields := &pb.SampleResponse{}, time.Now(), tally{}
-	targets := sampler{e, table.SpaceOf(r, table.IndexRows(req.GetPass())), hlc.Timestamp(req.GetTargets().GetCut())}
+	targets := sampler{e, rows, cut}
 	firstKeys := map[recantpb.Outcome][]string{}
 	for d, err := range decide.DecisionsAfter(r.Store(), req.GetPass(), after) {
 		if err := cmp.Or(err, e.Job.Step(ctx)); err != nil {

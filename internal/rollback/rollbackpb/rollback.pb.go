@@ -87,9 +87,11 @@ func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
 
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
 type Pass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Dry           bool                   `protobuf:"varint,2,opt,name=dry,proto3" json:"dry,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Dry   bool                   `protobuf:"varint,2,opt,name=dry,proto3" json:"dry,omitempty"`
+	// For a read, since format 3: some group had no room to save, so each must show that it has reached the read's moment.
+	Unsaved       bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Pass) GetId() string {
 func (x *Pass) GetDry() bool {
 	if x != nil {
 		return x.Dry
+	}
+	return false
+}
+
+func (x *Pass) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -2337,10 +2346,11 @@ var File_internal_rollback_rollbackpb_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
-	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"(\n" +
+	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"B\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
-	"\x03dry\x18\x02 \x01(\bR\x03dry\"H\n" +
+	"\x03dry\x18\x02 \x01(\bR\x03dry\x12\x18\n" +
+	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"H\n" +
 	"\aTargets\x12+\n" +
 	"\x06select\x18\x01 \x01(\v2\x13.recant.v1.SelectorR\x06select\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\"F\n" +

@@ -51,6 +51,16 @@ func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsaved {
+		i--
+		if m.Unsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Dry {
 		i--
 		if m.Dry {
@@ -2319,6 +2329,9 @@ func (m *Pass) SizeVT() (n int) {
 	if m.Dry {
 		n += 2
 	}
+	if m.Unsaved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3304,6 +3317,26 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Dry = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

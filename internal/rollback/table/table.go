@@ -234,3 +234,6 @@ func (s Space) Raise(ctx context.Context, row store.Row) error {
 		return err
 	})
 }
+
+// LacksRoom implements trace.Rows.
+func (Space) LacksRoom(err error) bool { return replica.LacksRoom(err) }

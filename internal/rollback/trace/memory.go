@@ -23,6 +23,7 @@ func (p *Part) Unload() {
 	p.DropStep()
 	p.table, p.histories, p.scans, p.progress = nil, nil, nil, p.saved.clone()
 	p.backlog.clear()
+	p.publish(nil)
 	p.account()
 }
 

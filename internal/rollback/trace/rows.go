@@ -22,6 +22,8 @@ type Rows interface {
 	Save(ctx context.Context, rows []store.Row) error
 	// Raise saves one row, unless it is there with a value that sorts no lower.
 	Raise(ctx context.Context, row store.Row) error
+	// LacksRoom reports whether a save has failed for want of disk space.
+	LacksRoom(err error) bool
 }
 
 // A span row holds a run of consecutive spans of one key, and is named by the key, the first

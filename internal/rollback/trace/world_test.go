@@ -359,6 +359,7 @@ func (g *group) AboutChanges(r store.Range) (int64, error) { return int64(len(g.
 type rows struct {
 	btree.Map[string, []byte]
 	world *world
+	full  bool
 }
 
 func (r *rows) Scan(prefix, from string) iter.Seq2[store.Row, error] {
@@ -371,6 +372,9 @@ func (r *rows) Scan(prefix, from string) iter.Seq2[store.Row, error] {
 
 // Save, when it fails, keeps every other row.
 func (r *rows) Save(_ context.Context, rows []store.Row) error {
+	if r.full {
+		return errFull
+	}
 	err := r.world.fault()
 	r.world.saves++
 	for i, row := range rows {

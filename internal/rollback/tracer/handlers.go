@@ -9,18 +9,11 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
 )
-
-// savedRows returns a group's part of a trace. It has all that had been saved before the call, which a deposed leader might not.
-func savedRows(ctx context.Context, r *replica.Replica, p *pb.Pass) (trace.Rows, error) {
-	_, err := r.Confirm(ctx)
-	return table.SpaceOf(r, table.IndexRows(p)), err
-}
 
 func (s *Tracer) awaitTrace(r *replica.Replica, p *pb.Pass, await func(*Trace) error) (*Trace, error) {
 	lead, err := s.terms.Of(r)
@@ -83,9 +76,9 @@ func (s *Tracer) handleProgress(ctx context.Context, r *replica.Replica, req *pb
 	}}, nil
 }
 
-func handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
+func (s *Tracer) handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
 	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := savedRows(ctx, r, req.GetPass())
+	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +95,7 @@ func handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictReq
 
 func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb.OutcomesRequest) (*pb.OutcomesResponse, error) {
 	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := savedRows(ctx, r, req.GetPass())
+	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -118,9 +111,9 @@ func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb
 	return resp, err
 }
 
-func handleTaint(ctx context.Context, r *replica.Replica, req *pb.TaintRequest) (*pb.TaintResponse, error) {
+func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.TaintRequest) (*pb.TaintResponse, error) {
 	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := savedRows(ctx, r, req.GetPass())
+	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +130,7 @@ func handleTaint(ctx context.Context, r *replica.Replica, req *pb.TaintRequest) 
 
 func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *pb.ScanTaintRequest) (*pb.ScanTaintResponse, error) {
 	scan := change.ScanOf(req.GetScan())
-	rows, err := savedRows(ctx, r, req.GetPass())
+	rows, err := s.index.Rows(ctx, r, req.GetPass(), scan.AsOf)
 	if err != nil {
 		return nil, err
 	}

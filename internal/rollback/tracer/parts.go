@@ -176,6 +176,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
+		Publish: func(overlay *trace.Overlay) { s.index.Publish(all.lead, p, overlay) },
 		Confirm: func(ctx context.Context) error {
 			if _, err := r.Confirm(ctx); err != nil {
 				return err

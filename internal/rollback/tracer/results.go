@@ -5,6 +5,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -14,6 +15,24 @@ import (
 // Await waits, from any node and for as long as the trace is moving, until it can be read as of a moment.
 func (s *Tracer) Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
 	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
+}
+
+// AwaitReadable is Await for one who only reads. If disks have no room for the trace, it marks the pass as unsaved, and the
+// groups then answer from their leaders' memory. One that has lost that since refuses.
+func (s *Tracer) AwaitReadable(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
+	if p.GetUnsaved() {
+		return nil
+	}
+	err := s.Await(ctx, p, asOf)
+	if !replica.LacksRoom(err) || s.rt.Layout().ActiveFormat() < cluster.Format3 {
+		return err
+	}
+	// That may have been the end of work that was begun for an earlier moment.
+	if err := s.Await(ctx, p, asOf); !replica.LacksRoom(err) {
+		return err
+	}
+	p.Unsaved = true
+	return nil
 }
 
 // Now returns a moment that covers a rollback's record, and every change that has been acknowledged.

@@ -10,6 +10,7 @@
 package tracer
 
 import (
+	"context"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -28,6 +29,8 @@ import (
 // Index is the groups' conflict indexes.
 type Index interface {
 	MarksFor(lead *term.Term, id string) trace.Marks
+	Publish(lead *term.Term, p *pb.Pass, overlay *trace.Overlay)
+	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, error)
 }
 
 // Limits are a node's.
@@ -96,9 +99,9 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep)
 	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
 	s.extent = route.Register(rt, "rollback.extent", route.AnyReplica, handleExtent)
-	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, handleConflict)
+	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict)
 	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
-	s.taint = route.Register(rt, "rollback.taint", route.Leader, handleTaint)
+	s.taint = route.Register(rt, "rollback.taint", route.Leader, s.handleTaint)
 	s.scanTaint = route.Register(rt, "rollback.scanTaint", route.Leader, s.handleScanTaint)
 	return s
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -187,11 +186,12 @@ func TestASpentFollowerTakesItsBacklogOnceItIsNeeded(t *testing.T) {
 func TestASpentFollowerTakesABacklogThatHasLeftTheLeadersMemory(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, keepingLog(16<<10), func(s *scenario) {
-		knownbug.Shows(t, "full-follower-far-behind-makes-no-majority", s.loseLeaderAfterMissedOrders())
+		if err := s.loseLeaderAfterMissedOrders(); err != nil {
+			t.Errorf("with two of three replicas up, a read gave %v", err)
+		}
 	})
 }
 
-// The list needs a millionth of what is free. It must be refused cleanly, and work once there is room.
 func TestDisksWithHalfTheirReserveGoneListConflicts(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		via := s.machines[0]
@@ -200,16 +200,9 @@ func TestDisksWithHalfTheirReserveGoneListConflicts(t *testing.T) {
 		time.Sleep(time.Minute)
 		via.overwrite("billing", "invoice", bad)
 		s.leaveFree(halfSpent)
-		list := func() error {
-			_, err := call(via, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, Limit: 10})
-			return err
+		if got := mustCall(via, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, Limit: 10}).Conflicts; len(got) != 1 || got[0].Key != "invoice" {
+			t.Errorf("the conflicts are %v", got)
 		}
-		err := list()
-		if err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
-			t.Errorf("the list gave %v", err)
-		}
-		knownbug.Shows(t, "spent-reserve-refuses-conflict-lists", err)
 		s.leaveFree(roomy)
-		s.await(list)
 	})
 }

@@ -1,0 +1,68 @@
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+var errFull = errors.New("the disk is full")
+
+func (*rows) LacksRoom(err error) bool { return errors.Is(err, errFull) }
+
+func historiesIn(t *testing.T, rows Rows, prefix, from string, asOf hlc.Timestamp) (all []string) {
+	t.Helper()
+	for h, err := range Histories(rows, prefix, from, asOf) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, fmt.Sprint(*h))
+	}
+	return all
+}
+
+// Disks fill and empty one by one, and leaders change. The other model has the same history, and room throughout.
+func TestOverlaysReadLikeSavedRows(t *testing.T) {
+	held := 0
+	for seed := range seeds(100) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		m, roomy := newScanningModel(seed, 100, 5), newScanningModel(seed, 100, 5)
+		m.packFrom = []int{0, 20, plenty}[seed%3]
+		roomy.saveThrough(t, m.end)
+		d := m.driver(t)
+		for upTo := hlc.Timestamp(1); upTo < m.end; {
+			upTo = min(upTo+1+hlc.Timestamp(rng.IntN(int(m.end)/4)), m.end)
+			if m.rows.full = rng.IntN(2) == 0; rng.IntN(4) == 0 {
+				d = m.driver(t)
+			}
+			for _, g := range m.groups {
+				if g.rows.full = rng.IntN(2) == 0; rng.IntN(4) == 0 {
+					g.lose()
+				}
+			}
+			if err := d.Advance(t.Context(), upTo, true, func() {}); errors.Is(err, errFull) == (d.Saved().Through >= upTo) {
+				t.Fatalf("seed %d: asked for %d, saved %d, and got %v", seed, upTo, d.Saved().Through, err)
+			}
+			checkList(t, m, "", "", d.Saved().Through)
+			for i, g := range m.groups {
+				overlay := g.part.overlay
+				if overlay == nil || overlay.Through < upTo {
+					t.Fatalf("seed %d: asked for %d, and the overlay is %v", seed, upTo, overlay)
+				}
+				held += len(overlay.rows)
+				for prefix, from := range map[string]string{"": "", "a": "", "c": modelKeys[rng.IntN(len(modelKeys))]} {
+					if got, want := historiesIn(t, overlay.Over(g.rows), prefix, from, upTo), historiesIn(t, roomy.groups[i].rows, prefix, from, upTo); !slices.Equal(got, want) {
+						t.Fatalf("seed %d: as of %d the spans are\n%v, want\n%v", seed, upTo, got, want)
+					}
+				}
+			}
+		}
+	}
+	if held == 0 {
+		t.Error("no overlay had a row")
+	}
+}

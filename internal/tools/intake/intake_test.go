@@ -167,16 +167,17 @@ func FuzzNoLineOfJSONIsSkipped(f *testing.F) {
 	f.Add("\n" + `{"op":"delete","key":"a","overwrite":true}` + "\n" + `{"op":7}` + "\n[\n\xff")
 	f.Fuzz(func(t *testing.T, rest string) {
 		file := `{"key":"a","value":1}` + rest // this start makes it JSON Lines
+		lines := regexp.MustCompile("\r\n?|\n").Split(file, -1)
+		noObject := func(line string) bool { return line != "" && (line[0] != '{' || !jsontext.Value(line).IsValid()) }
 		var got, want []int
 		for row, err := range NewFile(strings.NewReader("\uFEFF"+file), Options{}).Rows {
-			if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID {
+			if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID && slices.ContainsFunc(lines, noObject) {
 				return // nothing of this file is written
 			} else if err != nil {
 				t.Fatal(err)
 			}
 			got = append(got, row.Line)
 		}
-		lines := regexp.MustCompile("\r\n?|\n").Split(file, -1)
 		for i, text := range lines {
 			if strings.TrimSpace(text) != "" {
 				want = append(want, i+1)

@@ -56,10 +56,14 @@ func TestANodeWhoseLogStallsCostsItsGroupsOneElection(t *testing.T) {
 	})
 }
 
-// With timers drawn at random, about one handover in four had a group in which two ended together. Sixteen miss that once in a hundred runs.
+// With timers drawn at random, about one handover in four had a group in which two ended together.
 func TestNodesThatTickTogetherReplaceAStalledCandidateAtOnce(t *testing.T) {
 	slow.Test(t)
-	for round := 0; round < 16 && !t.Failed(); round++ {
+	rounds := 100
+	if testing.Short() {
+		rounds = 16 // which miss that once in a hundred runs
+	}
+	for round := 0; round < rounds && !t.Failed(); round++ {
 		runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) { succeed(s.t, s.stallAtHandover()) })
 	}
 }

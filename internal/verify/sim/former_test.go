@@ -68,8 +68,7 @@ func TestASoleReplicaThatHasLostWritesWaitsForAVouch(t *testing.T) {
 		s.write(m, 3)
 		m.restore(image)
 		s.requireNoService(m)
-		s.acked = s.acked[:kept]
-		s.acceptLostMajority(m)
+		s.giveUpWritesAfter(kept, m)
 	})
 }
 

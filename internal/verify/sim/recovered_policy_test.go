@@ -247,13 +247,18 @@ func TestARevocationThatOnlyTheKeepersHaveOutlastsAWrongVouch(t *testing.T) {
 	simulate(t, manyGroups(7), func(w *world) {
 		s := &scenario{world: w}
 		ann, cat := s.issue("ann", time.Hour), s.issue("cat", time.Hour)
+		s.awaitRest()
+		holders, _ := s.policyHolders()
 		fenced, _ := s.vouchWrongly(func() { s.mustRevoke(s.machines[0], "ann") }, func() {
-			holders, _ := s.policyHolders()
 			s.requireShutOut(ann, s.except(holders...)...)
 			s.mustRevoke(s.except(holders...)[0], "bob")
 		})
 		s.requireShutOut(ann, s.machines...)
 		s.requireLetIn(cat, s.except(fenced)...)
+
+		giveUpHistoryOf(slices.DeleteFunc(holders, func(m *machine) bool { return m == fenced })...)
+		time.Sleep(10 * time.Second) // the policy's group has no leader, and others have
+		s.requireShutOut(ann, s.machines...)
 	})
 }
 

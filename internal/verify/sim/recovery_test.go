@@ -96,14 +96,18 @@ func (s *scenario) requireSalvaged(via, holder *machine, writes []*recantpb.Ref)
 		if s.missingVia(via, []*recantpb.Ref{ref}) == nil {
 			continue
 		}
-		shard := recantpb.ShardOf(ref.Key, s.layout.Shards)
-		if lost++; !strings.Contains(salvaged, string(valueOf(ref.Key))) || !slices.ContainsFunc(gaps, func(g *recantpb.Gap) bool {
-			return g.FirstShard <= shard && shard <= g.LastShard && g.After < ref.Version && ref.Version <= g.UpTo
-		}) {
+		if lost++; !strings.Contains(salvaged, string(valueOf(ref.Key))) || !s.inGap(ref, gaps) {
 			s.t.Fatalf("%v is lost, the gaps are %v, and %s has salvaged %s", ref, gaps, holder, salvaged)
 		}
 	}
 	return lost
+}
+
+func (s *scenario) inGap(ref *recantpb.Ref, gaps []*recantpb.Gap) bool {
+	shard := recantpb.ShardOf(ref.Key, s.layout.Shards)
+	return slices.ContainsFunc(gaps, func(g *recantpb.Gap) bool {
+		return g.FirstShard <= shard && shard <= g.LastShard && g.After < ref.Version && ref.Version <= g.UpTo
+	})
 }
 
 // salvage returns all the salvaged history in the machine's folder.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func cutPower(machines ...*machine) {
@@ -46,11 +47,24 @@ func (s *scenario) recoverFromLostLogs() {
 	s.recover(s.machines[0])
 }
 
+// giveUpWritesAfter makes the recovery that the cluster must ask for. Each acknowledged write after so many must lie in a gap.
+func (s *scenario) giveUpWritesAfter(kept int, via *machine) {
+	s.t.Helper()
+	s.acceptLostMajority(via)
+	gaps := mustCall(via, api.Audit, &recantpb.AuditRequest{}).Gaps
+	for _, ref := range s.acked[kept:] {
+		if !s.inGap(ref, gaps) {
+			s.t.Errorf("%v is given up, and the gaps are %v", ref, gaps)
+		}
+	}
+	s.acked = s.acked[:kept]
+}
+
 // requireRecoveryForLastWrite starts machines that have all lost the last acknowledged write.
 func (s *scenario) requireRecoveryForLastWrite() {
 	s.startAll()
-	s.recoverFromLostLogs()
-	s.acked = s.acked[:len(s.acked)-1]
+	s.requireNoService(s.machines...)
+	s.giveUpWritesAfter(len(s.acked)-1, s.machines[0])
 	s.awaitHealth()
 	cutPower(s.machines...) // the loss must not be found a second time
 	s.startAll()

@@ -111,8 +111,7 @@ func TestASoleReplicaWithAnOldLogWaitsForAVouch(t *testing.T) {
 				excuse(m)
 				m.start()
 				s.requireNoService(m)
-				s.acked = s.acked[:kept]
-				s.acceptLostMajority(m)
+				s.giveUpWritesAfter(kept, m)
 			})
 		})
 	}

@@ -75,6 +75,7 @@ func namesArchive(err error) bool {
 }
 
 func TestAResolveOfAnOldConflictHidesNoRecentOne(t *testing.T) {
+	slow.Test(t)
 	type api = recantpb.RecantClient
 	for _, action := range []recantpb.ResolveAction{recantpb.ResolveAction_RESOLVE_ACTION_MERGE, recantpb.ResolveAction_RESOLVE_ACTION_RESTORE} {
 		t.Run(action.String(), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -40,6 +41,7 @@ func (s *scenario) writeSlowly(via *machine, count int) {
 }
 
 func TestAFollowerThatLagsIsServedFromTheLogOnDisk(t *testing.T) {
+	slow.Test(t)
 	for name, fault := range map[string]func(*machine) (heal func()){
 		"killed":     func(m *machine) func() { m.kill(); return m.start },
 		"power lost": func(m *machine) func() { m.losePower(0); return m.start },

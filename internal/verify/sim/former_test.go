@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -42,6 +43,7 @@ func (s *scenario) moveAway() (founders []*machine, images map[*machine]simdisk.
 }
 
 func TestOldFoldersOnTheirOwnMachinesServeNothing(t *testing.T) {
+	slow.Test(t)
 	for _, replicas := range []int{1, 3} {
 		runScenario(t, oneGroup(replicas), func(s *scenario) {
 			founders, images := s.moveAway()
@@ -74,6 +76,7 @@ func TestASoleReplicaThatHasLostWritesWaitsForAVouch(t *testing.T) {
 
 // They know of other members, and have enough clocks among them.
 func TestOldFoldersThatCannotReachTheControlGroupServeNothing(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 6, 12), func(s *scenario) {
 		groups := s.layout.AllGroups()
 		g := groups[slices.IndexFunc(groups, func(g cluster.GroupID) bool {
@@ -106,6 +109,7 @@ func TestOldFoldersThatCannotReachTheControlGroupServeNothing(t *testing.T) {
 }
 
 func TestNewFoldersThatAreDeployedAgainWaitForTheMembers(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		founders, _ := s.moveAway()
 		heal := s.cut(founders, s.machines)

@@ -66,6 +66,7 @@ func create(via *machine, key string) (*recantpb.WriteResult, error) {
 // Three nodes are cut off, and go on serving their own group. Their doubt grows far past a commit's length,
 // so only the wait keeps the order, however a caller learns of the first write.
 func TestOrderHoldsAcrossAPartition(t *testing.T) {
+	slow.Test(t)
 	for _, length := range []time.Duration{10 * time.Second, 40 * time.Second} {
 		t.Run(length.String(), func(t *testing.T) { writeAcrossAPartition(t, length) })
 	}

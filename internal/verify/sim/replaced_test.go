@@ -3,9 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 func TestAReplicaThatWasReplacedAfterAWrongVouchIsFenced(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		groups     uint32
 		lostWrites int

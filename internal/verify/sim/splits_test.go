@@ -205,6 +205,7 @@ func TestADiskFromBeforeASplitMakesDoubtfulHeirs(t *testing.T) {
 
 // Two of three go back to before the split, and the third has only a tombstone of the parent.
 func TestDisksFromBeforeASplitDoNotReviveTheParent(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		n1, n2, n3 := s.machines[0], s.machines[1], s.machines[2]
 		images := []simdisk.Image{n2.disk.Snapshot(), n3.disk.Snapshot()}

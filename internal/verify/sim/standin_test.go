@@ -105,6 +105,7 @@ func TestALostMajorityIsNotGivenUpWithoutAVouch(t *testing.T) {
 }
 
 func TestLostDisksThatTurnUpAfterAVouchServeNoSecondHistory(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, others := s.roles()
 		left, lost, kept := others[0], set(leader, others[1]), len(s.acked)
@@ -286,6 +287,7 @@ func TestALostDiskWithMissedMovesIsOfUseUntilTheVouch(t *testing.T) {
 }
 
 func TestLostDisksWithMissedMovesServeNoSecondHistory(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 6, 1), func(s *scenario) {
 		left, lost := s.loseAfterMoves(missedMoves{replicas: 3, left: 1, replaced: 2})
 		standIns := s.standIn(s.machines[0], lost...)

@@ -213,6 +213,7 @@ func (s *scenario) contradict(end func(holder *machine)) (holder *machine, held 
 }
 
 func TestOneRecoveryKeepsTheHistoryOfAFencedNodeThatHasRebooted(t *testing.T) {
+	slow.Test(t)
 	reboot := func(m *machine) { m.losePower(0) }
 	rebootAndPoll := func(m *machine) { reboot(m); m.start(); time.Sleep(5 * time.Second); m.kill() }
 	for name, ends := range map[string][2]func(*machine){
@@ -239,6 +240,7 @@ func TestOneRecoveryKeepsTheHistoryOfAFencedNodeThatHasRebooted(t *testing.T) {
 }
 
 func TestAFencedNodeDoesNotFillItsDisk(t *testing.T) {
+	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		holder, _ := s.contradict((*machine).kill)
 		logFiles := func() []string {

@@ -32,7 +32,8 @@ func TestScripts(t *testing.T) {
 			env.Setenv("RECANT_DIR", dir)
 			env.Defer(func() { killCluster(t, dir) })
 			// Ports that a command draws are reserved only while it runs, so a script that stops nodes uses these.
-			port, err := local.FreePorts(9)
+			// Nodes that it adds take the ports that follow the first three nodes', so there are enough for five.
+			port, err := local.FreePorts(15)
 			env.Setenv("PORT", strconv.Itoa(port))
 			return err
 		},

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 var errFull = errors.New("the disk is full")
@@ -65,4 +67,22 @@ func TestOverlaysReadLikeSavedRows(t *testing.T) {
 	if held == 0 {
 		t.Error("no overlay had a row")
 	}
+}
+
+func TestATraceThatOutgrowsItsMemoryOnFullDisksCanBeRead(t *testing.T) {
+	w := newWorld(1, 1000, 0)
+	const end = 100
+	for v := hlc.Timestamp(2); v <= end; v++ {
+		w.add(&entry{Change: change.Change{Key: fmt.Sprint(v), Version: v}, kind: Target})
+	}
+	g := w.groups[0]
+	w.maxBacklogBytes, g.rows.full = 300, true
+	err := w.driver(t).Advance(t.Context(), end, true, func() {})
+	if !errors.Is(err, errFull) {
+		t.Fatalf("the save gave %v", err)
+	}
+	if overlay := g.part.overlay; overlay != nil && overlay.Through >= end {
+		err = nil
+	}
+	knownbug.Shows(t, "spent-reserve-refuses-conflict-lists", err)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -132,9 +133,9 @@ func TestAnOrderThatNoMajorityCanTakeIsRefusedAndJamsNothing(t *testing.T) {
 	}
 }
 
-// loseLeaderAfterMissedOrders has a spent follower miss more orders than two appends hold, and then be needed for a majority.
-// It returns what a read gives within 30 seconds. The leader comes back, and so does room, before it returns.
-func (s *scenario) loseLeaderAfterMissedOrders() (err error) {
+// loseLeaderAfterMissedOrders has a spent follower miss more orders than two appends hold, and then be needed for a majority,
+// with so many bytes free. It returns what a read gives within 30 seconds. The leader comes back, and so does room, before it returns.
+func (s *scenario) loseLeaderAfterMissedOrders(free uint64) (err error) {
 	leader, others := s.roles()
 	behind, via := others[0], others[1]
 	via.overwrite("job", "policy")
@@ -150,6 +151,7 @@ func (s *scenario) loseLeaderAfterMissedOrders() (err error) {
 			return err
 		})
 	}
+	behind.disk.SetFree(free)
 	behind.start()
 	time.Sleep(5 * time.Second)
 	leader.kill()
@@ -177,7 +179,7 @@ func keepingLog(retainBytes int) shape {
 func TestASpentFollowerTakesItsBacklogOnceItIsNeeded(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, keepingLog(64<<20), func(s *scenario) {
-		if err := s.loseLeaderAfterMissedOrders(); err != nil {
+		if err := s.loseLeaderAfterMissedOrders(halfSpent); err != nil {
 			t.Errorf("with two of three replicas up, a read gave %v", err)
 		}
 	})
@@ -186,9 +188,17 @@ func TestASpentFollowerTakesItsBacklogOnceItIsNeeded(t *testing.T) {
 func TestASpentFollowerTakesABacklogThatHasLeftTheLeadersMemory(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, keepingLog(16<<10), func(s *scenario) {
-		if err := s.loseLeaderAfterMissedOrders(); err != nil {
+		if err := s.loseLeaderAfterMissedOrders(halfSpent); err != nil {
 			t.Errorf("with two of three replicas up, a read gave %v", err)
 		}
+	})
+}
+
+func TestAFollowerWithNoRoomForItsBacklogMakesAMajorityForReads(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, keepingLog(64<<20), func(s *scenario) {
+		// It keeps 64 MiB free, so it has room for a new leader's first entry, but not for what comes before that.
+		knownbug.Shows(t, "backlog-with-no-room-makes-no-majority", s.loseLeaderAfterMissedOrders(65<<20))
 	})
 }
 

@@ -10,6 +10,8 @@ const (
 	MaxBatchBytes  = 32 << 20
 	MaxNameBytes   = 256 // an actor, a run or an idempotency key
 	MaxReasonBytes = 4096
+	MaxFields      = 1000 // that a read names
+	MaxFieldBytes  = 1024
 
 	// A call with more than MaxForegroundItems is a job's. Fewer are people's edits that a client has gathered.
 	MaxForegroundItems = 64

@@ -149,7 +149,10 @@ type Reads struct {
 	// The leader sends no probe, and says with each record what it lacks.
 	CallerConfirms bool `protobuf:"varint,17,opt,name=caller_confirms,json=callerConfirms,proto3" json:"caller_confirms,omitempty"`
 	// If the call needs every part, when it began, in Unix nanoseconds. A node that must refuse some keeps the oldest.
-	CallBegan     int64 `protobuf:"varint,18,opt,name=call_began,json=callBegan,proto3" json:"call_began,omitempty"`
+	CallBegan int64 `protobuf:"varint,18,opt,name=call_began,json=callBegan,proto3" json:"call_began,omitempty"`
+	// As in GetRequest, from format 3.
+	Fields        []string `protobuf:"bytes,20,rep,name=fields,proto3" json:"fields,omitempty"`
+	NoValues      bool     `protobuf:"varint,21,opt,name=no_values,json=noValues,proto3" json:"no_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +278,20 @@ func (x *Reads) GetCallBegan() int64 {
 	return 0
 }
 
+func (x *Reads) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Reads) GetNoValues() bool {
+	if x != nil {
+		return x.NoValues
+	}
+	return false
+}
+
 // ScanPart asks a group for its records under a prefix, from a key on.
 type ScanPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -286,8 +303,10 @@ type ScanPart struct {
 	From    string `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	Limit   uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The reply ends with the record that passes max_bytes, or before the one that would pass room.
-	MaxBytes      uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	Room          uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Room     uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"`
+	// As in ScanRequest, from format 3.
+	Fields        []string `protobuf:"bytes,20,rep,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +395,13 @@ func (x *ScanPart) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *ScanPart) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
 }
 
 type ScanRows struct {
@@ -863,7 +889,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"outcomeIds\x12*\n" +
 	"\arefusal\x18\n" +
 	" \x01(\v2\x10.recant.v1.ErrorR\arefusal\x12\x1a\n" +
-	"\bprevious\x18\x14 \x01(\x06R\bpreviousJ\x04\b\x06\x10\t\"\xff\x02\n" +
+	"\bprevious\x18\x14 \x01(\x06R\bpreviousJ\x04\b\x06\x10\t\"\xb4\x03\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
@@ -880,7 +906,9 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\ttestimony\x18\x10 \x01(\x06R\ttestimony\x12'\n" +
 	"\x0fcaller_confirms\x18\x11 \x01(\bR\x0ecallerConfirms\x12\x1d\n" +
 	"\n" +
-	"call_began\x18\x12 \x01(\x03R\tcallBeganJ\x04\b\x06\x10\a\"\xc4\x01\n" +
+	"call_began\x18\x12 \x01(\x03R\tcallBegan\x12\x16\n" +
+	"\x06fields\x18\x14 \x03(\tR\x06fields\x12\x1b\n" +
+	"\tno_values\x18\x15 \x01(\bR\bnoValuesJ\x04\b\x06\x10\a\"\xdc\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
 	"\alisting\x18\x02 \x01(\x06R\alisting\x12\x13\n" +
@@ -889,7 +917,8 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\tR\x04from\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x12\n" +
-	"\x04room\x18\b \x01(\rR\x04room\"j\n" +
+	"\x04room\x18\b \x01(\rR\x04room\x12\x16\n" +
+	"\x06fields\x18\x14 \x03(\tR\x06fields\"j\n" +
 	"\bScanRows\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1d\n" +

@@ -196,9 +196,11 @@ func TestGroupsMoveWhileANodeIsAway(t *testing.T) {
 				stayer.losePower(0)
 				stayer.start()
 				s.requireServiceWithin(10*time.Second, stayer)
-				if leaver.requireExit(nil); leaver != away {
-					away.start()
+				if leaver != away {
+					leaver.requireExit(nil)
 				}
+				away.start()
+				leaver.requireExit(nil) // one that was removed while it was away stops once it hears so
 			})
 		})
 	}

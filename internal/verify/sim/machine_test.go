@@ -193,6 +193,11 @@ func isHistorySync(op simdisk.Op) bool {
 
 // requireExit fails the test unless the node stops by itself, and gives the reason.
 func (m *machine) requireExit(reason error) {
+	select {
+	case <-m.process.Load().crash:
+		m.world.t.Errorf("the test ended %s, so what it returns is a matter of chance", m)
+	default:
+	}
 	m.wait()
 	if err := m.process.Load().err; !errors.Is(err, reason) {
 		m.world.t.Errorf("%s returned %v, and should have returned %v", m, err, reason)

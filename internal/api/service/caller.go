@@ -52,7 +52,7 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 	}
 	claims, void, err := s.deps.Signer.VerifyRecovering(token)
 	if err != nil {
-		return Caller{}, err
+		return Caller{}, s.explainUnjudged(err)
 	}
 	actor, errActor := atMostOne(header, HeaderActor)
 	after, errAfter := atMostOne(header, HeaderAfter)

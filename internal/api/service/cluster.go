@@ -18,7 +18,7 @@ type Cluster interface {
 
 // Routes returns where each shard's replicas are.
 func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequest) (*recantpb.RoutesResponse, error) {
-	return serve(ctx, s, c, rule{name: "routes", unordered: true, cutOff: anyone, recovers: true}, func() (*recantpb.RoutesResponse, error) {
+	return serve(ctx, s, c, rule{name: "routes", unordered: true, cutOff: anyone, recovers: true, leadsAway: true}, func() (*recantpb.RoutesResponse, error) {
 		if req.GetProbe() {
 			return &recantpb.RoutesResponse{}, nil
 		}

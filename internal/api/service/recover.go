@@ -25,6 +25,8 @@ type Recoveries interface {
 	Last() *recovery.Plan
 	// Fenced returns an error if the node must serve nothing.
 	Fenced() error
+	// LaterPolicies returns the sign-in policies of the nodes in reach that have gone on without this one.
+	LaterPolicies(context.Context) ([]json.RawMessage, error)
 }
 
 // PlanRecovery says how the cluster would go on from the nodes that answer. It changes nothing.

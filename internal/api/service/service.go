@@ -122,6 +122,8 @@ type rule struct {
 	cutOff func(*auth.Claims) bool
 	// recovers lets in the token that a recovery has made void as it applied it.
 	recovers bool
+	// leadsAway says that the call only helps a client to another node, so a fenced one asks nobody else about the caller.
+	leadsAway bool
 }
 
 func anyone(*auth.Claims) bool { return true }
@@ -170,8 +172,8 @@ func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time
 		return forbiddenf("%s needs the role %s, and the token of %q has %s",
 			r.name, auth.JoinRoles(r.anyOf, " or "), c.claims.Subject, auth.JoinRoles(c.claims.Roles, ", "))
 	}
-	if r.unordered {
-		return nil
+	if err := s.checkLaterHistory(ctx, c, r); err != nil || r.unordered {
+		return err
 	}
 	if c.After.CheckUnit() != nil { // only a node that did not know the time gave such a token, and it orders nothing
 		c.After = 0

@@ -29,6 +29,8 @@ const (
 	opStart op = "start"
 	opChain op = "chain"
 	opGaps  op = "gaps"
+	// It asks this of every node.
+	opPolicy op = "policy"
 )
 
 // request and reply have the fields that their op needs.
@@ -41,7 +43,7 @@ type request struct {
 	// Wanted is a store's request for history, which any of Groups may have.
 	Wanted []byte            `json:"wanted,omitempty"`
 	Groups []cluster.GroupID `json:"groups,omitempty"`
-	// Epoch is the one that a fenced node takes the other to serve in.
+	// Epoch is the one that a fenced node takes the other to serve in or, for opPolicy, that of its own data.
 	Epoch recovery.Epoch `json:"epoch,omitempty"`
 	Shard uint32         `json:"shard,omitempty"`
 	Stamp hlc.Timestamp  `json:"stamp,omitempty"`
@@ -56,6 +58,9 @@ type reply struct {
 	// Chain is that of the group that has Shards.
 	Chain  []byte       `json:"chain,omitempty"`
 	Shards cluster.Span `json:"shards,omitzero"`
+	// Policy is the sign-in policy of a later history, unless that is Withheld.
+	Policy   json.RawMessage `json:"policy,omitempty"`
+	Withheld bool            `json:"withheld,omitempty"`
 }
 
 // caller needs no running node.
@@ -143,6 +148,8 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 		}
 	case req.Op == opStart || req.Op == opChain || req.Op == opGaps: // a lost node may be removed before its disk turns up
 		r, err = k.help(ctx, req)
+	case req.Op == opPolicy:
+		r = k.policyFor(from, req.Epoch)
 	case from.State == cluster.Removed:
 		err = recantpb.Invalidf("node %s has been removed from the cluster", from.Name)
 	case req.Op == opCompare:

@@ -33,6 +33,7 @@ type Control interface {
 // SignIn is the node's copy of the sign-in policy.
 type SignIn interface {
 	Copy() json.RawMessage
+	Whole() bool
 	Restart(start json.RawMessage) error
 }
 
@@ -175,6 +176,10 @@ func (k *Keeper) Fenced() error {
 	if k.shown.Load().fence == nil {
 		return nil
 	}
+	return k.fencedError()
+}
+
+func (k *Keeper) fencedError() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "node %s is fenced: %s", k.Layout().Node(k.Host.Self).Name, k.Status().Fenced)
 }
 

@@ -40,8 +40,12 @@ func (k *Keeper) presence() presence {
 	if plan := s.plan(); plan != nil && plan.Epoch() == epochOf(into.Layout) {
 		into.Plan = plan
 	}
-	hasData := slices.ContainsFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return r.Store().Applied().Index > 0 })
-	return presence{Status: k.Status(), Known: epochOf(into.Layout), Emptied: !hasData && s.state.Start == nil && !s.frozen(), Start: into}
+	return presence{Status: k.Status(), Known: epochOf(into.Layout), Emptied: k.isBlank(s) && !s.frozen(), Start: into}
+}
+
+// isBlank reports whether the node has no data, and has followed no plan since it had some.
+func (k *Keeper) isBlank(s *shown) bool {
+	return s.state.Start == nil && !slices.ContainsFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return r.Store().Applied().Index > 0 })
 }
 
 // Estranged implements peer.Recoverer.

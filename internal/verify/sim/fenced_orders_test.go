@@ -33,18 +33,3 @@ func TestTheOrdersThatOnlyAFencedDiskHasHoldOnceItIsBack(t *testing.T) {
 		knownbug.Shows(s.t, "wrong-vouch-lifts-orders", brokenIf(served(serving.bearer(ann)) > 0, "a revoked token is served"))
 	})
 }
-
-func TestAFencedNodeRefusesAnOperatorWhoWasRevokedLater(t *testing.T) {
-	slow.Test(t)
-	simulate(t, oneGroup(3), func(w *world) {
-		s := &scenario{world: w}
-		olga := s.issue("olga", time.Hour)
-		fenced, _ := s.vouchWrongly(func() {}, func() {})
-		s.awaitKept(fenced)
-		serving := s.except(fenced)
-		s.mustRevoke(serving[0], "olga")
-		s.requireShutOut(olga, s.machines...)
-		_, err := fenced.bearer(olga).status()
-		knownbug.Shows(s.t, "fenced-node-misses-revocations", brokenIf(err == nil, "a revoked operator gets the status"))
-	})
-}

@@ -132,7 +132,11 @@ func TestAFencedNodeGoesByItsOwnPolicy(t *testing.T) {
 					s.requireShutOut(retired, fenced)
 					s.requireShutOut(bob, fenced)
 					s.requireStatusCode(fenced, "the retired", retired, recantpb.Code_CODE_UNAUTHENTICATED)
+					s.requireStatusCode(fenced, "olga's", kept, recantpb.Code_CODE_FORBIDDEN)
+					heal := s.isolate(fenced)
+					s.requireStatusCode(fenced, "the retired", retired, recantpb.Code_CODE_UNAUTHENTICATED)
 					s.requireStatusCode(fenced, "olga's", kept, recantpb.Code_CODE_UNSPECIFIED)
+					heal()
 					fenced.kill()
 					fenced.start()
 					time.Sleep(5 * time.Second)
@@ -182,6 +186,11 @@ func TestAFencedNodeAcceptsItsOwnOperatorsToken(t *testing.T) {
 			newAdmin(s.machines[1])
 			mustCall(s.machines[1], api.Revoke, &recantpb.RevokeRequest{Id: old.Id})
 		})
+		s.requireStatusCode(fenced, "the old", old.Token, recantpb.Code_CODE_FORBIDDEN)
+		giveUpHistoryOf(s.except(fenced)...)
+		for _, m := range s.except(fenced) {
+			s.await(func() error { _, err := m.status(); return err })
+		}
 		s.requireStatusCode(fenced, "the old", old.Token, recantpb.Code_CODE_UNSPECIFIED)
 		preferFenced()
 		s.requireLetIn(s.token, s.machines...)
@@ -217,22 +226,29 @@ func TestAFencedDiskNamesTheOrdersThatOnlyItHas(t *testing.T) {
 	})
 }
 
+// fenceHalf has two of four nodes recover without the others, which come back and keep their data.
+func (s *scenario) fenceHalf() (serving, fenced []*machine) {
+	serving, fenced = s.machines[:2], s.machines[2:]
+	s.awaitHealth()
+	serving[0].kill()
+	time.Sleep(3 * time.Second)
+	s.write(fenced[0], 40)
+	time.Sleep(time.Second)
+	fenced[0].kill()
+	fenced[1].kill()
+	serving[0].start()
+	s.recoverWithLoss(serving[0])
+	startAll(fenced...)
+	s.awaitKept(fenced...)
+	return serving, fenced
+}
+
 func TestARevokedOperatorCannotTakeOverThroughFencedNodes(t *testing.T) {
 	slow.Test(t)
 	simulate(t, withGroups(oneGroup(3), 4, 4), func(w *world) {
 		s := &scenario{world: w}
-		mallory, serving, fenced := s.issue("mallory", time.Hour), s.machines[:2], s.machines[2:]
-		s.awaitHealth()
-		serving[0].kill()
-		time.Sleep(3 * time.Second)
-		s.write(fenced[0], 40)
-		time.Sleep(time.Second)
-		fenced[0].kill()
-		fenced[1].kill()
-		serving[0].start()
-		s.recoverWithLoss(serving[0])
-		startAll(fenced...)
-		s.awaitKept(fenced...)
+		mallory := s.issue("mallory", time.Hour)
+		serving, fenced := s.fenceHalf()
 		s.mustRevoke(serving[0], "mallory")
 		plan, err := call(fenced[0].bearer(mallory), api.PlanRecovery, &recantpb.PlanRecoveryRequest{LeaveOut: []string{serving[0].name, serving[1].name}})
 		if recantpb.CodeOf(err) != recantpb.Code_CODE_FORBIDDEN {

@@ -2,6 +2,7 @@ package servicetest
 
 import (
 	"context"
+	"encoding/json"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ func (n *loneNode) Layout() *cluster.Layout                        { return n.la
 func (n *loneNode) Last() *recovery.Plan                           { return n.last.Load() }
 func (*loneNode) Compare(context.Context, []recovery.Report) error { return nil }
 func (*loneNode) Thaw(context.Context, recovery.Disk) error        { return nil }
+
+func (*loneNode) LaterPolicies(context.Context) ([]json.RawMessage, error) { return nil, nil }
 
 func (n *loneNode) Report(_ context.Context, id cluster.NodeID) (recovery.Report, error) {
 	first := recovery.Members{Version: 1, Entry: recovery.Entry{Term: 1, Index: 1}, Voters: []cluster.NodeID{id}}

@@ -61,7 +61,7 @@ type Editor struct {
 	offer                 *recantpb.Record // came with the turn, and is not yet known to have been real
 }
 
-// Put replaces a record that the edit has read, or creates one.
+// Put replaces a record that the edit has read whole, or creates one.
 func (e *Editor) Put(key string, value []byte) (Version, error) { return e.save(OpPut, key, value) }
 
 // Patch applies an RFC 7396 merge patch to a record that the edit has read.
@@ -76,6 +76,8 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	case base == 0 && e.read.appeared[key]: // a creation would go through if it has been deleted again
 		e.outrunOn = cmp.Or(e.outrunOn, key)
 		return 0, recantpb.Errorf(CodeVersionMismatch, "%q was created after the edit found it absent", key)
+	case op == OpPut && e.read.onlyInPart(key):
+		return 0, recantpb.Invalidf("the edit has read only a part of %q, so a put would drop the rest; patch it, or read it whole", key)
 	case op == OpPut:
 	case !known:
 		return 0, recantpb.Invalidf("the edit must read the present version of %q before it patches or deletes it", key)

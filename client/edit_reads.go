@@ -19,17 +19,19 @@ type declared struct {
 	base map[string]Version
 	// appeared has the keys that were absent at their first read, and there at a later one.
 	appeared map[string]bool
+	// whole has the keys that the run has found, and says whether it has seen all of some value of each.
+	whole map[string]bool
 	// moments are those of the snapshots that this run took of the present.
 	moments map[Version]bool
 }
 
 func newDeclared() declared {
-	return declared{seen: map[Ref]bool{}, base: map[string]Version{}, appeared: map[string]bool{}, moments: map[Version]bool{}}
+	return declared{seen: map[Ref]bool{}, base: map[string]Version{}, appeared: map[string]bool{}, whole: map[string]bool{}, moments: map[Version]bool{}}
 }
 
 func (d *declared) addRecords(records []Record, present bool) {
 	for _, record := range records {
-		if present {
+		if d.noteExtent(record); present {
 			d.addBase(record)
 		}
 		if ref := record.Ref(); ref.Version != 0 && !d.seen[ref] {
@@ -38,10 +40,22 @@ func (d *declared) addRecords(records []Record, present bool) {
 	}
 }
 
+func (d *declared) noteExtent(record Record) {
+	if record.Exists() {
+		d.whole[record.Key] = d.whole[record.Key] || !record.Partial
+	}
+}
+
+// onlyInPart reports whether all that the run has read of a record is some fields, or its version.
+func (d *declared) onlyInPart(key string) bool {
+	whole, found := d.whole[key]
+	return found && !whole
+}
+
 func (d *declared) addBase(record Record) {
 	_, read := d.base[record.Key]
 	switch base, known := d.baseOf(record.Key); {
-	case known && base == 0 && record.Value != nil:
+	case known && base == 0 && record.Exists():
 		d.appeared[record.Key] = true
 	case !read && !d.appeared[record.Key]: // a scan does not tell a deletion's version
 		d.base[record.Key] = record.Version
@@ -50,8 +64,8 @@ func (d *declared) addBase(record Record) {
 
 // addScan notes a range and the records in it, and joins it to the range that it goes on from.
 func (d *declared) addScan(r ScanRange, records ...Record) {
-	if d.moments[r.AsOf] {
-		for _, record := range records {
+	for _, record := range records {
+		if d.noteExtent(record); d.moments[r.AsOf] {
 			d.addBase(record)
 		}
 	}
@@ -76,11 +90,7 @@ func (d *declared) baseOf(key string) (base Version, known bool) {
 
 // Get is [Client.Get]. Finding a record deleted counts as reading the deletion.
 func (e *Editor) Get(key string) (Record, error) {
-	records, err := e.GetMany([]string{key})
-	if err != nil {
-		return Record{}, err
-	}
-	return present(records[0])
+	return first(e.GetMany([]string{key}))
 }
 
 // GetMany is [Client.GetMany].

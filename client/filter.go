@@ -9,6 +9,8 @@ import (
 // checkLists applies notEmpty to each list that narrows a request. It must come before any copy, which makes such a list nil.
 func checkLists(req any) error {
 	switch r := req.(type) {
+	case *recantpb.ScanRequest:
+		return notEmpty("Fields", r.GetFields())
 	case *recantpb.AuditRequest:
 		return cmp.Or(notEmpty("Actors", r.GetActors()), notEmpty("Keys", r.GetKeys()))
 	case *recantpb.FeedRequest:

@@ -55,8 +55,10 @@ type Record struct {
 	// Version is zero if the key never existed. A deleted key has the deletion's version.
 	Version Version
 	Actor   string
-	// Value is compact JSON, or nil if the key is absent.
+	// Value is compact JSON, or nil if the key is absent or only its version was read.
 	Value []byte
+	// Partial says that the record exists, and that Value has only some of its fields, or none. Never put such a value back.
+	Partial bool
 	// OpenConflicts names the rollbacks in which the key has an open conflict, so that its value may
 	// be built on a bad one. A read as of a given time has none, and it can lag by some seconds.
 	OpenConflicts []string
@@ -64,11 +66,14 @@ type Record struct {
 	Gaps []*Gap
 }
 
+// Exists is false for a key that is absent or deleted.
+func (r Record) Exists() bool { return r.Value != nil || r.Partial }
+
 // Ref names the record's version, for declaring it as read.
 func (r Record) Ref() Ref { return Ref{Key: r.Key, Version: r.Version} }
 
 func recordOf(r *recantpb.Record) Record {
-	record := Record{Key: r.Key, Version: Version(r.Version), Actor: r.Actor, OpenConflicts: r.OpenConflicts}
+	record := Record{Key: r.Key, Version: Version(r.Version), Actor: r.Actor, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
 	if len(r.Value) > 0 {
 		record.Value = r.Value
 	}

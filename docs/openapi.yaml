@@ -21,6 +21,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/as_of"
         - $ref: "#/components/parameters/turn_ms"
+        - $ref: "#/components/parameters/only_fields"
       responses:
         "200":
           description: Done
@@ -107,6 +108,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/only_fields"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -996,6 +998,7 @@ components:
     actor: {name: actor, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name."}
     as_of: {name: as_of, in: query, schema: {$ref: "#/components/schemas/Bound"}}
+    only_fields: {name: field, in: query, schema: {$ref: "#/components/schemas/OnlyFields"}}
     turn_ms:
       name: turn_ms
       in: query
@@ -1090,6 +1093,8 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         actor: {type: string}
         value: {$ref: "#/components/schemas/Value"}
+        partial: {type: boolean, description: "The value has only the fields that were asked for. Never put it back."}
+        absent: {type: boolean, description: "Only in a read with no values: the key is absent or deleted."}
         error: {$ref: "#/components/schemas/Error"}
         open_conflicts: {type: array, items: {type: string}}
         read_set: {$ref: "#/components/schemas/ReadSet"}
@@ -1187,6 +1192,14 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         as_of: {$ref: "#/components/schemas/Bound"}
+        fields: {$ref: "#/components/schemas/OnlyFields"}
+        values: {type: boolean, default: true, description: "False gives versions alone. Not with fields."}
+    OnlyFields:
+      type: array
+      description: Each value holds only these fields, such as address.city, nested as in the record.
+      items: {type: string}
+      minItems: 1
+      maxItems: 1000
     Audit:
       type: object
       description: All the filters that are given must match.

@@ -149,6 +149,12 @@ def _integer(text: str) -> int | Decimal | RawNumber:
         return _decimal(text)
 
 
+class _Part(dict):
+    """Some fields of the record that key names. To put them back would drop its others."""
+
+    key: str | None = None
+
+
 @dataclass(frozen=True)
 class Record:
     """A key at one moment. Numbers with a fraction are Decimals, so that saving them loses nothing."""
@@ -164,18 +170,24 @@ class Record:
     open_conflicts: tuple[str, ...] = ()
     #: Stands for this read in the read_sets of a later write. Only a get fills it in.
     read_set: str | None = field(default=None, compare=False, repr=False)
+    #: The record exists, and value has only some of its fields, or is None as none was asked for. Save a change with patch.
+    partial: bool = field(default=False, repr=False)
 
     @classmethod
-    def _of(cls, row: dict) -> Record:
-        return cls(row["key"], row.get("version"), row.get("actor"), row.get("value"), "value" in row,
-                   tuple(row.get("open_conflicts", ())), row.get("read_set"))
+    def _of(cls, row: dict, values: bool = True) -> Record:
+        value, partial = row.get("value"), row.get("partial", False) if values else not row.get("absent")
+        if partial and values:
+            value = _Part(value)
+            value.key = row["key"]
+        return cls(row["key"], row.get("version"), row.get("actor"), value, partial or "value" in row,
+                   tuple(row.get("open_conflicts", ())), row.get("read_set"), partial)
 
 
 class Snapshot(list):
     """A list of Records as they stood at one moment: those that were asked for, or a page of a scan."""
 
-    def __init__(self, reply: dict):
-        super().__init__(map(Record._of, reply["records"]))
+    def __init__(self, reply: dict, values: bool = True):
+        super().__init__(Record._of(row, values) for row in reply["records"])
         self.as_of: str = reply["as_of"]
         #: Continues a scan. It is None on the last page.
         self.cursor: str | None = reply.get("cursor")
@@ -229,6 +241,15 @@ def _name(name: Any) -> str:
 def _fields(options: dict) -> dict:
     """Return keyword arguments as a request's fields, with from_ as from."""
     return {name.rstrip("_"): value for name, value in options.items()}
+
+
+def _names(fields: Iterable[str] | None) -> list[str] | None:
+    """Return a list of fields' names. A string is one name, not a name for each letter."""
+    return None if fields is None else [fields] if isinstance(fields, str) else list(fields)
+
+
+def _only_part(key: str) -> Error:
+    return Error("invalid", f"only a part of {key!r} was read, so a put would drop the rest; patch it, or read it whole")
 
 
 def _record_path(key: str) -> str:
@@ -364,13 +385,18 @@ class Client:
                     self._replied = ""
             self._replied = max(self._replied, replied)
 
-    def get(self, key: str, *, as_of: str | None = None) -> Record:
-        """Return a record, or raise an Error with the code "not_found"."""
-        return Record._of(self.call("GET", _record_path(key), query={"as_of": as_of}))
+    def get(self, key: str, *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Record:
+        """Return a record, or raise an Error with the code "not_found". With fields, such as "address.city", its value has only those."""
+        return Record._of(self.call("GET", _record_path(key), query={"as_of": as_of, "field": _names(fields)}))
 
-    def read(self, keys: Iterable[str], *, as_of: str | None = None) -> Snapshot:
-        """Return records from one snapshot, in order, absent ones included."""
-        return Snapshot(self.call("POST", "/v1/read", {"keys": list(keys), "as_of": as_of}, changes=False))
+    def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
+        """Return records from one snapshot, in order, absent ones included: whole, with only some fields, or with no values."""
+        body = {"keys": list(keys), "as_of": as_of}
+        if fields is not None:  # a node of an earlier release refuses these names
+            body["fields"] = _names(fields)
+        if not values:
+            body["values"] = False
+        return Snapshot(self.call("POST", "/v1/read", body, changes=False), values)
 
     def put(self, key: str, value: Any, **options: Any) -> str:
         """Create a record or, with if_version or overwrite, replace it. Return its version."""
@@ -404,24 +430,28 @@ class Client:
         return [Error._of(row) if "error" in row else row["version"] for row in rows]
 
     def _write(self, items: list[dict]) -> list[dict]:
+        for item in items:
+            if isinstance(item, dict) and isinstance(value := item.get("value"), _Part) and value.key == item.get("key"):
+                raise _only_part(value.key)
         # A proxy may repeat a PUT, a DELETE or a request with an Idempotency-Key, so nodes never say that one was not applied.
         keyed = [{**item, "idempotency_key": uuid.uuid4().hex} if isinstance(item, dict) and item.get("idempotency_key") is None else item
                  for item in items]
         return self._send("POST", "/v1/write", {"writes": keyed}, {}, changes=True)["results"]
 
-    def scan(self, prefix: str = "", *, as_of: str | None = None) -> Scan:
+    def scan(self, prefix: str = "", *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Scan:
         """Iterate over the records under a prefix, in key order, from one snapshot."""
-        return Scan(self._pages(prefix, as_of))
+        return Scan(self._pages(prefix, as_of, _names(fields)))
 
     def scan_page(self, prefix: str = "", *, as_of: str | None = None, limit: int | None = None,
-                  cursor: str | None = None) -> Snapshot:
+                  cursor: str | None = None, fields: Iterable[str] | None = None) -> Snapshot:
         """Return one page of a scan."""
-        return Snapshot(self.call("GET", "/v1/records", query={"prefix": prefix, "as_of": as_of, "limit": limit, "cursor": cursor}))
+        query = {"prefix": prefix, "as_of": as_of, "limit": limit, "cursor": cursor, "field": _names(fields)}
+        return Snapshot(self.call("GET", "/v1/records", query=query))
 
-    def _pages(self, prefix: str, as_of: str | None) -> Iterator[Snapshot]:
+    def _pages(self, prefix: str, as_of: str | None, fields: list[str] | None) -> Iterator[Snapshot]:
         cursor = None
         while True:
-            page = self.scan_page(prefix, as_of=as_of, limit=_PAGE_ROWS, cursor=cursor)
+            page = self.scan_page(prefix, as_of=as_of, limit=_PAGE_ROWS, cursor=cursor, fields=fields)
             yield page
             if (cursor := page.cursor) is None:
                 return
@@ -494,13 +524,13 @@ class Client:
         with self._own.lock:
             self._busy = {other: until for other, until in self._busy.items() if until > now} | {key: now + _BUSY_S}
 
-    def _get_in_turn(self, key: str, turn_s: float) -> Record:
+    def _get_in_turn(self, key: str, turn_s: float, fields: list[str] | None) -> Record:
         try:
-            return Record._of(self.call("GET", _record_path(key), query={"turn_ms": int(1000 * turn_s)}))
+            return Record._of(self.call("GET", _record_path(key), query={"turn_ms": int(1000 * turn_s), "field": fields}))
         except Error as error:
             if error.code != "invalid":  # as from a node of release 0.1.0
                 raise
-        return self.get(key)
+        return self.get(key, fields=fields)
 
     def plan_recovery(self, *leave_out: str) -> dict:
         """Say how the cluster would go on from the nodes that answer, less any that are named. It changes nothing."""
@@ -658,18 +688,19 @@ class Editor:
         # A read of the past is no base, as a save on it could fail however often the edit ran.
         self._base: dict[str, str | None] = {}
         self._appeared: set[str] = set()  # absent at their first read, and there at a later one
+        self._whole: dict[str, bool] = {}  # whether it has seen all of some value of each record that it found
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
         self._unknown: list[str] = []  # the keys of saves that may have been applied
 
-    def get(self, key: str, *, as_of: str | None = None) -> Record:
+    def get(self, key: str, *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Record:
         """Do as Client.get does. Finding a record deleted counts as reading the deletion.
 
         Any read with as_of is declared too, but to replace a record the edit must also read its present version.
         """
         present = not as_of or as_of in self._moments
         try:
-            record = self._client.get(key, as_of=as_of) if as_of or not self._needs_turn(key) else self._take_turn(key)
+            record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._needs_turn(key) else self._take_turn(key, _names(fields))
         except Error as error:
             if error.code == "not_found":
                 self._note(Record(key, error.version, None, None, False), present)
@@ -677,16 +708,16 @@ class Editor:
         self._note(record, present)
         return record
 
-    def read(self, keys: Iterable[str], *, as_of: str | None = None) -> Snapshot:
+    def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
         """Do as Client.read does."""
-        snapshot = self._client.read(keys, as_of=as_of)
+        snapshot = self._client.read(keys, as_of=as_of, fields=fields, values=values)
         if not as_of:
             self._moments.add(snapshot.as_of)
         for record in snapshot:
             self._note(record, snapshot.as_of in self._moments)
         return snapshot
 
-    def scan(self, prefix: str = "", *, as_of: str | None = None) -> Iterator[Record]:
+    def scan(self, prefix: str = "", *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Iterator[Record]:
         """Do as Client.scan does. However long the scan is, it counts as one read.
 
         That read is of every key up to the last one yielded, deletions included, and of the whole prefix once it has ended.
@@ -698,10 +729,11 @@ class Editor:
                 self._scans.append(scan)
             scan.update(prefix=prefix, through=through, as_of=page.as_of)
 
-        for page in self._client._pages(prefix, as_of):
+        for page in self._client._pages(prefix, as_of, _names(fields)):
             if not as_of:
                 self._moments.add(page.as_of)
             for record in page:
+                self._note_extent(record)
                 if page.as_of in self._moments:
                     self._note_base(record)
                 reach(page, record.key)
@@ -714,7 +746,9 @@ class Editor:
         self._read_sets.extend(read_sets)
 
     def put(self, key: str, value: Any) -> str:
-        """Replace a record that the edit has read, or create one."""
+        """Replace a record that the edit has read whole, or create one."""
+        if not self._whole.get(key, True):
+            raise _only_part(key)
         return self._save("put", key, value=value)
 
     def patch(self, key: str, patch: Any) -> str:
@@ -729,14 +763,19 @@ class Editor:
         first = self._turn_at is None and not self._applied and key not in self._base
         return first and self._client._busy.get(key, 0) > time.monotonic()
 
-    def _take_turn(self, key: str) -> Record:
+    def _take_turn(self, key: str, fields: list[str] | None = None) -> Record:
         self._turn_at = key
         try:
-            return self._client._get_in_turn(key, self._turn_s)
+            return self._client._get_in_turn(key, self._turn_s, fields)
         finally:
             self._began = time.monotonic()
 
+    def _note_extent(self, record: Record) -> None:
+        if record.exists:
+            self._whole[record.key] = self._whole.get(record.key) or not record.partial
+
     def _note(self, record: Record, present: bool) -> None:
+        self._note_extent(record)
         if present:
             self._note_base(record)
         if record.version:

@@ -224,6 +224,23 @@ class Calm(WithClient):
         self.assertRaises(ValueError, self.client.put, "nan", float("nan"))
         self.assert_fails("invalid", self.client.put, "typo", 1, overwite=True)
 
+    def test_some_fields_can_be_read_and_patched_but_not_put(self):
+        client, key = self.client, "fields/1"
+        version = client.put(key, {"premium": 1, "home": {"city": "Hull", "street": "Quay"}})
+        part = client.get(key, fields="home.city")
+        self.assertEqual((part.value, part.partial), ({"home": {"city": "Hull"}}, True))
+        self.assertEqual([r.value for r in client.scan("fields/", fields=iter(["premium"]))], [{"premium": 1}])
+        self.assertEqual([(r.version, r.exists, r.value) for r in client.read([key, "fields/2"], values=False)],
+                         [(version, True, None), (None, False, None)])
+        with self.assertRaisesRegex(recant.Error, "only a part"):
+            client.put(key, part.value, if_version=part.version)
+        client.put("copy of fields", part.value)
+        for read in (lambda e: e.get(key, fields=["premium"]), lambda e: e.read([key], values=False), lambda e: list(e.scan("fields/", fields=["x"]))):
+            with self.assertRaisesRegex(recant.Error, "only a part"):
+                client.edit(lambda e: (read(e), e.put(key, {"premium": 2})))
+            client.edit(lambda e: (read(e), e.patch(key, {"premium": 2})))
+        self.assertEqual(client.get(key).value, {"premium": 2, "home": {"city": "Hull", "street": "Quay"}})
+
     def test_lists_span_pages(self):
         keys = [f"many/{n:04}" for n in range(2500)]
         results = self.client.write({"op": "put", "key": key, "value": 1, "run": "many"} for key in [*keys, keys[0]])

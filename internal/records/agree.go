@@ -15,20 +15,20 @@ import (
 const maxUnpacedKeys, maxUnpacedChanges = 512, 16
 
 // reconcile brings the records of a read to one moment, if they might show an effect without its cause.
-func (s *Records) reconcile(ctx context.Context, keys []string, read recantpb.Reading) {
+func (s *Records) reconcile(ctx context.Context, req *recantpb.GetRequest, read recantpb.Reading) {
 	moment, agree := read.Moment()
 	if agree {
 		return
 	}
 	behind := read.Behind(moment)
-	again := &recantpb.GetRequest{AsOf: moment, Keys: pick(keys, behind), KnownVersions: make([]uint64, len(behind))}
+	again := &recantpb.GetRequest{AsOf: moment, Keys: pick(req.Keys, behind), KnownVersions: make([]uint64, len(behind)), Fields: req.Fields, NoValues: req.NoValues}
 	for n, i := range behind {
 		again.KnownVersions[n] = read.Records[i].Version
 	}
 	for n, later := range s.fetch(ctx, again, s.splitKeys(again.Keys), anyKeys).Records {
 		read.Update(behind[n], later)
 	}
-	capSize(keys, read.Records)
+	capSize(req.Keys, read.Records)
 }
 
 // readAgain reads a record's value only if its version is not the known one.
@@ -52,9 +52,9 @@ func (s *Records) readAgain(ctx context.Context, r *replica.Replica, req *wire.R
 		return nil, err
 	}
 	return resp, s.pacedIf(ctx, req, len(changed) > maxUnpacedChanges || s.readSizes.greedy(req.Caller), func() (err error) {
-		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), func(i int) (store.Record, error) {
+		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), store.OnHeap, func(keep store.Keep, i int) (store.Record, error) {
 			if changed[i] {
-				return r.Store().Record(req.Keys[i], asOf)
+				return r.Store().RecordIn(keep, req.Keys[i], asOf)
 			}
 			return store.Record{Version: hlc.Timestamp(req.KnownVersions[i])}, nil
 		})

@@ -165,7 +165,7 @@ func (w *workbench) read(calls ...[]int) {
 				g.Prefetch(missing)
 			}
 			for i := range keys {
-				_, err := batch.Newest(scratch.room, i)
+				_, err := batch.Newest((&projector{room: scratch.room}).keep, i)
 				w.check(err)
 			}
 			scratch.Release()

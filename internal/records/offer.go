@@ -28,14 +28,14 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 			return nil, err
 		}
 	}
-	resp, scratch := &recantpb.GetResponse{}, scratchOf(ctx)
+	resp := &recantpb.GetResponse{}
 	err = s.paced(ctx, req, func() error {
 		r.Store().Prefetch(req.Keys) // so that the lock is not held while the disk works
 		return r.Peek(ctx, func(w *store.Writer, term uint64) (err error) {
-			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), func(i int) (store.Record, error) {
+			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), scratchOf(ctx).room, func(keep store.Keep, i int) (store.Record, error) {
 				record, err := w.Record(req.Keys[i], hlc.Max)
 				if record.Value != nil {
-					record.Value = append(scratch.room(len(record.Value)), record.Value...)
+					record.Value = keep(record.Value)
 				}
 				return record, err
 			})

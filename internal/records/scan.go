@@ -51,7 +51,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 		return nil, err
 	}
 
-	next := map[cluster.GroupID]string{}
+	next, cutHere := map[cluster.GroupID]string{}, !s.replicasProject()
 	records, more, err := route.Merge[*recantpb.Record]{
 		Compare: func(a, b *recantpb.Record) int { return strings.Compare(a.Key, b.Key) },
 		Size:    (*recantpb.Record).SizeVT,
@@ -63,10 +63,16 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 					Caller: by.Caller(), Listing: uint64(budget.ListingOf(string(query), uint64(asOf))), AsOf: uint64(asOf), Prefix: req.Prefix,
 					From: cmp.Or(next[source.Group], start), Limit: uint32(source.WantRows), MaxBytes: uint32(source.WantBytes), Room: uint32(source.Room),
 				}
+				if !cutHere {
+					reqs[source.Group].Fields = req.Fields
+				}
 			}
 			parts, err := s.scan.CallAll(ctx, reqs)
 			for _, source := range sources {
 				part := parts[source.Group]
+				if cutHere {
+					err = cmp.Or(err, cutDown(part.GetRecords(), nil, req.Fields, false))
+				}
 				source.Rows, source.Done, next[source.Group] = part.GetRecords(), part.GetNext() == "", part.GetNext()
 				source.NextBytes, source.Reached = int(part.GetNextBytes()), new(&recantpb.Record{Key: part.GetNext()})
 			}
@@ -105,16 +111,21 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	rows, meter, size, skipped := &wire.ScanRows{}, admit.MeterOf(ctx), 0, 0
 	var spill store.Spill
 	defer spill.Release()
+	p, err := newProjector(req.Fields, false, spill.Room)
+	if err != nil {
+		return nil, err
+	}
 	for key, err := range r.Store().KeysToRead(req.Prefix, req.From, min(int(req.Limit)+1, scanBatch)) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err
 		}
-		if len(rows.Records) == int(req.Limit) || size > int(req.MaxBytes) || skipped > maxSkippedKeys {
+		if len(rows.Records) == int(req.Limit) || size > int(req.MaxBytes) || skipped > maxSkippedKeys || p.seen > maxRoundBytes {
 			rows.Next = key
 			break
 		}
 		spill.Over = int(req.Room) - size
-		stored, err := r.Store().RecordIn(spill.Room, key, asOf)
+		seenBefore := p.seen
+		stored, err := r.Store().RecordIn(p.keep, key, asOf)
 		if err != nil {
 			return nil, err
 		}
@@ -122,9 +133,10 @@ func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.S
 			skipped++
 			continue
 		}
-		record := &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value}
+		record := &recantpb.Record{Key: key}
+		p.fill(record, stored)
 		recordBytes := record.SizeVT()
-		job.Handled(recordBytes)
+		job.Handled(max(recordBytes, p.seen-seenBefore))
 		if size += recordBytes; size > int(req.Room) {
 			rows.Next, rows.NextBytes = key, uint32(recordBytes)
 			break

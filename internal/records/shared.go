@@ -46,7 +46,7 @@ type sharedRead struct {
 // sharedLeader returns the node with which a get may share a call, or zero.
 func (s *Records) sharedLeader(ctx context.Context, req *recantpb.GetRequest) cluster.NodeID {
 	plain := req.AsOf == 0 && !req.ForUpdate && req.DeclinedTurn == 0 && req.TurnMs == 0 && req.Grouping == recantpb.Grouping_GROUPING_UNSPECIFIED
-	if !plain || len(req.Keys) != 1 || isBulk(ctx, 1) {
+	if !plain || req.Fields != nil || req.NoValues || len(req.Keys) != 1 || isBulk(ctx, 1) {
 		return 0
 	}
 	return s.router.OtherLeader(s.router.Layout().GroupOf(req.Keys[0]))

@@ -113,7 +113,7 @@ func (r *reader) open(version hlc.Timestamp) bool {
 		return false
 	}
 	hash := g.seeds().hashVersion(version)
-	if cached, ok := g.store.kits.get(func(int) []byte { return b.encoded[:0] }, hash, version, 0, 0); ok {
+	if cached, ok := g.store.kits.get(into(b.encoded[:0]), hash, version, 0, 0); ok {
 		b.encoded = cached.Value
 		return b.decode(version)
 	}

@@ -50,14 +50,24 @@ func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, e
 
 // Record returns a key's state as of a time. The caller owns the value.
 func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
-	return g.RecordIn(func(int) []byte { return nil }, key, asOf)
+	return g.RecordIn(bytes.Clone, key, asOf)
 }
 
 // Room returns an empty slice, to which a value of that size will be appended.
 type Room func(size int) []byte
 
-// RecordIn is Record for a caller who has memory for the value.
-func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, error) {
+// OnHeap is the Room of a caller who has no memory to offer.
+func OnHeap(int) []byte { return nil }
+
+// Keep returns a copy of what a reader wants of a value, which is not nil even if it is empty. It may be
+// shown the value where that is cached, under a lock, so it must not wait.
+type Keep func(value []byte) []byte
+
+// into returns the Keep that appends a value to dst.
+func into(dst []byte) Keep { return func(value []byte) []byte { return append(dst, value...) } }
+
+// RecordIn is Record for a caller who copies the value itself.
+func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	version, next, err := r.seek(key, asOf)
@@ -66,7 +76,7 @@ func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, err
 	}
 	// Trust is read after the version, so it has seen whichever entry applied that version.
 	hash, trusted := g.cacheKey(key)
-	if record, ok := g.store.values.get(room, hash, version, trusted, fullLives); ok {
+	if record, ok := g.store.values.get(keep, hash, version, trusted, fullLives); ok {
 		return record, nil
 	}
 	record, err := r.recordOf(version, next)
@@ -74,7 +84,7 @@ func (g *Group) RecordIn(room Room, key string, asOf hlc.Timestamp) (Record, err
 		g.store.values.put(hash, record, trusted)
 	}
 	if record.Value != nil {
-		record.Value = append(room(len(record.Value)), record.Value...)
+		record.Value = keep(record.Value)
 	}
 	return record, g.notice(err)
 }

@@ -169,14 +169,8 @@ func (c *valueCache) check(hash keyHash, version hlc.Timestamp, trusted writerID
 	return value, value && e.tipSuffices
 }
 
-// get returns a version of a key, with the value appended to what room returns. The entry is left with
-// at least that many lives.
-func (c *valueCache) get(room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
-	return c.getLike("", room, hash, version, trusted, lives)
-}
-
-// getLike is get for a caller who can guess the actor, which then takes no memory.
-func (c *valueCache) getLike(actor string, room Room, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
+// get returns a version of a key, with what keep makes of the value. The entry is left with at least that many lives.
+func (c *valueCache) get(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -187,10 +181,7 @@ func (c *valueCache) getLike(actor string, room Room, hash keyHash, version hlc.
 	if e.lives < lives {
 		e.lives = lives
 	}
-	if actor != string(body[:e.actorBytes]) {
-		actor = string(body[:e.actorBytes])
-	}
-	return Record{version, actor, append(room(int(e.valueBytes)), e.value(body)...)}, true
+	return Record{version, string(body[:e.actorBytes]), keep(e.value(body))}, true
 }
 
 // lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.

@@ -7,8 +7,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
-func noRoom(int) []byte { return nil }
-
 func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
 	d, cache := newDice(1), newValueCache(256<<10)
 	hashes, records := make([]keyHash, 400), make([]Record, 400)
@@ -21,7 +19,7 @@ func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
 		if d.oneIn(2) {
 			records[i] = Record{version + 1, "actor", bytes.Repeat([]byte{byte(version), byte(i)}, 1+d.IntN(1<<d.IntN(13)))}
 			cache.put(hashes[i], records[i], 0)
-		} else if got, ok := cache.get(noRoom, hashes[i], records[i].Version, 0, uint8(d.IntN(fullLives))); ok {
+		} else if got, ok := cache.get(bytes.Clone, hashes[i], records[i].Version, 0, uint8(d.IntN(fullLives))); ok {
 			hits++
 			same(t, "the record", got, records[i])
 		}
@@ -41,7 +39,7 @@ func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 	var read []keyHash
 	for range 100 {
 		hash := put()
-		cache.get(noRoom, hash, 1, 0, fullLives)
+		cache.get(bytes.Clone, hash, 1, 0, fullLives)
 		read = append(read, hash)
 	}
 	keptAfter := func(laps int) (kept int) {

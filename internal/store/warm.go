@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -87,10 +86,9 @@ func (g *Group) warmHeads(from string) (next string) {
 // to lead. It stops once it has filled its part of them, as one of so many groups, or step fails.
 func (g *Group) Warm(groups int, step func() error) error {
 	left := len(g.store.values[0].data) * valueRings * 3 / 4 / groups
-	var scratch []byte
-	room := func(size int) []byte {
-		scratch, left = slices.Grow(scratch[:0], size), left-size-entryBytes
-		return scratch
+	count := func(value []byte) []byte {
+		left -= len(value) + entryBytes
+		return []byte{}
 	}
 	for from := ""; left > 0; {
 		keys, err := g.someKeys(from)
@@ -99,7 +97,7 @@ func (g *Group) Warm(groups int, step func() error) error {
 		}
 		g.Prefetch(keys)
 		for _, key := range keys {
-			if _, err := g.RecordIn(room, key, hlc.Max); err != nil {
+			if _, err := g.RecordIn(count, key, hlc.Max); err != nil {
 				return err
 			}
 			if err := step(); err != nil || left <= 0 {

@@ -254,7 +254,7 @@ func (w *Writer) Record(key string, asOf hlc.Timestamp) (Record, error) {
 	if err != nil || version == 0 {
 		return Record{}, w.group.notice(err)
 	}
-	if record, ok := w.group.store.values.get(func(int) []byte { return w.reader.value[:0] }, w.current.hash, version, w.id, 0); ok {
+	if record, ok := w.group.store.values.get(into(w.reader.value[:0]), w.current.hash, version, w.id, 0); ok {
 		w.reader.value, w.work = record.Value, w.work+len(record.Value)
 		return record, nil
 	}

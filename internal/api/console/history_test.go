@@ -95,6 +95,8 @@ func TestTimelineKeepsValuesExact(t *testing.T) {
 	b.see("Key or key prefix")
 	b.keys("/policy/<img" + kb.Enter)
 	b.see(oddKey)
+	b.open("records?prefix=policy/&fields=premium,%201")
+	b.see(`{"1":1.10,"premium":1000}`)
 	b.inspect("records")
 	b.press(oddKey)
 	b.see("premium 100 → 1000", oddActor,

@@ -8,7 +8,7 @@ import (
 func noInput[Req any](*input) (*Req, error) { return new(Req), nil }
 
 func getRequest(in *input) *recantpb.GetRequest {
-	return &recantpb.GetRequest{Keys: []string{in.name}, AsOf: in.query.asOf(), TurnMs: in.query.milliseconds("turn_ms")}
+	return &recantpb.GetRequest{Keys: []string{in.name}, AsOf: in.query.asOf(), TurnMs: in.query.milliseconds("turn_ms"), Fields: in.query.each("field")}
 }
 
 func writeRequest(op recantpb.Op) func(*input) (*recantpb.Write, error) {
@@ -19,7 +19,7 @@ func writeRequest(op recantpb.Op) func(*input) (*recantpb.Write, error) {
 
 func scanRequest(in *input) *recantpb.ScanRequest {
 	q := &in.query
-	return &recantpb.ScanRequest{Prefix: q.text("prefix"), AsOf: q.asOf(), Limit: q.limit(), Cursor: q.text("cursor")}
+	return &recantpb.ScanRequest{Prefix: q.text("prefix"), AsOf: q.asOf(), Limit: q.limit(), Cursor: q.text("cursor"), Fields: q.each("field")}
 }
 
 func rollbacksRequest(in *input) *recantpb.ListRollbacksRequest {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -65,7 +66,7 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 		r.name = "testify"
 	}
 	return serve(ctx, s, c, r, func() (*recantpb.GetResponse, error) {
-		if err := cmp.Or(checkGet(req), s.checkReceipt(c, req)); err != nil {
+		if err := cmp.Or(checkGet(req), checkFields(req.Fields, req.NoValues), s.checkReceipt(c, req)); err != nil {
 			return nil, err
 		}
 		// A second round ends a job's read, and is little work.
@@ -115,6 +116,8 @@ var updateRule = rule{name: "get_for_update", anyOf: writeRule.anyOf}
 
 func checkGet(req *recantpb.GetRequest) error {
 	switch {
+	case req.ForUpdate && (req.Fields != nil || req.NoValues):
+		return recantpb.Invalidf("for_update gives whole values, so it takes neither fields nor no_values")
 	case req.TurnMs != 0 && (len(req.Keys) != 1 || req.AsOf != 0 || req.DeclinedTurn != 0 || req.Confirmation != recantpb.Confirmation_CONFIRMATION_UNSPECIFIED):
 		return recantpb.Invalidf("turn_ms takes one key, and no as_of, declined_turn or confirmation")
 	case req.Confirmation != recantpb.Confirmation_CONFIRMATION_UNSPECIFIED:
@@ -131,6 +134,15 @@ func checkGet(req *recantpb.GetRequest) error {
 		return cmp.Or(require(req.AsOf == 0, "for_update cannot go with as_of"), checkCount("keys", len(req.Keys), recantpb.MaxForegroundItems))
 	}
 	return checkCount("keys", len(req.Keys), recantpb.MaxBatchItems)
+}
+
+// checkFields checks what a read wants of each value.
+func checkFields(fields []string, noValues bool) error {
+	if len(fields) > 0 && noValues {
+		return recantpb.Invalidf("a read of no values cannot name fields")
+	}
+	_, err := jsondoc.NewProjection(fields)
+	return err
 }
 
 // fillGaps puts read, in order, into the nil elements of all.
@@ -152,7 +164,7 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 		if err := s.admitKeys(ctx, c, req.Keys); err != nil {
 			return nil, err
 		}
-		if err := checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey); err != nil {
+		if err := cmp.Or(checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey), checkFields(req.Fields, req.NoValues)); err != nil {
 			return nil, err
 		}
 		resp, err := s.deps.Records.Read(admit.WithTicket(ctx, c.Ticket), c.After, req)
@@ -169,7 +181,7 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 // Scan returns a page of the records under a prefix.
 func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	return serve(ctx, s, c, readRule("scan", req.AsOf), func() (*recantpb.ScanResponse, error) {
-		err := cmp.Or(checkPrefix(req.Prefix), c.checkReach(req.Prefix), c.checkSystemRead(req.Prefix), s.openPage(&req.Limit, &req.Cursor))
+		err := cmp.Or(checkPrefix(req.Prefix), c.checkReach(req.Prefix), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
 		if err != nil {
 			return nil, err
 		}

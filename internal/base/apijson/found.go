@@ -35,5 +35,8 @@ func (f Found) AppendHead(text []byte) []byte {
 	if len(f.OpenConflicts) > 0 {
 		text = append(text, ']')
 	}
+	if f.Partial {
+		text = append(text, `,"partial":true`...)
+	}
 	return append(text, `,"value":`...)
 }

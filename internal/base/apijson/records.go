@@ -87,12 +87,14 @@ type record struct {
 	Actor         string          `json:"actor,omitzero"`
 	ReadSet       string          `json:"read_set,omitzero"`
 	Value         jsontext.Value  `json:"value,omitzero"`
+	Partial       bool            `json:"partial,omitzero"`
+	Absent        bool            `json:"absent,omitzero"`
 	Error         *recantpb.Error `json:"error,omitzero"`
 	OpenConflicts []string        `json:"open_conflicts,omitempty"`
 }
 
 func recordForm(r *recantpb.Record) record {
-	return record{r.Key, version(r.Version), instant(r.Version), r.Actor, "", document(r.Value), r.Error, r.OpenConflicts}
+	return record{r.Key, version(r.Version), instant(r.Version), r.Actor, "", document(r.Value), r.Partial && len(r.Value) > 0, r.Absent, r.Error, r.OpenConflicts}
 }
 
 func foundForm(f *Found) any {

@@ -27,11 +27,15 @@ func (r ref) proto() *recantpb.Ref { return &recantpb.Ref{Key: r.Key, Version: u
 // DecodeRead decodes a request for a snapshot.
 func DecodeRead(body []byte) (*recantpb.ReadRequest, error) {
 	var form struct {
-		Keys someOf[string] `json:"keys"`
-		AsOf instant        `json:"as_of"`
+		Keys   someOf[string] `json:"keys"`
+		AsOf   instant        `json:"as_of"`
+		Fields someOf[string] `json:"fields"`
+		Values *bool          `json:"values"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.ReadRequest{Keys: form.Keys, AsOf: uint64(form.AsOf), WithReadSet: true}, err
+	return &recantpb.ReadRequest{
+		Keys: form.Keys, AsOf: uint64(form.AsOf), Fields: form.Fields, NoValues: form.Values != nil && !*form.Values, WithReadSet: true,
+	}, err
 }
 
 // DecodeCreateRollback decodes a request for a new rollback.

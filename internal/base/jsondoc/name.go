@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // WholeValue is the name of the empty path.
@@ -47,4 +49,33 @@ func (c FieldChange) NameWithin(maxBytes int) (name string, whole bool) {
 		}
 	}
 	return string(text), true
+}
+
+// ParseName is the inverse of Name. Errors are a *recantpb.Error.
+func ParseName(name string) (path []string, _ error) {
+	if err := recantpb.CheckRequired("a field's name", name, recantpb.MaxFieldBytes); err != nil || name == WholeValue {
+		return nil, err
+	}
+	for rest, more := name, true; more; {
+		part, after, ok := cutPart(rest)
+		if rest, more = strings.CutPrefix(after, "."); !ok || !more && after != "" {
+			return nil, recantpb.Invalidf(`%.100q is not a field's name; join members with dots, and write one that is empty, or holds a dot or a quote, as a JSON string`, name)
+		}
+		path = append(path, part)
+	}
+	return path, nil
+}
+
+// cutPart takes one member's name from the front of a field's.
+func cutPart(name string) (part, rest string, ok bool) {
+	if strings.HasPrefix(name, `"`) {
+		decoder := jsontext.NewDecoder(strings.NewReader(name))
+		token, err := decoder.ReadToken()
+		return token.String(), name[decoder.InputOffset():], err == nil
+	}
+	end := strings.IndexAny(name, `."`)
+	if end < 0 {
+		end = len(name)
+	}
+	return name[:end], name[end:], end > 0
 }

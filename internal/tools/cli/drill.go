@@ -72,6 +72,7 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	flags.DurationVar(&given.Duration, "duration", 0, "the least time to measure")
 	flags.StringVar((*string)(&given.Fault), "faults", "", "what to kill in the middle of the undo: `none`, kill (one node) or kill-all")
 	flags.BoolVar(&given.Resolve, "resolve", false, "after the last undo, merge its edited conflicts in bulk")
+	flags.BoolVar(&given.TwoFields, "two-fields", false, "jobs read only two fields of each record; reported as PROFILE+two-fields")
 	flags.BoolVar(&given.Peak, "peak", false, "run jobs flat out, with no limit on waits")
 	flags.BoolVar(&search, "search", false, "find the highest rate that holds every gate, starting at --rate")
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -21,13 +22,24 @@ func (a *app) getCommand() *cobra.Command {
 		Use: "get KEY", Short: "Print a record's value", Args: takes(1, 1),
 		Long: "Print a record's value. Its version and actor go to standard error, or into the JSON.",
 		Example: `  recant get policy/1
+  recant get policy/1 --field premium --field address.city
   recant get policy/1 --as-of 2027-03-01T00:00:00Z --json`,
 	}
 	boundFlag(cmd.Flags(), &asOf, "as-of", "read it as it was at this `time` or version")
+	var fields []string
+	fieldsFlag(cmd, &fields)
+	noValue := cmd.Flags().Bool("no-value", false, "print the version alone")
+	cmd.MarkFlagsMutuallyExclusive("field", "no-value")
 	saveReadSet := readSetFileFlag(cmd)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		r, err := c.GetAsOf(ctx, args[0], client.Version(asOf))
-		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value, OpenConflicts: r.OpenConflicts}
+		get := c.GetAsOf
+		if len(fields) > 0 {
+			get = c.Fields(fields[0], fields[1:]...).GetAsOf
+		} else if *noValue {
+			get = c.Versions().GetAsOf
+		}
+		r, err := get(ctx, args[0], client.Version(asOf))
+		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
 		if err != nil && client.CodeOf(err) != client.CodeNotFound {
 			return err
 		}
@@ -42,11 +54,19 @@ func (a *app) getCommand() *cobra.Command {
 			return failure.Error
 		}
 		return a.result(&apijson.Found{Record: record, Gaps: r.Gaps}, func() {
-			a.printRaw(r.Value, "\n")
+			if *noValue {
+				a.printf("%s\n", r.Version)
+			} else {
+				a.printRaw(r.Value, "\n")
+			}
 			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(record.Version))
 			a.noteConflicts(record)
 		})
 	})
+}
+
+func fieldsFlag(cmd *cobra.Command, into *[]string) {
+	cmd.Flags().StringArrayVar(into, "field", nil, "show only this `field`, such as address.city (repeatable); save a change to it with patch, not put")
 }
 
 func (a *app) putCommand() *cobra.Command {
@@ -160,6 +180,7 @@ func (a *app) scanCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&req.Prefix, "prefix", "", "the same as PREFIX")
 	boundFlag(cmd.Flags(), &req.AsOf, "as-of", "list them as they were at this `time` or version")
+	fieldsFlag(cmd, &req.Fields)
 	options, saveReadSet := listFlags(cmd), readSetFileFlag(cmd)
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if len(args) > 0 {
@@ -167,6 +188,10 @@ func (a *app) scanCommand() *cobra.Command {
 				return recantpb.Invalidf("give the prefix once")
 			}
 			req.Prefix = args[0]
+		}
+		columns := []string{"key", "version", "time", "actor", "value"}
+		if len(req.Fields) > 0 { // so that an import cannot take the values for whole ones
+			columns = append(columns, "partial")
 		}
 		var shown scanned
 		var marked markedRecords
@@ -180,9 +205,9 @@ func (a *app) scanCommand() *cobra.Command {
 				marked.add(reply.GetRecords())
 				return page[*recantpb.Record]{asOf: reply.GetAsOf(), rows: reply.GetRecords(), cursor: reply.GetCursor()}, err
 			},
-			columns: []string{"key", "version", "time", "actor", "value"},
+			columns: columns,
 			cells: func(r *recantpb.Record) []string {
-				return []string{r.Key, readable.Version(r.Version), timeText(r.Version), r.Actor, string(r.Value)}
+				return []string{r.Key, readable.Version(r.Version), timeText(r.Version), r.Actor, string(r.Value), strconv.FormatBool(r.Partial)}[:len(columns)]
 			},
 			tableColumns: []string{"key", "version", "actor", "value"},
 			tableRows: func(records []*recantpb.Record) (rows [][]string, _ error) {

@@ -42,6 +42,8 @@ type Options struct {
 	Spread float64 `json:"spread"`
 	// Small makes the records and the edits small.
 	Small bool `json:"small_records"`
+	// TwoFields has jobs read only policy.TwoFields of each record. That is other work, so it has a name of its own.
+	TwoFields bool `json:"two_fields,omitzero"`
 	// Plan has each rollback planned first, and then started.
 	Plan bool `json:"plan"`
 	// With an Interface there are only people, who use it from this many Connections.
@@ -115,6 +117,9 @@ func (o Options) WithProfile() (Options, error) {
 	if p.Interface == "" && (o.Interface != "" || o.Connections != 0) {
 		return o, errors.New("the interface and the connections can be set only for the profile desk")
 	}
+	if p.Interface != "" && o.TwoFields {
+		return o, errors.New("the profile desk has no jobs that could read two fields")
+	}
 	if o.Existing != nil {
 		p.Fault = NoFault // nobody's node is killed unasked
 	}
@@ -131,6 +136,14 @@ func (o Options) WithProfile() (Options, error) {
 // leastRecords have room for the bad records and for all that are built on them.
 func (o *Options) leastRecords() float64 {
 	return float64(o.BadChanges) * (1 + (1+racingShare)*o.Spread) / maxTaintedShare
+}
+
+// workName is the profile's name in a report.
+func (o *Options) workName() string {
+	if o.TwoFields {
+		return o.Profile + "+two-fields"
+	}
+	return o.Profile
 }
 
 func (o *Options) onlyPeople() bool { return o.Interface != "" }
@@ -193,7 +206,7 @@ func (o *Options) pickOwn(n int, r *rand.Rand) int { return o.Part - 1 + o.Parts
 func (o *Options) terms() string {
 	return fmt.Sprintf("parts=%d profile=%s rate=%d peak=%t records=%d bad-changes=%d job-sessions=%d exports=%d duration=%v resolve=%t"+
 		" age=%d history=%d spread=%v interface=%s connections=%d audits=%d",
-		o.Parts, o.Profile, o.Rate, o.Peak, o.Records, o.BadChanges, o.JobSessions, o.Exports, o.Duration, o.Resolve,
+		o.Parts, o.workName(), o.Rate, o.Peak, o.Records, o.BadChanges, o.JobSessions, o.Exports, o.Duration, o.Resolve,
 		o.Age, o.History, o.Spread, o.Interface, o.Connections, o.Audits)
 }
 

@@ -200,6 +200,8 @@ func yieldDecoded[Raw any](chunk []Raw, decode func(Raw) Row, yield func(Row, er
 	return !slices.ContainsFunc(rows, func(row Row) bool { return !yield(row, nil) })
 }
 
+var errPartial = recantpb.Invalidf("this was printed with --field, so importing it would drop the record's other fields; export whole values, or import patches")
+
 // decodeWrite reads a record, with its version if it has one, or an item of a batch.
 func (r *Row) decodeWrite(text []byte, o Options) error {
 	var record struct {
@@ -211,9 +213,13 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		Actor         string   `json:"actor"`
 		ReadSet       string   `json:"read_set"`
 		OpenConflicts []string `json:"open_conflicts"`
+		Partial       bool     `json:"partial"`
 	}
 	err := apijson.Decode(text, &record)
 	r.Write.Key = record.Key
+	if record.Partial && err == nil {
+		return errPartial
+	}
 	if err == nil {
 		r.Write.Value = record.Value
 		if record.Version != nil {

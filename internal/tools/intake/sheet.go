@@ -147,6 +147,9 @@ func (s *sheet) isWidenedExport(row tableRow) bool {
 }
 
 func (s *sheet) errWidenedExport() error {
+	if s.column("partial") >= 0 {
+		return atLine(s.line, errPartial)
+	}
 	return atLine(s.line, recantpb.Invalidf("the table has a scan's columns, and also %.40q; remove the others to import the values, "+
 		"or add --key key to store whole rows", s.names[s.otherColumn()]))
 }

@@ -27,6 +27,7 @@ func TestSpec(t *testing.T) {
 		"limits":           testLimits,
 		"snapshots":        testSnapshots,
 		"read sets":        testReadSets,
+		"named fields":     testNamedFields,
 		"audits":           testAudits,
 		"retries":          testRetries,
 		"access":           testAccess,

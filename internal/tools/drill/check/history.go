@@ -54,13 +54,15 @@ type history struct {
 	changes   byKey[Change] // by version
 	uses      byKey[use]    // by source
 	rollbacks []*Rollback
+	// twoFields has, by place, the hash of a value's policy.TwoFields. It is nil if no read asked for those.
+	twoFields []Hash
 }
 
 // none is the place of a version that does not exist.
 const none = -1
 
 func newHistory(l *Log) *history {
-	return &history{
+	h := &history{
 		objections: &l.objections,
 		data:       l.data,
 		origins:    l.origins,
@@ -71,6 +73,10 @@ func newHistory(l *Log) *history {
 		uses: groupByKey(&l.uses, l.keys, func(u *use) Key { return u.sourceKey },
 			func(a, b use) int { return cmp.Compare(a.source, b.source) }),
 	}
+	if l.twoFields {
+		h.twoFields = make([]Hash, len(h.changes.items))
+	}
+	return h
 }
 
 func (h *history) at(place int) *Change { return &h.changes.items[place] }
@@ -148,6 +154,9 @@ func (h *history) checkChains() {
 				versions = append(versions, record)
 				doc = record.AppendJSON(doc[:0])
 				c.value = HashOf(doc)
+				if h.twoFields != nil {
+					h.twoFields[first+i] = HashOf(record.AppendTwoFields(doc[:0])).AsTwoFields()
+				}
 			}
 		}
 	})

@@ -37,6 +37,9 @@ type (
 // HashOf returns a value's hash.
 func HashOf(value []byte) Hash { return Hash(xxhash.Sum64(value)) }
 
+// AsTwoFields marks the hash of an answer that should have only policy.TwoFields, so that a whole value cannot pass for it.
+func (h Hash) AsTwoFields() Hash { return ^h }
+
 // Call is when a request left and when its answer came.
 type Call struct{ Sent, Done Tick }
 
@@ -125,8 +128,9 @@ type use struct {
 
 // Log is what the clients saw. Its methods may be called from any goroutine.
 type Log struct {
-	data policy.Data
-	keys int
+	data      policy.Data
+	keys      int
+	twoFields bool
 
 	clock        atomic.Uint32
 	acknowledged atomic.Uint64
@@ -146,6 +150,9 @@ type Log struct {
 
 // NewLog returns an empty log for the keys from 0 up to keys, whose values come from data.
 func NewLog(data policy.Data, keys int) *Log { return &Log{data: data, keys: keys} }
+
+// ExpectTwoFields says that some reads' hashes are AsTwoFields. Call it on an empty log.
+func (l *Log) ExpectTwoFields() { l.twoFields = true }
 
 // Now returns a tick above all earlier ones.
 func (l *Log) Now() Tick { return Tick(l.clock.Add(1)) }

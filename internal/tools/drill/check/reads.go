@@ -40,7 +40,7 @@ func (h *history) checkRead(r *Read, place int) {
 		return
 	}
 	c := h.at(place)
-	if r.Value != c.value {
+	if r.Value != c.value && (h.twoFields == nil || r.Value != h.twoFields[place]) {
 		h.add(WrongValue, seen, "a read returned other bytes than were written")
 	}
 	if r.Done < c.Sent {

@@ -84,6 +84,18 @@ func (r *Record) AppendJSON(dst []byte) []byte {
 	return append(r.texts.appendJSON(append(dst, r.head...)), r.tail...)
 }
 
+// The sections that a rate job needs.
+const pricing, address = 0, 2
+
+// TwoFields returns the names of the fields that a rate job needs.
+func TwoFields() (string, string) { return sectionNames[pricing], sectionNames[address] }
+
+// AppendTwoFields appends the record with only its TwoFields.
+func (r *Record) AppendTwoFields(dst []byte) []byte {
+	texts := sectionTexts{pricing: r.texts[pricing], address: r.texts[address]}
+	return texts.appendPatch(dst)
+}
+
 // appendJSON appends each section that has a text, with a comma before it.
 func (t *sectionTexts) appendJSON(dst []byte) []byte {
 	for i, text := range t {

@@ -16,9 +16,12 @@ import { timeline } from './timeline.js';
 const readAsAllowed = (read) =>
   read().catch(async (error) => (error.code === 'forbidden' && hasRole('auditor') ? read(await api.now()) : Promise.reject(error)));
 
-export function recordsPage({ prefix }) {
+/** Splits a list at its commas, but not at those in a quoted name. */
+const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?.map((name) => name.trim());
+
+export function recordsPage({ prefix, fields }) {
   let asOf;
-  const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, limit: 50, cursor, as_of: (asOf ??= now) }));
+  const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, field: fieldNames(fields), limit: 50, cursor, as_of: (asOf ??= now) }));
   const timelineLink = prefix && h('a', { href: href('record', { key: prefix }) }, 'open the timeline of this exact key');
   const draw = (records) => table([
     { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
@@ -31,7 +34,8 @@ export function recordsPage({ prefix }) {
     : empty('There are no records yet', 'Write one with ', h('code', 'recant put'), '.');
   return [
     heading('Records'),
-    form('card filters', (fields) => go('records', fields), field('Key or key prefix', 'prefix', prefix, { placeholder: 'policy/' }), submitButton('Find')),
+    form('card filters', (given) => go('records', given), field('Key or key prefix', 'prefix', prefix, { placeholder: 'policy/' }),
+      field('Show only these fields', 'fields', fields, { placeholder: 'premium, address.city' }), submitButton('Find')),
     h('section.card', paged('records', fetchPage, draw, whenEmpty)),
   ];
 }

@@ -28,7 +28,7 @@ The last needs no new rule for doubt. It is two ordinary changes of members, and
 - The vote goes after 45 s, which leaves slack within the minute that was asked for. A shorter outage costs nothing.
 - Neither of the others may hear the node. Going by the leader alone, one broken link and the leader's death stopped the group.
 - It comes back in one entry, as soon as either hears the node. A majority is two with or without it, so it need not catch up first.
-- If the second casualty is lost for good, an empty disk or a stand-in in its place fills from the survivor, which has every write [unless it has rebooted since](bugs/away-stand-in-loses-silently.md).
+- If the second casualty is lost for good, an empty disk or a stand-in in its place fills from the survivor, which has every write [unless it has rebooted since](bugs/away-stand-in-loses-silently.md). The node that was away [must be back](bugs/two-sides-recover-with-no-gap.md) for that.
 
 What remains is a real loss. If C has been down for over 45 s, B then fails, and C returns before B, the group waits for B. It used to serve.
 

@@ -23,7 +23,7 @@ A pure function, `recovery.Make`, turns the nodes' reports into the plan. [archi
 | Question | Choice | Why |
 | --- | --- | --- |
 | A split that is under way | It stands, and the heirs are cut from the parent | The first design called it off. But a lost heir needs that cut anyway, and a group's number could be used twice |
-| A move that is under way | The last committed voters are seated | With the layout's wanted nodes, the model finds two plans with no gap that both serve |
+| A move that is under way | The last committed voters are seated | That moves least. At first it was also what kept two plans with no gap from both serving |
 | A joint membership | Counts as two | The old voters alone prove that nothing is lost, but no longer keep two plans apart |
 | A floor beyond every log in reach | `vouched` | It was `gap` at first. That broke the promise that a vouch ends the wait for an entry which only a dead leader held |
 | A plan's ID | A digest of the epoch, the nodes, the disks to vouch for and the gaps | A digest of the whole plan changes with each write to a healthy shard. The first had only which shards had gaps, and so outlasted a disk that went back |
@@ -58,15 +58,35 @@ Of 400 seeds with disasters amid moves and splits, three failed after the first 
 | The best log was a healing newcomer's, and the only whole replica was too far behind to catch up from it. No leader was ever elected | The plan is refused, and says what to start or leave out |
 | With one voter away, an old disk and a stand-in served by themselves, before any plan | That is in the rules of doubt, and not of recovery |
 
+## One plan with no gap
+
+At first two plans were kept apart by their seats: each seated the last committed voters, and a frozen disk takes one plan. That [failed](bugs/two-sides-recover-with-no-gap.md) with two voters, and when a newcomer had to be seated.
+Only the chosen options were built.
+
+| Case | Option | Result |
+| --- | --- | --- |
+| Two voters | Require both | A survivor beside the replica that was away would need `--accept-loss` |
+| | Let the lower of the two go on alone | Then the other cannot, even beside the replica that was away. The verdict would hang on which machine died |
+| | **Count the replica that is away as a voter** | Chosen. Any two plans with no gap share a node, and being away changes no verdict |
+| A newcomer | Report a gap | A power cut during a move would often take `--accept-loss` |
+| | Go on from the best voter's log | It drops a tail that a wrong vouch needs. In a joint membership no three seats may meet the majorities of both sets |
+| | **List the first node of any other run that has frozen a listed one** | Chosen. It holds whatever the seats are, and the second plan is never even taken |
+
+A wrong guess was that it is enough for any two plans to share a node. The shared node can be frozen for one plan, miss it, and be listed by the next.
+
+The model now has replicas that are away, and asks at each point whether two sets of nodes that share none both get a plan with no gap. The old planner failed that at walk 15.
+With that mended, 6,000 walks did not show two plans that both served, though a test of the driver shows how they would. So the model now forbids two that are both taken, which fails at walk 3 if other runs are ignored.
+It passes 9,000 walks. Its operators now freeze and commit their first node first, as real runs do. Seating the layout's wanted nodes is no longer a mistake, and those two are planted in its place.
+
 ## What it costs
 
 - Healthy shards pause from the freeze until they are repaired.
 - A node that was only down must refill, though its disk was good.
 - One shard with no copy refuses the whole plan. A vouch used to bring the other shards back.
 - A lost majority now takes `--accept-loss`, where a vouch was enough.
+- So does the loss of a run's first node between the freeze and the commit, and that of both a voter and the replica that was away.
 - A vouch that found nothing to do leaves no note. So a late attempt of it can still act, though only with no gap.
 
 ## What it cannot do
 
-[The boundary](../docs/promises.md#the-boundary-of-the-fault-model) lists that. Two plans with no gap can also both serve if one's best log was a newcomer's, or if the group had only two voters.
-That takes two operators who cannot reach each other's nodes.
+[The boundary](../docs/promises.md#the-boundary-of-the-fault-model) lists that.

@@ -81,6 +81,7 @@ type survey struct {
 	traces map[cluster.GroupID][]trace
 	// fenced are the nodes that have answered, and whose data cannot go on.
 	fenced []cluster.NodeID
+	firsts firstNodes
 }
 
 // trace is a replica or a tombstone, and where it is.
@@ -134,6 +135,7 @@ func (s *survey) keep(epoch Epoch) error {
 		}
 		return !s.layout.Has(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
 	})
+	s.firsts = firstNodesOf(s.reports, epoch)
 	for _, report := range s.reports {
 		for _, r := range report.Replicas {
 			if r.hasLog() && !s.layout.HasGroup(r.Group) {

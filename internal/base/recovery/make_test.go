@@ -217,3 +217,27 @@ func TestEpochsDescendOrPart(t *testing.T) {
 	equal(t, []Epoch{e.Ancestor(0), e.Ancestor(1), e.Ancestor(5)}, []Epoch{"", "a.", e})
 	equal(t, e.Describe(), "2 (b)")
 }
+
+func TestOneOfTwoVotersNeedsTheDiskOfTheReplicaThatIsAway(t *testing.T) {
+	r := atRest(4, 3)
+	two := Members{Version: 3, Entry: Entry{2, 9}, Layout: 1, Voters: nodes{1, 2}, Away: 3}
+	for _, voter := range r[:2] {
+		voter.Replicas[0].Known, voter.Replicas[0].Logged = two, []Members{two}
+	}
+	for i, want := range []Verdict{Proved, Proved, Gap} {
+		equal(t, mustMake(t, r[0], r[1+i]).Groups[0].Verdict, want)
+	}
+}
+
+func TestAnotherRunsFirstNodeMustShowThatItHasTakenNoPlan(t *testing.T) {
+	r := atRest(3, 3)
+	r[0].Freezes, r[1].Freezes = []Freeze{{First: Disk{1, 7}}}, []Freeze{{First: Disk{1, 7}}}
+	equal(t, mustMake(t, r...).Groups[0].Verdict, Proved)
+	equal(t, mustMake(t, r[1:]...).Groups[0].Verdict, Gap)
+	r[0].Freezes[0].Rebooted = true
+	equal(t, mustMake(t, r...).Trusted(), nodes{1})
+	r[0].Freezes = nil
+	equal(t, mustMake(t, r...).Trusted(), nodes{1})
+	r[0].Replicas = nil
+	equal(t, mustMake(t, r...).Groups[0].Verdict, Gap)
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
-// This half of the model is a cluster in ordinary life: Raft, moves, splits, reboots and bad disks. Each step is one
-// exchange of messages, and does nothing unless its conditions hold. model_test.go adds the recoveries.
+// This half of the model is a cluster in ordinary life: Raft, moves, splits, voters that are away, reboots and bad disks.
+// Each step is one exchange of messages, and does nothing unless its conditions hold. model_test.go adds the recoveries.
 
 // modelEntry is a write if it has a stamp, and otherwise a change of members or a leader's first entry.
 type modelEntry struct {
@@ -44,8 +44,7 @@ type modelDisk struct {
 	replicas        map[cluster.GroupID]*modelReplica
 	// swapped says that the node has been given another disk in this epoch, so an operator would be wrong to vouch for it.
 	swapped bool
-	// rebooted says that it has done so since it last froze.
-	rebooted bool
+	freezes []Freeze
 }
 
 // truth is what has really happened in one epoch.
@@ -125,7 +124,7 @@ func (d *modelDisk) groups() []cluster.GroupID { return slices.Sorted(maps.Keys(
 
 func (d *modelDisk) clone() *modelDisk {
 	c := *d
-	c.replicas = map[cluster.GroupID]*modelReplica{}
+	c.replicas, c.freezes = map[cluster.GroupID]*modelReplica{}, slices.Clone(d.freezes)
 	for g, r := range d.replicas {
 		c.replicas[g] = new(*r)
 		c.replicas[g].match = nil
@@ -207,8 +206,9 @@ func (w *world) propose(d *modelDisk, g cluster.GroupID, r *modelReplica) {
 	r.add(modelEntry{stamp: w.clock, shard: shards.First + w.Uint32N(shards.Last-shards.First+1)})
 
 	m := r.applied()
-	next := &Members{Version: m.Version + 1, Layout: d.layout.Version, Voters: m.Voters}
+	next := &Members{Version: m.Version + 1, Layout: d.layout.Version, Voters: m.Voters, Away: m.Away}
 	move, moving := d.layout.Moves[g]
+	silent := filter(m.Voters, func(id cluster.NodeID) bool { return !w.reaches(d, id) })
 	switch wanted := d.layout.Wanted(g); {
 	case membersAfter(r.log).Version != m.Version || d.layout.Version < m.Layout:
 		return
@@ -216,13 +216,17 @@ func (w *world) propose(d *modelDisk, g cluster.GroupID, r *modelReplica) {
 		r.match = nil
 		return
 	case m.Outgoing != nil:
+	case m.Away != 0 && (d.layout.Ended(g) || w.reaches(d, m.Away)):
+		next.Voters, next.Away = append(slices.Clip(m.Voters), m.Away), 0
 	case d.layout.Ended(g):
 		next.Sealed = true
 	case moving && !cluster.SameNodes(wanted, m.Voters):
-		if slices.ContainsFunc(cluster.Without(wanted, m.Voters...), func(id cluster.NodeID) bool { return r.match[id] == 0 }) {
+		if slices.ContainsFunc(cluster.Without(wanted, m.Voters...), func(id cluster.NodeID) bool { return id != m.Away && r.match[id] == 0 }) {
 			return
 		}
-		next.Voters, next.Outgoing = wanted, m.Voters
+		next.Voters, next.Outgoing, next.Away = wanted, m.Voters, 0
+	case !moving && m.Away == 0 && len(silent) == 1 && w.IntN(4) == 0:
+		next.Voters, next.Outgoing, next.Away = cluster.Without(m.Voters, silent...), m.Voters, silent[0]
 	case !moving || m.Layout >= move.Since:
 		return
 	}
@@ -353,7 +357,9 @@ func (w *world) amend(d *modelDisk) {
 }
 
 func (w *world) reboot(d *modelDisk) {
-	d.rebooted = true
+	for i := range d.freezes {
+		d.freezes[i].Rebooted = true
+	}
 	for _, r := range d.replicas {
 		r.standing, r.match = min(r.standing, Rebooted), nil
 	}

@@ -17,9 +17,10 @@ import (
 //
 //  1. A plan keeps every acknowledged write, or has it in a gap, unless it names a disk to vouch for that was swapped.
 //  2. After a plan with no gap, its old epoch acknowledges nothing that the plan lacks.
-//  3. Of two plans with no gap that end one epoch, at most one leads to an acknowledged write, unless a newcomer has the best log.
+//  3. Of two plans with no gap that end one epoch, at most one is ever taken by a disk.
 //  4. A plan's layout is sound, and its listed nodes can elect each group's source.
 //  5. Nodes that have only rebooted, with none missing, get no gap.
+//  6. Two sets of nodes that share none never both get a plan with no gap for one shard.
 
 var (
 	modelSeed  = flag.Uint64("model.seed", 0, "the first walk of the model of recovery")
@@ -34,7 +35,7 @@ type mistake struct {
 	report func(*Replica)
 	plan   func(*Plan, []Report)
 
-	staysRunning, ignoresNonce, setsNoFloor, keepsUnseated, asksOnce bool
+	staysRunning, ignoresNonce, setsNoFloor, keepsUnseated, asksOnce, hidesFreezes bool
 }
 
 // operator is one run of the command.
@@ -47,8 +48,8 @@ type operator struct {
 type modelPlan struct {
 	*Plan
 	// whole has the shards with no gap and no wrong vouch, and served those for which the new epoch has acknowledged a write.
-	// Of the whole ones, sole has those whose source is a voter already.
-	whole, sole, served map[uint32]bool
+	whole, served map[uint32]bool
+	taken         bool
 }
 
 type model struct {
@@ -120,7 +121,7 @@ func (m *model) walk() {
 }
 
 func (m *model) reportOf(d *modelDisk) Report {
-	report := Report{Node: d.node, Epoch: d.epoch, FencedBy: d.fencedBy, FencedSince: d.fencedSince, Nonce: d.nonce, Layout: d.layout}
+	report := Report{Node: d.node, Epoch: d.epoch, FencedBy: d.fencedBy, FencedSince: d.fencedSince, Nonce: d.nonce, Freezes: slices.Clone(d.freezes), Layout: d.layout}
 	for _, g := range d.groups() {
 		r := d.replicas[g]
 		said := Replica{Group: g, Standing: r.standing, Term: r.term, Floor: r.floor, Known: r.known, Log: Log{Committed: endOf(r.log[:r.commit])}}
@@ -139,6 +140,9 @@ func (m *model) reportOf(d *modelDisk) Report {
 		}
 		report.Replicas = append(report.Replicas, said)
 	}
+	if m.hidesFreezes {
+		report.Freezes = nil
+	}
 	return report
 }
 
@@ -150,14 +154,33 @@ func (m *model) reports() (all []Report) {
 }
 
 func (m *model) planEverySet(unharmed bool) {
-	all := m.reports()
+	all, plans := m.reports(), make([]*modelPlan, 1<<len(m.disks))
 	for set := 1; set < 1<<len(all); set++ {
 		reports := filter(all, func(r Report) bool { return set>>(r.Node-1)&1 == 1 })
 		p, _ := m.makePlan(reports, func(d Disk) *modelDisk { return m.disks[d.Node-1] })
 		if unharmed && len(reports) == len(all) && (p == nil || p.Loses()) {
 			m.fail("every disk is there and intact, and the plan is refused or has a gap")
 		}
+		plans[set] = p
+		for other, rival := range plans[:set] {
+			if set&other == 0 && p.rivals(rival) {
+				m.fail("nodes %v and %v each get a plan with no gap", p.Nodes(), rival.Nodes())
+			}
+		}
 	}
+}
+
+// rivals reports whether two plans end one epoch, and each claims all the writes to some shard.
+func (p *modelPlan) rivals(other *modelPlan) bool {
+	if p == nil || other == nil || p == other || p.After != other.After {
+		return false
+	}
+	for shard, whole := range p.whole {
+		if whole && other.whole[shard] {
+			return true
+		}
+	}
+	return false
 }
 
 // makePlan checks a plan against the truth, and returns the truth with which its epoch would begin.
@@ -169,7 +192,7 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 	if m.plan != nil {
 		m.plan(made, reports)
 	}
-	p := &modelPlan{made, map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}}
+	p := &modelPlan{Plan: made, whole: map[uint32]bool{}, served: map[uint32]bool{}}
 	disks, next := map[cluster.NodeID]*modelDisk{}, &truth{layout: p.Layout, committed: map[cluster.GroupID][]*modelEntry{}}
 	for _, d := range p.Disks {
 		disks[d.Node] = diskOf(d)
@@ -187,7 +210,6 @@ func (m *model) makePlan(reports []Report, diskOf func(Disk) *modelDisk) (*model
 		wrong := slices.ContainsFunc(g.Trusted, func(id cluster.NodeID) bool { return disks[id].swapped })
 		for shard := g.Range.First; shard <= g.Range.Last; shard++ {
 			p.whole[shard] = g.Verdict != Gap && !wrong
-			p.sole[shard] = p.whole[shard] && slices.Contains(disks[g.Source].replicas[g.From].applied().Voters, g.Source)
 		}
 		for _, e := range owed {
 			switch inGap := func(gap cluster.Gap) bool { return gap.HasShard(e.shard) && gap.Spans(e.stamp) }; {
@@ -210,27 +232,43 @@ func (m *model) operate(o *operator) {
 	case m.IntN(15) == 0:
 		*o = operator{}
 	case len(o.toFreeze) > 0:
-		o.reports, o.toFreeze = append(o.reports, m.freeze(m.disks[o.toFreeze[0]-1])), o.toFreeze[1:]
+		o.reports, o.toFreeze = append(o.reports, m.freeze(m.disks[o.toFreeze[0]-1], o.reports)), o.toFreeze[1:]
 		if len(o.toFreeze) == 0 {
 			m.decide(o)
 		}
 	case len(o.toCommit) > 0:
-		m.take(m.disks[o.toCommit[0]-1], o.plan)
-		o.toCommit = o.toCommit[1:]
+		if d := m.disks[o.toCommit[0]-1]; m.ignoresNonce || o.plan.Lists(Disk{d.node, d.nonce}) {
+			m.take(d, o.plan)
+		}
+		if o.toCommit = o.toCommit[1:]; !o.plan.taken {
+			*o = operator{}
+		}
 	case m.IntN(8) == 0:
 		*o = operator{}
 		for _, i := range m.Perm(len(m.disks))[:2+m.IntN(4)] {
 			o.toFreeze = append(o.toFreeze, m.disks[i].node)
 		}
+		putLowestFirst(o.toFreeze)
 	}
 }
 
-func (m *model) freeze(d *modelDisk) Report {
+// putLowestFirst is all the order that a real run keeps, in its freezes and in its commits.
+func putLowestFirst(nodes []cluster.NodeID) {
+	i := slices.Index(nodes, slices.Min(nodes))
+	nodes[0], nodes[i] = nodes[i], nodes[0]
+}
+
+func (m *model) freeze(d *modelDisk, earlier []Report) Report {
 	d.nonce = m.Uint64()
-	m.frozen[d.nonce], d.rebooted = d.clone(), false
+	first := Disk{d.node, d.nonce}
+	if len(earlier) > 0 {
+		first = Disk{earlier[0].Node, earlier[0].Nonce}
+	}
+	d.freezes = append(d.freezes, Freeze{First: first})
+	m.frozen[d.nonce] = d.clone()
 	report := m.reportOf(d)
 	if m.staysRunning {
-		d.nonce = 0
+		d.nonce, d.freezes = 0, nil
 	}
 	return report
 }
@@ -241,7 +279,7 @@ func (m *model) decide(o *operator) {
 	}
 	m.clock++
 	p, next := m.makePlan(o.reports, func(d Disk) *modelDisk { return m.frozen[d.Nonce] })
-	if p == nil {
+	if p == nil || p.Disks[0].Node != o.reports[0].Node {
 		return
 	}
 	text, _ := json.Marshal(p.Plan)
@@ -250,14 +288,23 @@ func (m *model) decide(o *operator) {
 	}
 	m.plans[p.Epoch()], m.truths[p.Epoch()], o.plan, o.toCommit = p, next, p, p.Nodes()
 	m.Shuffle(len(o.toCommit), func(i, j int) { o.toCommit[i], o.toCommit[j] = o.toCommit[j], o.toCommit[i] })
+	putLowestFirst(o.toCommit)
 }
 
-// take commits a plan on one disk.
+// take commits a plan on one disk. From a peer, a disk takes the plan of any run that has frozen it.
 func (m *model) take(d *modelDisk, p *modelPlan) {
-	if admitted := m.ignoresNonce && slices.Contains(p.Nodes(), d.node) && d.epoch == p.From; !admitted && !p.Lists(Disk{d.node, d.nonce}) {
+	frozen := slices.ContainsFunc(d.freezes, func(f Freeze) bool { return f.First == p.Disks[0] })
+	if admitted := frozen || m.ignoresNonce && d.epoch == p.From; !admitted || !slices.Contains(p.Nodes(), d.node) {
 		return
 	}
-	d.epoch, d.fencedBy, d.nonce, d.layout, d.fencedSince = p.Epoch(), "", 0, p.Layout, 0
+	p.taken = true
+	for _, other := range m.plans {
+		if other.taken && p.rivals(other) {
+			m.fail("the plans of nodes %v and %v had no gap, and both are taken", p.Nodes(), other.Nodes())
+		}
+	}
+	rebooted := len(d.freezes) == 0 || d.freezes[len(d.freezes)-1].Rebooted
+	d.epoch, d.fencedBy, d.nonce, d.freezes, d.layout, d.fencedSince = p.Epoch(), "", 0, nil, p.Layout, 0
 	for _, r := range d.replicas {
 		if !m.keepsUnseated {
 			r.standing, r.match = Lost, nil
@@ -269,7 +316,7 @@ func (m *model) take(d *modelDisk, p *modelPlan) {
 		}
 		log := m.truths[d.epoch].committed[g.Range.Group][:g.Log.End().Index+1]
 		r := &modelReplica{term: p.Term, standing: Current}
-		if d.rebooted { // it may be a copy that was taken while the node was frozen
+		if rebooted { // it may be a copy that was taken while the node was frozen
 			r.standing, r.wentBack = Rebooted, d.swapped
 		}
 		if old := d.replicas[g.Range.Group]; old != nil {
@@ -299,16 +346,12 @@ func (m *model) meet(d, peer *modelDisk) {
 }
 
 func (m *model) checkAck(epoch Epoch, e *modelEntry) {
-	own := m.plans[epoch]
 	for _, p := range m.plans {
 		if p.From == epoch && p.whole[e.shard] && !slices.Contains(m.truths[p.Epoch()].committed[p.Holding(e.shard).Range.Group], e) {
 			m.fail("epoch %q acknowledges a write after a plan of nodes %v that had no gap", epoch, p.Nodes())
 		}
-		if own != nil && p != own && p.After == own.After && p.sole[e.shard] && own.sole[e.shard] && p.served[e.shard] {
-			m.fail("the plans of nodes %v and %v had no gap, and both serve shard %d", p.Nodes(), own.Nodes(), e.shard)
-		}
 	}
-	if own != nil {
+	if own := m.plans[epoch]; own != nil {
 		own.served[e.shard] = true
 	}
 }
@@ -349,11 +392,12 @@ func TestTheModelFindsPlantedMistakes(t *testing.T) {
 		"only applied memberships count":       {report: func(r *Replica) { r.Logged = r.Logged[:min(1, len(r.Logged))] }},
 		"a joint membership counts as the new": {from: 400, report: forgetOutgoing},
 		"a gap begins one write late":          {plan: shortenGaps},
-		"the layout's wanted nodes are seated": {from: 3800, plan: finishMoves},
+		"other runs are ignored":               {hidesFreezes: true},
+		"a replica that is away is ignored":    {report: forgetAway},
 		"a node that has reported goes on":     {staysRunning: true, asksOnce: true},
-		"any disk of a listed node goes on":    {from: 5500, ignoresNonce: true},
-		"a replica that has no seat goes on":   {from: 800, keepsUnseated: true},
-		"nobody checks that all are frozen":    {from: 1200, asksOnce: true},
+		"any disk of a listed node goes on":    {from: 5700, ignoresNonce: true},
+		"a replica that has no seat goes on":   {from: 2300, keepsUnseated: true},
+		"nobody checks that all are frozen":    {from: 2500, asksOnce: true},
 		"a new voter is given no floor":        {setsNoFloor: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -381,11 +425,9 @@ func shortenGaps(p *Plan, _ []Report) {
 	}
 }
 
-func finishMoves(p *Plan, reports []Report) {
-	for _, g := range p.Groups {
-		wanted := newestLayout(reports).Wanted(g.Range.Group)
-		if slices.Contains(wanted, g.Source) && len(cluster.Without(wanted, p.Nodes()...)) <= 1 {
-			p.Layout.Groups[g.Range.Group] = wanted
-		}
+func forgetAway(r *Replica) {
+	r.Known.Away = 0
+	for i := range r.Logged {
+		r.Logged[i].Away = 0
 	}
 }

@@ -23,9 +23,10 @@ type Report struct {
 	FencedSince hlc.Timestamp `json:"fenced_since,omitempty"`
 	// Contradicted says that it is fenced because a group has gone on without entries that it holds as committed.
 	Contradicted bool `json:"contradicted,omitempty"`
-	// A Frozen node's replicas do not change. It takes only a plan that lists its Nonce, which only the answer to a freeze has.
-	Frozen bool   `json:"frozen,omitempty"`
-	Nonce  uint64 `json:"nonce,omitempty"`
+	// Freezes has one for each run of a recovery that holds the node frozen. It takes only a plan that lists its Nonce,
+	// which is set only in the answer to a freeze.
+	Freezes []Freeze `json:"freezes,omitempty"`
+	Nonce   uint64   `json:"nonce,omitempty"`
 	// Latest is at least the node's time, and every stamp in its logs and its sign-in policy.
 	Latest hlc.Timestamp `json:"latest"`
 	// SignIn is its copy of the sign-in policy, which Make does not read.
@@ -36,6 +37,17 @@ type Report struct {
 	Logged []*cluster.Layout `json:"logged,omitempty"`
 	// Replicas has every trace of a group: also parents that were split, replicas that the layout no longer lists, and tombstones.
 	Replicas []Replica `json:"replicas,omitempty"`
+}
+
+// Frozen reports whether the node's replicas are kept from changing.
+func (r Report) Frozen() bool { return len(r.Freezes) > 0 }
+
+// Freeze is a node's part in one run of a recovery.
+type Freeze struct {
+	// First is the run's first disk. No other takes the run's plan unless that one has.
+	First Disk `json:"first"`
+	// Rebooted says that the node's disk may be a copy that was taken since the freeze.
+	Rebooted bool `json:"rebooted,omitempty"`
 }
 
 // Replica is a node's part in one group. An empty one has no Log, and a tombstone has only Known.
@@ -115,8 +127,15 @@ type Members struct {
 	// A joint membership has Outgoing voters too.
 	Voters   []cluster.NodeID `json:"voters"`
 	Outgoing []cluster.NodeID `json:"outgoing,omitempty"`
+	// Away is a third replica, whose vote the other two have taken away for now.
+	Away cluster.NodeID `json:"away,omitempty"`
 	// Sealed says that it ends a group that is being split.
 	Sealed bool `json:"sealed,omitempty"`
+}
+
+// seats returns the voters, and the replica that is away.
+func (m Members) seats() []cluster.NodeID {
+	return cluster.Without(append(slices.Clip(m.Voters), m.Away), 0)
 }
 
 func (r Replica) hasLog() bool { return r.Log.End().Index > 0 }

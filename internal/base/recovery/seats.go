@@ -40,10 +40,7 @@ func (s *survey) nextLayout(lines []*line, groups []Group) (*cluster.Layout, err
 	return &next, err
 }
 
-// voters returns a group's new voters.
-//
-// With no gap they are its last committed ones, unless the source is a newcomer. Any other plan with no gap
-// lists most of those, and a frozen disk takes one plan. So two such plans cannot both give the group a majority.
+// voters returns a group's new voters. With no gap they are its last committed ones, unless the source is a newcomer.
 func (l *line) voters(v Verdict) ([]cluster.NodeID, error) {
 	first := []cluster.NodeID{l.source.node}
 	if v != Gap {

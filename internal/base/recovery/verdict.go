@@ -15,6 +15,9 @@ import (
 // the other replicas from committing anything more.
 //
 // A joint membership counts as two, as a leader goes on counting by the old voters until it has applied the change.
+//
+// A replica that is away counts as a voter. Either of the other two has every write, but each could be in a plan of its own.
+// With that, any two plans with no gap share a witness, and rivals.go lets only one of them be taken.
 
 // line is what the listed disks have of one range, in its group and in that group's ancestors.
 type line struct {
@@ -78,21 +81,31 @@ func (l *line) judge() Group {
 	if _, found := l.supplier(); !found {
 		g.Lacks = l.source.Lacks
 	}
-	switch short := l.shortOfWitnesses(Rebooted); {
+	switch short, trusted := l.shortOfWitnesses(Rebooted), l.trusted(); {
 	case l.missedSplit():
 		g.Verdict, g.Why = Gap, "the group was split after the best copy was written"
 	case l.missedMove():
 		g.Verdict, g.Why = Gap, "the group changed its members after the best copy was written"
 	case short != nil:
 		g.Verdict, g.Why = Gap, fmt.Sprintf("a write may have reached only %s", l.names(short...))
-	case l.shortOfWitnesses(Current) != nil:
-		g.Verdict = Vouched
-		g.Trusted = filter(slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.voterSets()...)))),
-			func(id cluster.NodeID) bool { return l.standingOf(id) == Rebooted })
+	case len(l.firsts.with(Lost)) > 0:
+		g.Verdict, g.Why = Gap, "an interrupted recovery may have gone on at "+l.names(l.firsts.with(Lost)...)
+	case len(trusted) > 0:
+		g.Verdict, g.Trusted = Vouched, trusted
 	default:
 		g.Verdict = Proved
 	}
 	return g
+}
+
+// trusted returns the nodes whose disks must not be older copies, if there is to be no gap.
+func (l *line) trusted() []cluster.NodeID {
+	nodes := l.firsts.with(Rebooted)
+	if l.shortOfWitnesses(Current) != nil {
+		nodes = append(nodes, filter(slices.Concat(l.voterSets()...), func(id cluster.NodeID) bool { return l.standingOf(id) == Rebooted })...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // supplier returns a whole replica that has what the source lacks. That is the source, if it lacks nothing.
@@ -136,7 +149,7 @@ func (l *line) missedMove() bool {
 // voterSets returns each set of voters of which a majority may have committed something last.
 func (l *line) voterSets() [][]cluster.NodeID {
 	committed, last := l.committedMembers(), l.source.lastMembers()
-	return filter([][]cluster.NodeID{committed.Voters, committed.Outgoing, last.Voters, last.Outgoing}, func(set []cluster.NodeID) bool { return len(set) > 0 })
+	return filter([][]cluster.NodeID{committed.seats(), committed.Outgoing, last.seats(), last.Outgoing}, func(set []cluster.NodeID) bool { return len(set) > 0 })
 }
 
 // shortOfWitnesses returns a majority of some voters in which none has the given standing, or nil.

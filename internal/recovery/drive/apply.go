@@ -21,6 +21,7 @@ var ErrWorse = recantpb.Invalidf("the nodes changed while they were being frozen
 //
 // The first node takes the plan before any other is sent it. So of two runs over the same nodes, whatever the order
 // of their freezes, at most one commits anywhere. The other learns that it never will, and thaws.
+// Each node notes the first with its freeze, so that a run over other nodes can tell whether this one may have gone on.
 func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	ctx = context.WithoutCancel(ctx)
 	nodes := agreed.Nodes()
@@ -52,12 +53,19 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 // freeze asks again once all have answered, to show that they were frozen at one time. A node that had been
 // given an older disk in between could have left doubt with the help of one that was yet to freeze.
 func (d Driver) freeze(ctx context.Context, nodes []cluster.NodeID) ([]recovery.Report, error) {
-	frozen, err := each(ctx, nodes, d.Nodes.Stretch(freezeWithin), d.Nodes.Freeze)
-	if err != nil {
-		return frozen, err
+	var frozen []recovery.Report
+	var first recovery.Disk
+	for _, some := range [][]cluster.NodeID{nodes[:1], nodes[1:]} {
+		reports, err := each(ctx, some, d.Nodes.Stretch(freezeWithin), func(ctx context.Context, id cluster.NodeID) (recovery.Report, error) {
+			return d.Nodes.Freeze(ctx, id, first)
+		})
+		if frozen = append(frozen, reports...); err != nil {
+			return frozen, err
+		}
+		first = recovery.Disk{Node: frozen[0].Node, Nonce: frozen[0].Nonce}
 	}
 	again, err := each(ctx, nodes, d.Nodes.Stretch(freezeWithin), d.Nodes.Report)
-	if slices.ContainsFunc(again, func(r recovery.Report) bool { return !r.Frozen }) {
+	if slices.ContainsFunc(again, func(r recovery.Report) bool { return !r.Frozen() }) {
 		err = ErrWorse
 	}
 	return frozen, err

@@ -35,7 +35,7 @@ type Nodes interface {
 	Stretch(time.Duration) time.Duration
 	Report(context.Context, cluster.NodeID) (recovery.Report, error)
 	Compare(context.Context, []recovery.Report) error
-	Freeze(context.Context, cluster.NodeID) (recovery.Report, error)
+	Freeze(ctx context.Context, node cluster.NodeID, first recovery.Disk) (recovery.Report, error)
 	Thaw(context.Context, recovery.Disk) error
 	Commit(context.Context, cluster.NodeID, *recovery.Plan) error
 }
@@ -128,7 +128,7 @@ func (d Driver) report(ctx context.Context, n cluster.Node) (recovery.Report, er
 // aboutToFollow reports whether a node is frozen, and another has begun a later epoch.
 func aboutToFollow(reports []recovery.Report) bool {
 	return slices.ContainsFunc(reports, func(r recovery.Report) bool {
-		return r.Frozen && slices.ContainsFunc(reports, func(other recovery.Report) bool { return other.Epoch.Descends(r.Epoch) })
+		return r.Frozen() && slices.ContainsFunc(reports, func(other recovery.Report) bool { return other.Epoch.Descends(r.Epoch) })
 	})
 }
 

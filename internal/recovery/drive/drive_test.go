@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ type disk struct {
 	nonces []uint64
 }
 
-// fakeNodes are three that keep one group.
+// fakeNodes are three that keep one group, and any newcomers that have its log.
 type fakeNodes struct {
 	mu     sync.Mutex
 	layout *cluster.Layout
@@ -35,9 +36,9 @@ type fakeNodes struct {
 	carry func(op string, id cluster.NodeID, act func() error) error
 }
 
-func newNodes(t *testing.T) *fakeNodes {
+func newNodes(t *testing.T, newcomers ...string) *fakeNodes {
 	var members []cluster.Node
-	for _, name := range []string{"n1", "n2", "n3"} {
+	for _, name := range append([]string{"n1", "n2", "n3"}, newcomers...) {
 		members = append(members, cluster.Node{Name: name, HTTP: name + ":1", GRPC: name + ":2", Peer: name + ":3"})
 	}
 	layout, err := cluster.NewLayout(members, 1, 3, 1)
@@ -60,7 +61,7 @@ func (n *fakeNodes) call(op string, id cluster.NodeID, act func(*disk) error) (r
 		d := n.disks[id-1]
 		err := act(d)
 		report = d.Report
-		report.Frozen = len(d.nonces) > 0
+		report.Freezes = slices.Clone(d.Freezes)
 		return err
 	})
 	return report, err
@@ -75,16 +76,21 @@ func (n *fakeNodes) Report(_ context.Context, id cluster.NodeID) (recovery.Repor
 	return n.call("report", id, func(*disk) error { return nil })
 }
 
-func (n *fakeNodes) Freeze(_ context.Context, id cluster.NodeID) (recovery.Report, error) {
+func (n *fakeNodes) Freeze(_ context.Context, id cluster.NodeID, first recovery.Disk) (recovery.Report, error) {
 	nonce := rand.Uint64()
-	report, err := n.call("freeze", id, func(d *disk) error { d.nonces = append(d.nonces, nonce); return nil })
+	report, err := n.call("freeze", id, func(d *disk) error {
+		d.nonces, d.Freezes = append(d.nonces, nonce), append(d.Freezes, recovery.Freeze{First: cmp.Or(first, recovery.Disk{Node: id, Nonce: nonce})})
+		return nil
+	})
 	report.Nonce = nonce
 	return report, err
 }
 
 func (n *fakeNodes) Thaw(_ context.Context, frozen recovery.Disk) error {
 	_, err := n.call("thaw", frozen.Node, func(d *disk) error {
-		d.nonces = slices.DeleteFunc(d.nonces, func(nonce uint64) bool { return nonce == frozen.Nonce })
+		if i := slices.Index(d.nonces, frozen.Nonce); i >= 0 {
+			d.nonces, d.Freezes = slices.Delete(d.nonces, i, i+1), slices.Delete(d.Freezes, i, i+1)
+		}
 		return nil
 	})
 	return err
@@ -95,7 +101,7 @@ func (n *fakeNodes) Commit(_ context.Context, id cluster.NodeID, plan *recovery.
 		if len(d.nonces) == 0 || !plan.Lists(recovery.Disk{Node: id, Nonce: d.nonces[len(d.nonces)-1]}) {
 			return errors.New("not frozen for that plan")
 		}
-		d.Epoch, d.nonces = plan.Epoch(), nil
+		d.Epoch, d.nonces, d.Freezes = plan.Epoch(), nil, nil
 		return nil
 	})
 	return err
@@ -128,7 +134,7 @@ func TestAFailureThawsTheNodesOnlyIfNoneCanTakeThePlan(t *testing.T) {
 	loseCall := func(*disk, func() error) error { return errLost }
 	loseReply := func(_ *disk, act func() error) error { return errors.Join(act(), errLost) }
 	reboot := func(d *disk, act func() error) error { d.Replicas[0].Standing = recovery.Rebooted; return act() }
-	goBack := func(d *disk, act func() error) error { defer func() { d.nonces = nil }(); return act() }
+	goBack := func(d *disk, act func() error) error { defer func() { d.nonces, d.Freezes = nil, nil }(); return act() }
 	for name, c := range map[string]struct {
 		op    string
 		node  cluster.NodeID

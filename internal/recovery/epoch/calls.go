@@ -38,6 +38,7 @@ type request struct {
 	Op       op             `json:"op"`
 	Presence presence       `json:"presence,omitzero"`
 	Nonce    uint64         `json:"nonce,omitempty"`
+	First    recovery.Disk  `json:"first,omitzero"`
 	Plan     *recovery.Plan `json:"plan,omitempty"`
 	Points   []point        `json:"points,omitempty"`
 	// Wanted is a store's request for history, which any of Groups may have.
@@ -171,7 +172,7 @@ func (k *Keeper) obey(req request) (none recovery.Report, _ error) {
 	case opReport:
 		return k.report(0)
 	case opFreeze:
-		if err := k.freeze(req.Nonce); err != nil {
+		if err := k.freeze(req.Nonce, req.First); err != nil {
 			return none, err
 		}
 		return k.report(req.Nonce)

@@ -48,6 +48,8 @@ type freeze struct {
 	Nonce uint64 `json:"nonce"`
 	// Lineage was the log's. If that has changed, this may be a copy of a disk that has since followed the plan and voted.
 	Lineage uint64 `json:"lineage"`
+	// First is the first disk of the same run.
+	First recovery.Disk `json:"first"`
 }
 
 // fence says that the node's data is not to be served again, unless an operator recovers from it.

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -33,10 +34,10 @@ func (k *Keeper) Report(ctx context.Context, node cluster.NodeID) (recovery.Repo
 // Stretch returns how long to wait for a call on a new connection, given the wait among quick nodes.
 func (k *Keeper) Stretch(wait time.Duration) time.Duration { return k.Host.Peers.Stretch(wait, 4) }
 
-// Freeze has a node leave its epoch and report. The report has a new nonce.
-func (k *Keeper) Freeze(ctx context.Context, node cluster.NodeID) (recovery.Report, error) {
+// Freeze has a node leave its epoch and report. The report has a new nonce. first is the first disk of the run, or zero for that one.
+func (k *Keeper) Freeze(ctx context.Context, node cluster.NodeID, first recovery.Disk) (recovery.Report, error) {
 	disk := recovery.Disk{Node: node, Nonce: rand.Uint64() | 1}
-	r, err := k.askNode(ctx, node, request{Op: opFreeze, Nonce: disk.Nonce})
+	r, err := k.askNode(ctx, node, request{Op: opFreeze, Nonce: disk.Nonce, First: cmp.Or(first, disk)})
 	if err != nil { // it may have frozen all the same, and no plan will list that nonce
 		k.tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(k.ctx, thawWithin)
@@ -70,8 +71,11 @@ func (k *Keeper) Commit(ctx context.Context, node cluster.NodeID, plan *recovery
 func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	replicas, latest, err := k.Host.Outline(k.ctx)
 	r := recovery.Report{
-		Node: k.Host.Self, Epoch: k.dataEpoch, Frozen: k.Folder.frozen(), Nonce: nonce,
+		Node: k.Host.Self, Epoch: k.dataEpoch, Nonce: nonce,
 		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
+	}
+	for _, z := range k.Folder.state.Freezes {
+		r.Freezes = append(r.Freezes, recovery.Freeze{First: z.First, Rebooted: z.Lineage != k.Host.Lineage()})
 	}
 	if f := k.Folder.fence; f != nil && f.By != nil {
 		r.FencedBy, r.FencedSince = epochOf(f.By), recovery.PartedAt(f.By, k.dataEpoch.Number())
@@ -81,12 +85,12 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	return r, err
 }
 
-func (k *Keeper) freeze(nonce uint64) error {
+func (k *Keeper) freeze(nonce uint64, first recovery.Disk) error {
 	f := k.Folder
 	if err := k.finish(); err != nil {
 		return err
 	}
-	if err := f.setState(state{f.state.Start, append(slices.Clip(f.state.Freezes), freeze{nonce, k.Host.Lineage()})}); err != nil {
+	if err := f.setState(state{f.state.Start, append(slices.Clip(f.state.Freezes), freeze{nonce, k.Host.Lineage(), first})}); err != nil {
 		return err
 	}
 	k.Host.Log.Warn("frozen for a recovery")

@@ -175,7 +175,7 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 
 func outlineOf(m *wire.Membership) recovery.Members {
 	return recovery.Members{
-		Version: m.GetVersion(), Entry: recovery.Entry(restart.EntryOf(m)), Layout: m.GetPlan(),
+		Version: m.GetVersion(), Entry: recovery.Entry(restart.EntryOf(m)), Layout: m.GetPlan(), Away: cluster.NodeID(m.GetAway()),
 		Voters: convert[cluster.NodeID](m.GetVoters()), Outgoing: convert[cluster.NodeID](m.GetOutgoing()), Sealed: m.GetSeal() != nil,
 	}
 }

@@ -15,7 +15,8 @@ import (
 //
 // If the disks that are known to have lost something are a majority, the rest may lack acknowledged writes, and only an
 // operator may give those up. A node that is away is known to lack writes too. So beside it, one lost disk
-// may go on only from the other's if that is not in doubt.
+// may go on only from the other's if that is not in doubt. An empty one must also hear from the node that is away, as
+// it would if that had its vote. Otherwise two voters that are cut apart could each go on with a stand-in for the other.
 
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
 func (m *Machine) mayBeFormer() bool {

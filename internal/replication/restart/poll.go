@@ -73,6 +73,9 @@ func (m *Machine) restartPoll() {
 	if m.Known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		p.tally.require(m.config.Cluster.Placement().Wanted)
 	}
+	if away := cluster.NodeID(m.Known.GetAway()); away != 0 && m.Known.IsVoter(self) && p.end.Index == 0 { // former.go says why
+		p.tally.require(append(m.Known.Staying(), away))
+	}
 	p.tally.requireOf(m.Known)
 	p.tally.requireOf(m.pending()...)
 	m.settle()
@@ -141,7 +144,7 @@ func (m *Machine) takePollAnswer(from cluster.NodeID, a *wire.Standing, current 
 	if p == nil || !current || a.Dropped || a.Nonce != p.nonce || a.Known.GetVersion() != m.Known.GetVersion() || !p.wants(from, a) {
 		return
 	}
-	p.tally.answers[from], p.lost[from] = a.Doubtful, a.EndIndex == 0 || a.Lost
+	p.tally.answers[from], p.lost[from] = a.Doubtful || uint32(from) == m.Known.GetAway(), a.EndIndex == 0 || a.Lost
 	p.tally.requireOf(a.Pending...)
 	p.term, p.end = max(p.term, a.Term), LaterOf(p.end, At(a.EndTerm, a.EndIndex))
 	if held := a.Matched; held != nil && a.Term == p.term && (held.Index == 0 || m.config.Raft.Holds(At(held.Term, held.Index))) {

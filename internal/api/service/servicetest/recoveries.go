@@ -37,10 +37,11 @@ func (*loneNode) LaterPolicies(context.Context) ([]json.RawMessage, error) { ret
 func (n *loneNode) Report(_ context.Context, id cluster.NodeID) (recovery.Report, error) {
 	first := recovery.Members{Version: 1, Entry: recovery.Entry{Term: 1, Index: 1}, Voters: []cluster.NodeID{id}}
 	replica := recovery.Replica{Standing: recovery.Rebooted, Log: recovery.Log{Committed: first.Entry}, Logged: []recovery.Members{first}}
-	return recovery.Report{Node: id, Frozen: true, Layout: n.layout, SignIn: []byte("{}"), Replicas: []recovery.Replica{replica}}, nil
+	freezes := []recovery.Freeze{{First: recovery.Disk{Node: id}, Rebooted: true}}
+	return recovery.Report{Node: id, Freezes: freezes, Layout: n.layout, SignIn: []byte("{}"), Replicas: []recovery.Replica{replica}}, nil
 }
 
-func (n *loneNode) Freeze(ctx context.Context, id cluster.NodeID) (recovery.Report, error) {
+func (n *loneNode) Freeze(ctx context.Context, id cluster.NodeID, _ recovery.Disk) (recovery.Report, error) {
 	return n.Report(ctx, id)
 }
 

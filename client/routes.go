@@ -21,9 +21,10 @@ const (
 
 // routes is one answer to "who leads what". It can be wrong: any node forwards to the leader.
 type routes struct {
-	all     *ring   // every known node
-	groups  []*ring // each group's replicas
-	byShard []*ring
+	all        *ring   // every known node
+	groups     []*ring // each group's replicas
+	byShard    []*ring
+	partitions recantpb.Partitions
 }
 
 // ring is a list of nodes that can take a call, the best first.
@@ -80,7 +81,7 @@ func (c *Client) anyNode() *node {
 }
 
 func (r *routes) groupOf(key string) *ring {
-	return r.byShard[recantpb.ShardOf(key, uint32(len(r.byShard)))]
+	return r.byShard[r.partitions.ShardOf(key, uint32(len(r.byShard)))]
 }
 
 // destination is where a key's calls go now.
@@ -186,7 +187,7 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards)}
+	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions}
 	next.all.shunned.Store(old.all.shunned.Load())
 	identified := slices.Contains(next.all.nodes[:len(reply.Nodes)], source) // a load balancer is not
 	for i, route := range reply.Groups {

@@ -602,6 +602,31 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadOnlyState"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/partitions:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listPartitions
+      tags: [operations]
+      summary: List the partitioned prefixes
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}
+        default: {$ref: "#/components/responses/failure"}
+    put:
+      operationId: declarePartition
+      tags: [operations]
+      summary: Have keys with the same braced part share a shard, under a prefix that has never had a record
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewPartition"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/suspensions:
     parameters: [{$ref: "#/components/parameters/after"}]
     get:
@@ -1605,6 +1630,18 @@ components:
         by: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         time: {$ref: "#/components/schemas/Time"}
+    NewPartition:
+      type: object
+      additionalProperties: false
+      required: [prefix]
+      properties:
+        prefix: {type: string}
+        reason: {type: string}
+    Partitions:
+      type: object
+      required: [prefixes]
+      properties:
+        prefixes: {type: array, items: {type: string}}
     Suspensions:
       type: object
       required: [suspensions]
@@ -1749,6 +1786,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupRoute"}}
         routes_epoch: {type: integer}
+        partitions: {type: array, items: {type: string}}
     PlanRecovery:
       type: object
       additionalProperties: false

@@ -61,6 +61,8 @@ const (
 	Recant_ChangeNode_FullMethodName        = "/recant.v1.Recant/ChangeNode"
 	Recant_GetNode_FullMethodName           = "/recant.v1.Recant/GetNode"
 	Recant_Configure_FullMethodName         = "/recant.v1.Recant/Configure"
+	Recant_DeclarePartition_FullMethodName  = "/recant.v1.Recant/DeclarePartition"
+	Recant_ListPartitions_FullMethodName    = "/recant.v1.Recant/ListPartitions"
 	Recant_Finalize_FullMethodName          = "/recant.v1.Recant/Finalize"
 )
 
@@ -133,6 +135,9 @@ type RecantClient interface {
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
 	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*NodeProgress, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
+	// DeclarePartition has the keys under a prefix, which must never have had one, placed by their {braced} part alone.
+	DeclarePartition(ctx context.Context, in *DeclarePartitionRequest, opts ...grpc.CallOption) (*PartitionList, error)
+	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*PartitionList, error)
 	// Finalize ends an upgrade: nodes then write the newest format that all of them support.
 	Finalize(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error)
 }
@@ -568,6 +573,26 @@ func (c *recantClient) Configure(ctx context.Context, in *ConfigureRequest, opts
 	return out, nil
 }
 
+func (c *recantClient) DeclarePartition(ctx context.Context, in *DeclarePartitionRequest, opts ...grpc.CallOption) (*PartitionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PartitionList)
+	err := c.cc.Invoke(ctx, Recant_DeclarePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*PartitionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PartitionList)
+	err := c.cc.Invoke(ctx, Recant_ListPartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) Finalize(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinalizeResponse)
@@ -647,6 +672,9 @@ type RecantServer interface {
 	ChangeNode(context.Context, *ChangeNodeRequest) (*NodeProgress, error)
 	GetNode(context.Context, *GetNodeRequest) (*NodeProgress, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
+	// DeclarePartition has the keys under a prefix, which must never have had one, placed by their {braced} part alone.
+	DeclarePartition(context.Context, *DeclarePartitionRequest) (*PartitionList, error)
+	ListPartitions(context.Context, *ListPartitionsRequest) (*PartitionList, error)
 	// Finalize ends an upgrade: nodes then write the newest format that all of them support.
 	Finalize(context.Context, *FinalizeRequest) (*FinalizeResponse, error)
 	mustEmbedUnimplementedRecantServer()
@@ -784,6 +812,12 @@ func (UnimplementedRecantServer) GetNode(context.Context, *GetNodeRequest) (*Nod
 }
 func (UnimplementedRecantServer) Configure(context.Context, *ConfigureRequest) (*Settings, error) {
 	return nil, status.Error(codes.Unimplemented, "method Configure not implemented")
+}
+func (UnimplementedRecantServer) DeclarePartition(context.Context, *DeclarePartitionRequest) (*PartitionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclarePartition not implemented")
+}
+func (UnimplementedRecantServer) ListPartitions(context.Context, *ListPartitionsRequest) (*PartitionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPartitions not implemented")
 }
 func (UnimplementedRecantServer) Finalize(context.Context, *FinalizeRequest) (*FinalizeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Finalize not implemented")
@@ -1554,6 +1588,42 @@ func _Recant_Configure_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_DeclarePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclarePartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).DeclarePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_DeclarePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).DeclarePartition(ctx, req.(*DeclarePartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ListPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ListPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ListPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ListPartitions(ctx, req.(*ListPartitionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_Finalize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinalizeRequest)
 	if err := dec(in); err != nil {
@@ -1742,6 +1812,14 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Configure",
 			Handler:    _Recant_Configure_Handler,
+		},
+		{
+			MethodName: "DeclarePartition",
+			Handler:    _Recant_DeclarePartition_Handler,
+		},
+		{
+			MethodName: "ListPartitions",
+			Handler:    _Recant_ListPartitions_Handler,
 		},
 		{
 			MethodName: "Finalize",

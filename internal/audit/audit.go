@@ -36,15 +36,19 @@ type Audits struct {
 func New(rt *route.Router, b *budget.Budget) *Audits {
 	a := &Audits{router: rt, budget: b}
 	for size := range pageSizes {
-		a.find[size] = route.Register(rt, fmt.Sprint("audit.Find", size), route.AnyReplica, a.searchGroup).Metered(needOfSearch)
+		a.find[size] = route.Register(rt, fmt.Sprint("audit.Find", size), route.AnyReplica, a.searchGroup).Metered(needOfSearch).ByKeys(keysOf)
 		read := func(ctx context.Context, r *replica.Replica, req *wire.AuditWants) (*wire.AuditRows, error) {
 			return a.readRows(ctx, r, size, req)
 		}
 		a.read[size] = route.Register(rt, fmt.Sprint("audit.Read", size), route.AnyReplica, read).Metered(needOfRows).Divided()
 	}
-	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch)
-	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount)
+	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch).ByKeys(keysOf)
+	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount).ByKeys(keysOf)
 	return a
+}
+
+func keysOf[Part interface{ GetQuery() *recantpb.AuditRequest }](part Part) []string {
+	return part.GetQuery().GetKeys()
 }
 
 func filterOf(req *recantpb.AuditRequest) Filter {

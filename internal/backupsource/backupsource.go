@@ -8,6 +8,7 @@
 package backupsource
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -76,16 +77,17 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
-		cursors, final, err := s.pinAll(ctx, layout.AllGroups(), cut, missed)
+		cursors, backup, err := s.pinAll(ctx, layout, cut, missed)
 		if errors.Is(err, store.ErrMissed) {
 			missed = cut
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		var backup *evidence.Backup
-		if signRows {
-			backup = &evidence.Backup{Replicas: layout.Replicas(), Final: final}
+		if !signRows && len(backup.Partitions) > 0 {
+			return nil, recantpb.Invalidf("a backup of a cluster with partitions needs sign_rows")
+		} else if !signRows {
+			backup = nil
 		}
 		checkpoint, err := s.notary.SignCut(ctx, layout, cut, backup)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
@@ -93,28 +95,29 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
 }
 
-// pinAll also reports whether all the groups were read-only at the cut.
-func (s *Source) pinAll(ctx context.Context, groups []cluster.GroupID, cut, missed hlc.Timestamp) (cursors []string, readOnly bool, err error) {
-	reqs := map[cluster.GroupID]*sourcepb.Position{}
+// pinAll also returns what the checkpoint is to say of the groups at the cut.
+func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed hlc.Timestamp) (cursors []string, _ *evidence.Backup, err error) {
+	groups, reqs := layout.AllGroups(), map[cluster.GroupID]*sourcepb.Position{}
 	for _, g := range groups {
 		reqs[g] = &sourcepb.Position{Cut: uint64(cut), Replaces: uint64(missed)}
 	}
 	pinned, err := s.pin.CallAll(ctx, reqs)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
-	readOnly = true
+	backup := &evidence.Backup{Replicas: layout.Replicas(), Final: true}
 	for i, g := range groups {
 		if pinned[g].Node == 0 {
-			return nil, false, store.ErrMissed
+			return nil, nil, store.ErrMissed
 		}
 		cursor, err := s.cursor(&evidence.Rows{Cut: evidence.Stamp(cut), Group: i}, pinned[g])
 		if err != nil {
-			return nil, false, err
+			return nil, nil, err
 		}
-		cursors, readOnly = append(cursors, cursor), readOnly && pinned[g].ReadOnly
+		cursors, backup.Final = append(cursors, cursor), backup.Final && pinned[g].ReadOnly
+		backup.Partitions = recantpb.Partitions(backup.Partitions).With(pinned[g].Partitions...)
 	}
-	return cursors, readOnly, nil
+	return cursors, backup, nil
 }
 
 func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb.Position) (*sourcepb.Position, error) {
@@ -127,12 +130,13 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 		return nil, err
 	}
 	readOnly, err := pin.ReadOnly()
-	if err != nil {
+	partitions, rowErr := pin.Partitions()
+	if err := cmp.Or(err, rowErr); err != nil {
 		pin.Close()
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
-	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly}, nil
+	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions}, nil
 }
 
 // cursor signs the hash of the pages so far, so that a caller can neither alter it nor skip a page.

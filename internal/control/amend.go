@@ -32,7 +32,7 @@ func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, 
 func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire.Amendment) (*wire.LayoutChanges, error) {
 	err := c.update(ctx, r, func(w *store.Writer, l *cluster.Layout) (*cluster.Layout, error) {
 		if len(a.Request) == 0 {
-			return amended(l, a)
+			return amended(l, a, c.host.Clock)
 		}
 		return amendedOnce(w, l, a, c.host.Clock)
 	})
@@ -61,7 +61,7 @@ func amendedOnce(w *store.Writer, l *cluster.Layout, a *wire.Amendment, clock *h
 		}
 		return nil, records.RefusedBefore(first)
 	}
-	next, err := amended(l, a)
+	next, err := amended(l, a, clock)
 	if refusal := records.FinalRefusal(err); err == nil || refusal != nil {
 		text, err := refusal.MarshalVT()
 		if err != nil {
@@ -78,7 +78,7 @@ func requestID(request string, what ...any) []byte {
 	return sum[:16]
 }
 
-func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
+func amended(l *cluster.Layout, a *wire.Amendment, clock *hlc.Clock) (*cluster.Layout, error) {
 	if a.Refusal != nil {
 		return nil, a.Refusal
 	}
@@ -94,6 +94,8 @@ func amended(l *cluster.Layout, a *wire.Amendment) (*cluster.Layout, error) {
 			return finalize(draft, change.Finalize)
 		case *wire.Amendment_Gaps:
 			return addGaps(draft, change.Gaps)
+		case *wire.Amendment_Partition:
+			return declare(draft, change.Partition, clock.Now())
 		}
 		return nil
 	})
@@ -181,10 +183,15 @@ func (c *Control) checkSoleCopies(ctx context.Context, name string) error {
 // Node says how far a node has come, by the newest layout.
 func (c *Control) Node(ctx context.Context, name string) (*recantpb.NodeProgress, error) {
 	progress, err := c.progressAfter(ctx, name, &wire.Amendment{})
+	return progress, changedNothing(err)
+}
+
+// changedNothing is for the error of an empty amendment.
+func changedNothing(err error) error {
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_OUTCOME_UNKNOWN {
-		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the control group did not answer")
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the control group did not answer")
 	}
-	return progress, err
+	return err
 }
 
 func (c *Control) progressAfter(ctx context.Context, name string, a *wire.Amendment) (*recantpb.NodeProgress, error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/control/partition"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -33,11 +34,12 @@ const (
 
 // Control is one node's part in it.
 type Control struct {
-	router   *route.Router
-	host     *replica.Host
-	identity *cluster.Identity
-	records  *records.Records
-	heard    hearing
+	router     *route.Router
+	host       *replica.Host
+	identity   *cluster.Identity
+	records    *records.Records
+	heard      hearing
+	partitions *partition.Groups
 
 	// CheckJoinToken says whether the token with an ID has been revoked. Set it before the node runs.
 	CheckJoinToken func(ctx context.Context, id string) error
@@ -48,13 +50,14 @@ type Control struct {
 
 // New offers the control group's methods to peers. It must be called before the node runs.
 func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs *records.Records) *Control {
-	c := &Control{router: rt, host: host, identity: identity, records: recs}
+	c := &Control{router: rt, host: host, identity: identity, records: recs, partitions: partition.New(rt)}
 	c.pulse = route.Register(rt, "control.Pulse", route.Leader, c.takePulse)
 	c.amend = route.Register(rt, "control.Amend", route.Leader|route.Writes, c.takeAmendment)
 	wire.RegisterLayoutsServer(host.Peers.Services(), layoutServer{view: host.View})
 	host.Peers.OnJoin(c.admit)
 	host.OnLeadControl(c.steer)
 	host.OnLeadControl(c.record)
+	host.OnLeadControl(c.driveDeclarations)
 	host.OnLeadControl(c.raiseFormat)
 	host.OnLead(c.raiseFormat)
 	return c

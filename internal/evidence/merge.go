@@ -67,7 +67,7 @@ func (c *check) digestMerged(ctx context.Context, at store.Place, upTo hlc.Times
 }
 
 func (c *check) readPage(ctx context.Context, s *stream, upTo hlc.Timestamp) error {
-	layout := c.notary.router.Layout()
+	layout := c.notary.router.Placement()
 	page, err := persist(ctx, c.notary.history, s.replicaID, &evidencepb.HistoryRequest{
 		After: uint64(s.reached), UpTo: uint64(upTo), MaxBytes: uint32(min(max(mergeBytes/len(c.replicas), minPageBytes), maxPageBytes)), Caller: c.caller,
 	})
@@ -76,7 +76,7 @@ func (c *check) readPage(ctx context.Context, s *stream, upTo hlc.Timestamp) err
 	}
 	held := layout.RangeOf(s.group)
 	s.unhashed = slices.DeleteFunc(s.unhashed, func(change *store.Packed) bool {
-		shard := recantpb.ShardOf(change.Key(), layout.Shards)
+		shard := layout.ShardOf(change.Key())
 		if err == nil && !held.Stored().Has(shard) { // the merged chain would pass, and no read would find the change
 			err = fmt.Errorf("its change %s is to a key of another group", change.Version())
 		}

@@ -88,7 +88,7 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 		if err != nil {
 			return nil, err
 		}
-		at, within = store.Place{Stamp: reached, Chain: at.Chain.Extend(changes, seen.count)}, within+store.CountWithin(changes, counted, shards)
+		at, within = store.Place{Stamp: reached, Chain: at.Chain.Extend(changes, seen.count)}, within+store.CountWithin(changes, counted, shards, r.Store().Partitions())
 	}
 	n.watch.hashed.Add(float64(seen.Changes))
 	return &evidencepb.Digest{End: placeProto(at), Changes: seen.Changes, Sum: uint64(seen.Sum), Moment: uint64(seen.Moment), Within: within}, nil

@@ -73,10 +73,10 @@ func New(rt *route.Router, b *budget.Budget) *Records {
 	s := &Records{router: rt, budget: b, marker: noMarks{}, sweptPeriod: make([]atomic.Uint32, cluster.MaxGroups)}
 	s.writeKeyed = route.RegisterInSteps(rt, "records.WriteKeyed", route.Leader|route.Writes, s.startWrite).Brief(isBriefWrite)
 	s.writeOnce = route.RegisterInSteps(rt, "records.WriteOnce", route.Leader|route.Once, s.startWrite).Brief(isBriefWrite)
-	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead)
-	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads)
+	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
+	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads).ByKeys((*wire.Reads).GetKeys)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
-	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks)
+	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).ByKeys((*wire.Reads).GetKeys)
 	return s
 }
 

@@ -203,6 +203,9 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 		j.previous, j.term, j.refusal = req.Previous, r.LeadTerm(), req.Refusal
 		for i := 0; i < len(results) && w.HasTimeAfter(i); i++ {
 			batch.FetchValue(i + 1)
+			if err := s.router.CheckWritable(r, w, req.Writes[i].Key); err != nil {
+				return err
+			}
 			ids := requestIDs{req.RequestIds[i], req.RequestIds[i]}
 			if len(req.OutcomeIds) > 0 {
 				ids.outcome = req.OutcomeIds[i]

@@ -143,6 +143,9 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			}
 			if s.table == Suspensions {
 				g.suspensions[string(s.key)] = string(s.value)
+				if key == PartitionsRow {
+					g.partitioning.Store(ParsePartitioning(s.value))
+				}
 			}
 		case stepDropRows:
 			g.dirty.Drop(s.table.prefix(), key)

@@ -12,7 +12,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/kv"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // An heir has links to its parent's finished files, copies of the few that still grow, and a copy of the rows. Most of those
@@ -78,7 +77,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	if p.block, err = g.columns[metaColumn].BlockOf(p.end.Stamp); err != nil {
 		return g.notice(err)
 	}
-	heirs, err := s.beginHeirs(d, false)
+	heirs, err := g.beginHeirs(d, false)
 	defer func() {
 		if err = errors.Join(err, heirs.close()); err == nil {
 			g.preparation.Store(p)
@@ -112,7 +111,7 @@ func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	defer s.db.Hurry()()
 	p, late := g.preparation.Swap(nil), g.swapLateRows(nil) // after a failure, all is done anew
 	prepared := p != nil && slices.Equal(p.heirs, d.Heirs.Groups()) && g.checkShares(p.end) == nil
-	heirs, err := s.beginHeirs(d, prepared)
+	heirs, err := g.beginHeirs(d, prepared)
 	defer func() {
 		if err = errors.Join(g.notice(err), heirs.close()); err != nil { // what it wrote may have been the last of the room
 			err = errors.Join(err, s.abandonAll(d.Heirs.Groups()))
@@ -134,7 +133,7 @@ func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	defer rows.Close()
 	state.position.Index, state.position.Term, state.members = d.Index, d.Term, d.Members
 	for _, u := range heirs.due {
-		u.tables.Set(shareKey, (&share{d.Shards, u.own, state.position.Stamp}).encode())
+		u.tables.Set(shareKey, (&share{shards: d.Shards, own: u.own, upTo: state.position.Stamp}).encode())
 		err = cmp.Or(err, u.set(stateKey, string(state.encode())))
 	}
 	if err = cmp.Or(err, heirs.take(ctx, rows, filter)); err == nil {
@@ -176,6 +175,7 @@ func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, g
 // brood is the heirs of one division.
 type brood struct {
 	Division
+	parent *Group
 	// all is by position, with nil for an heir that the store has already, or is not to have. due has the others.
 	all, due []*unborn
 	divider  *divider
@@ -183,8 +183,8 @@ type brood struct {
 }
 
 // beginHeirs starts from nothing, unless the heirs are prepared. The result must be closed, even with an error.
-func (s *Store) beginHeirs(d Division, prepared bool) (*brood, error) {
-	b := &brood{Division: d, all: make([]*unborn, len(d.Heirs))}
+func (g *Group) beginHeirs(d Division, prepared bool) (*brood, error) {
+	s, b := g.store, &brood{Division: d, parent: g, all: make([]*unborn, len(d.Heirs))}
 	b.divider = newDivider(b)
 	for i, r := range d.Heirs {
 		if s.Group(r.Group) == nil && (len(d.Only) == 0 || slices.Contains(d.Only, r.Group)) {
@@ -212,11 +212,8 @@ func (b *brood) close() (err error) {
 }
 
 func (b *brood) heirOf(key string) int {
-	shard := recantpb.ShardOf(key, b.Shards)
-	for heir := range b.Heirs {
-		if b.Heirs[heir].Span().Has(shard) {
-			return heir
-		}
+	if heir := b.Heirs.PlaceOfRow(key, b.Shards, b.parent.Partitions()); heir >= 0 {
+		return heir
 	}
 	b.strayKey = codec.Damaged("there is a row for %q, which is another group's key", key)
 	return 0

@@ -58,6 +58,8 @@ type Group struct {
 	preparation atomic.Pointer[preparation]
 	// knownShare is nil until the share's row has been read. Only a copy changes that row.
 	knownShare atomic.Pointer[share]
+	// partitioning is the PartitionsRow, decoded.
+	partitioning atomic.Pointer[Partitioning]
 	// folderMu is held by inFolder, and by Drop as it deletes the folder.
 	folderMu sync.Mutex
 
@@ -167,6 +169,7 @@ func (g *Group) adopt(state *groupState) error {
 	for ok := rows.Seek(prefix); ok && strings.HasPrefix(rows.Key, prefix); ok = rows.Next() {
 		g.suspensions[rows.Key[len(prefix):]] = rows.Value
 	}
+	g.partitioning.Store(ParsePartitioning([]byte(g.suspensions[PartitionsRow])))
 	return rows.Err()
 }
 

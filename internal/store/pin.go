@@ -129,7 +129,7 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 	full := false
 	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); ok = p.rows.Next() {
 		name := p.rows.Key[len(tablePrefix):]
-		if !Table(name[0]).restorable() || p.rows.Key == Suspensions.rowKey(readOnlyRow) || p.rows.Key == Suspensions.rowKey(repairedRow) {
+		if !Table(name[0]).restorable() || Table(name[0]) == Suspensions && (name[1:] == readOnlyRow || name[1:] == repairedRow || name[1:] == PartitionsRow) {
 			continue
 		}
 		if full {
@@ -142,6 +142,19 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 		full = len(page) >= maxRowPageBytes || xxhash.Sum64String(name)%rowsPerPage == 0
 	}
 	return page, "", p.group.notice(p.rows.Err())
+}
+
+// suspension returns a row of the Suspensions, or "".
+func (p *Pin) suspension(name string) (row string, _ error) {
+	p.held <- struct{}{}
+	defer func() { <-p.held }()
+	if p.err != nil {
+		return "", p.err
+	}
+	if key := Suspensions.rowKey(name); p.rows.Seek(key) && p.rows.Key == key {
+		row = p.rows.Value
+	}
+	return row, p.group.notice(p.rows.Err())
 }
 
 // Close releases the rows. It may be called more than once.

@@ -55,12 +55,6 @@ func (w *Writer) checkWritable(c *change.Change) error {
 
 // ReadOnly reports whether the group refused changes at the pin's stamp.
 func (p *Pin) ReadOnly() (bool, error) {
-	p.held <- struct{}{}
-	defer func() { <-p.held }()
-	if p.err != nil {
-		return false, p.err
-	}
-	key := Suspensions.rowKey(readOnlyRow)
-	on := p.rows.Seek(key) && p.rows.Key == key && saysReadOnly(p.rows.Value)
-	return on, p.group.notice(p.rows.Err())
+	row, err := p.suspension(readOnlyRow)
+	return saysReadOnly(row), err
 }

@@ -25,9 +25,11 @@ type share struct {
 	shards uint32
 	own    cluster.Span
 	upTo   hlc.Timestamp
+	// partitions are not in the row.
+	partitions recantpb.Partitions
 }
 
-func (s *share) hasKey(key string) bool { return s.own.Has(recantpb.ShardOf(key, s.shards)) }
+func (s *share) hasKey(key string) bool { return s.own.Has(s.partitions.ShardOf(key, s.shards)) }
 
 // hides reports whether a change record is a sibling's. A malformed one is left for its decoder to report.
 func (s *share) hides(version hlc.Timestamp, record []byte) bool {
@@ -47,16 +49,14 @@ func (s *share) encode() string {
 	return string(codec.AppendUvarints(nil, uint64(s.shards), uint64(s.own.First), uint64(s.own.Last), uint64(s.upTo)))
 }
 
-func (g *Group) share() (share, error) {
+func (g *Group) share() (s share, err error) {
 	g.mu.RLock() // so that no copy is installed between the read and the store
 	if known := g.knownShare.Load(); known != nil && !g.dropped.Load() {
-		g.mu.RUnlock()
-		return *known, nil
-	}
-	s, err := g.storedShare()
-	if err == nil {
+		s = *known
+	} else if s, err = g.storedShare(); err == nil {
 		g.knownShare.Store(new(s))
 	}
+	s.partitions = g.Partitions()
 	g.mu.RUnlock()
 	return s, g.notice(err)
 }
@@ -67,7 +67,7 @@ func (g *Group) storedShare() (s share, _ error) {
 		return s, err
 	}
 	r := codec.NewReader([]byte(row))
-	s = share{uint32(r.Uvarint()), cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, hlc.Timestamp(r.Uvarint())}
+	s = share{shards: uint32(r.Uvarint()), own: cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, upTo: hlc.Timestamp(r.Uvarint())}
 	if !r.Done() || s.shards == 0 {
 		return share{}, codec.Damaged("the share of group %d is malformed", g.id)
 	}
@@ -75,8 +75,8 @@ func (g *Group) storedShare() (s share, _ error) {
 }
 
 // CountWithin returns how many of some changes are to keys in a span, of so many shards in all.
-func CountWithin(changes []*Packed, span cluster.Span, shards uint32) (n uint64) {
-	within := share{shards: shards, own: span}
+func CountWithin(changes []*Packed, span cluster.Span, shards uint32, partitions recantpb.Partitions) (n uint64) {
+	within := share{shards: shards, own: span, partitions: partitions}
 	for _, c := range changes {
 		if within.hasKey(c.Key()) {
 			n++
@@ -94,7 +94,7 @@ func (g *Group) Narrow(own cluster.Span, shards uint32) (err error) {
 	if err != nil {
 		return err
 	}
-	s, added := share{shards, own, state.position.Stamp}, kv.NewLayer()
+	s, added := share{shards, own, state.position.Stamp, g.Partitions()}, kv.NewLayer()
 	added.Set(shareKey, s.encode())
 	rows, err := g.cursor(added)
 	if err != nil {

@@ -63,6 +63,8 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "ChangeNode", s.ChangeNode),
 			unary(a, "GetNode", s.GetNode),
 			unary(a, "Configure", s.Configure),
+			unary(a, "DeclarePartition", s.DeclarePartition),
+			unary(a, "ListPartitions", s.ListPartitions),
 			unary(a, "Finalize", s.Finalize),
 		},
 	}

@@ -73,6 +73,8 @@ func (h *handler) calls() []route {
 		bind(h, get, "/v1/nodes/{id}", fromURL(getNodeRequest), s.GetNode),
 		bind(h, post, "/v1/join-tokens", fromBody(maxBodyBytes, apijson.DecodeCreateJoinToken), s.CreateJoinToken),
 		bind(h, put, "/v1/settings", fromBody(maxBodyBytes, apijson.DecodeConfigure), s.Configure),
+		bind(h, put, "/v1/partitions", fromBody(maxBodyBytes, apijson.DecodeDeclarePartition), s.DeclarePartition),
+		bind(h, get, "/v1/partitions", noInput[recantpb.ListPartitionsRequest], s.ListPartitions),
 		bind(h, post, "/v1/finalize", fromBody(maxBodyBytes, apijson.DecodeFinalize), s.Finalize),
 	}
 }

@@ -124,6 +124,8 @@ func visitEvidence(t *tour) {
 func visitOperations(t *tour) {
 	t.call(`PUT /v1/suspensions/job {"reason":"wrong rates"}`)
 	t.call("GET /v1/suspensions")
+	t.call(`PUT /v1/partitions {"prefix":"account/","reason":"for transfers"}`)
+	t.call("GET /v1/partitions")
 	t.call("DELETE /v1/suspensions/job")
 	if vouched := t.call("POST /v1/nodes/n3/vouch")["nodes"]; fmt.Sprint(vouched) != "[n3]" {
 		t.Errorf("the vouch was for %v", vouched)

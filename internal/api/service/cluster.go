@@ -22,7 +22,9 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 		if req.GetProbe() {
 			return &recantpb.RoutesResponse{}, nil
 		}
-		return s.deps.Router.Routes(), nil
+		routes := s.deps.Router.Routes()
+		routes.Partitions = c.partitionsInReach(routes.Partitions)
+		return routes, nil
 	})
 }
 

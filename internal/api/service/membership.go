@@ -27,6 +27,8 @@ type Membership interface {
 	// MarkArchive checks that this node can use a location, and returns the marker that it has left there.
 	MarkArchive(ctx context.Context, location string) (string, error)
 	Finalize(ctx context.Context, format cluster.Format, layoutVersion uint64) error
+	DeclarePartition(ctx context.Context, prefix string) (recantpb.Partitions, error)
+	Partitions(ctx context.Context) (recantpb.Partitions, error)
 }
 
 const (

@@ -34,7 +34,9 @@ type Position struct {
 	// In the answer to a pin: the group refused changes at the cut.
 	ReadOnly bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// In the request for a pin: the cut of the attempt before, whose pin would otherwise crowd out another backup's.
-	Replaces      uint64 `protobuf:"fixed64,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint64 `protobuf:"fixed64,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// In the answer to a pin: those that the group had at the cut.
+	Partitions    []string `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Position) GetReplaces() uint64 {
 	return 0
 }
 
+func (x *Position) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -174,7 +183,7 @@ var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
-	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\xa9\x01\n" +
+	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\xc9\x01\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -182,7 +191,10 @@ const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
 	"\x05renew\x18\x05 \x01(\bR\x05renew\x12\x1b\n" +
 	"\tread_only\x18\x06 \x01(\bR\breadOnly\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\x06R\breplaces\".\n" +
+	"\breplaces\x18\a \x01(\x06R\breplaces\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\b \x03(\tR\n" +
+	"partitions\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"

@@ -29,7 +29,7 @@ var encodeOptions = json.JoinOptions(
 		as(conflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm), as(recoveryPlanForm), as(recoveredForm),
 		resolveForms,
-		as(routesForm), as(statusForm), as(joinTokenForm), as(nodeProgressForm), as(settingsForm), as(finalizedForm),
+		as(routesForm), as(statusForm), as(joinTokenForm), as(nodeProgressForm), as(settingsForm), as(finalizedForm), as(partitionsForm),
 	)),
 )
 

@@ -51,15 +51,16 @@ func routesForm(r *recantpb.RoutesResponse) any {
 		Replicas   []uint32 `json:"replicas"`
 	}
 	return struct {
-		Shards      uint32  `json:"shards"`
-		Nodes       []node  `json:"nodes"`
-		Groups      []group `json:"groups"`
-		RoutesEpoch uint64  `json:"routes_epoch"`
+		Shards      uint32   `json:"shards"`
+		Nodes       []node   `json:"nodes"`
+		Groups      []group  `json:"groups"`
+		RoutesEpoch uint64   `json:"routes_epoch"`
+		Partitions  []string `json:"partitions,omitempty"`
 	}{
 		r.Shards,
 		mapped(r.Nodes, func(n *recantpb.NodeAddress) node { return node{n.Name, n.Grpc, n.Http} }),
 		mapped(r.Groups, func(g *recantpb.GroupRoute) group { return group{g.FirstShard, g.Replicas} }),
-		r.RoutesEpoch,
+		r.RoutesEpoch, r.Partitions,
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Amend returns the next version, which is what edit makes of a draft, or l itself if that is no different.
@@ -19,6 +21,7 @@ func (l *Layout) Amend(edit func(draft *Layout) error) (*Layout, error) {
 		next.Configured = next.Version
 	}
 	changed := next.Configured != l.Configured || next.Format != l.Format || len(next.Gaps) != len(l.Gaps) ||
+		next.Declaring != l.Declaring || !slices.Equal(next.Partitions, l.Partitions) ||
 		!slices.Equal(next.Planned, l.Planned) || !slices.Equal(next.Dividing, l.Dividing) ||
 		!maps.EqualFunc(next.Moves, l.Moves, func(a, b Move) bool { return reflect.DeepEqual(a, b) })
 	for i := range next.Nodes {
@@ -100,6 +103,8 @@ type Changes struct {
 	Gaps         []Gap                `json:"gaps,omitempty"`
 	Branches     Branches             `json:"branches,omitempty"`
 	BranchTerm   uint64               `json:"branch_term,omitempty"`
+	Partitions   recantpb.Partitions  `json:"partitions,omitempty"`
+	Declaring    Declaration          `json:"declaring,omitzero"`
 	// Ranges and Former are whole, and are left out unless a group has been split since From.
 	Ranges Ranges `json:"ranges,omitempty"`
 	Former Ranges `json:"former,omitempty"`
@@ -110,7 +115,7 @@ func (l *Layout) Since(version uint64) *Changes {
 	c := &Changes{
 		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
 		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
-		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm,
+		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring,
 	}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
@@ -145,6 +150,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
 	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
 	next.Gaps, next.Branches, next.BranchTerm = c.Gaps, c.Branches, c.BranchTerm
+	next.Partitions, next.Declaring = c.Partitions, c.Declaring
 	if len(c.Ranges) > 0 {
 		next.Ranges, next.Former = c.Ranges, c.Former
 	}

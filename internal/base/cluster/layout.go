@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -85,6 +86,9 @@ type Layout struct {
 	Nodes []Node `json:"nodes"`
 	// Ranges says which shards each group holds.
 	Ranges Ranges `json:"ranges"`
+	// Partitions, with Ranges, say which group holds a key. Declaring is set while the groups are agreeing on more.
+	Partitions recantpb.Partitions `json:"partitions,omitempty"`
+	Declaring  Declaration         `json:"declaring,omitzero"`
 	// Planned has the heirs of the splits that are being prepared.
 	Planned Ranges `json:"planned,omitempty"`
 	// Former has the groups that splits have ended, and Dividing those of them that are kept until their heirs have started.
@@ -118,6 +122,13 @@ func (l *Layout) UnmarshalJSON(text []byte) error {
 		l.Ranges = EvenRanges(l.Shards, len(l.Groups))
 	}
 	return l.checkRanges()
+}
+
+// Declaration is one attempt to partition a prefix. With no prefix, it only has the layout and all groups agree.
+type Declaration struct {
+	// At orders the attempts, even across a recovery.
+	At     hlc.Timestamp `json:"at"`
+	Prefix string        `json:"prefix,omitempty"`
 }
 
 // Move is a change of a group's replicas that is under way.
@@ -187,9 +198,24 @@ func (l *Layout) IsJoining(id NodeID) bool {
 	return false
 }
 
+// ShardOf returns the shard that holds key.
+func (l *Layout) ShardOf(key string) uint32 { return l.Partitions.ShardOf(key, l.Shards) }
+
 // GroupOf returns the group that holds key.
 func (l *Layout) GroupOf(key string) GroupID {
-	return l.Ranges.Holding(recantpb.ShardOf(key, l.Shards)).Group
+	return l.Ranges.Holding(l.ShardOf(key)).Group
+}
+
+// PlaceOfRow returns the position of the range that takes a row about a key when a group is divided, or -1. A write
+// that was rejected before its prefix was partitioned has left its row where the whole key hashes.
+func (rs Ranges) PlaceOfRow(key string, shards uint32, partitions recantpb.Partitions) int {
+	holding := func(shard uint32) int {
+		return slices.IndexFunc(rs, func(r Range) bool { return r.Span().Has(shard) })
+	}
+	if at := holding(partitions.ShardOf(key, shards)); at >= 0 {
+		return at
+	}
+	return holding(recantpb.ShardOf(key, shards))
 }
 
 // RangeOf returns the range of a present or former group. Any other has only its number.

@@ -60,5 +60,5 @@ func (l *Layout) GapsBetween(first, last hlc.Timestamp, keys []string) (gaps []*
 
 // HasKeysIn reports whether a gap's shards have one of some keys. No keys stand for all.
 func (l *Layout) HasKeysIn(g Gap, keys []string) bool {
-	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return g.HasShard(recantpb.ShardOf(key, l.Shards)) })
+	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return g.HasShard(l.ShardOf(key)) })
 }

@@ -78,18 +78,20 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 			apart = append(apart, t)
 		}
 	}
-	inParallel(apart, (*task[Req, Resp]).finishHere)
+	inParallel(apart, m.finishHere)
 	for _, t := range tasks {
 		if !t.rest.Apart {
-			t.finishHere()
+			m.finishHere(t)
 		}
 	}
 }
 
-func (t *task[Req, Resp]) finishHere() {
-	t.resp, t.err = t.rest.Run()
+func (m *Method[Req, Resp]) finishHere(t *task[Req, Resp]) {
+	if t.resp, t.err = t.rest.Run(); t.err == nil {
+		t.err = m.checkAnswered(t.replica, t.req)
+	}
 	t.elsewhere = t.err != nil && (t.replica == nil || errors.Is(t.err, replica.ErrNotLeader) || errors.Is(t.err, errBehind) ||
-		errors.Is(t.err, store.ErrDamaged) || errors.Is(t.err, store.ErrMissing) || errors.Is(t.err, ErrWithheld) ||
+		errors.Is(t.err, store.ErrDamaged) || errors.Is(t.err, store.ErrMissing) || errors.Is(t.err, ErrWithheld) || misplacedKey(t.err) != "" ||
 		t.replica.Dropped() && recantpb.CodeOf(t.err) != recantpb.Code_CODE_OUTCOME_UNKNOWN)
 }
 
@@ -125,6 +127,7 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply
 		}
 		if part.Error = recantpb.AsError(t.err, recantpb.Code_CODE_UNAVAILABLE); t.elsewhere && !awaitsHeir(t.err) {
 			part.Error = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", describe(t.err))
+			part.Error.Key = misplacedKey(t.err)
 		}
 		if call.Relay {
 			part.Leader = uint32(m.router.leaderOf(t.group))

@@ -59,6 +59,7 @@ type Method[Req, Resp Message] struct {
 	start  func(context.Context, *replica.Replica, Req) Rest[Resp]
 	brief  func(Req) bool
 	need   func(Req) Need
+	keys   func(Req) []string
 	// A call through a relay takes longer, so each kind has its own pace.
 	directPace, relayedPace pace
 	room                    *requestRoom
@@ -177,7 +178,7 @@ func (t *task[Req, Resp]) finalErr(rt *Router) error {
 	case t.unknown && code != recantpb.Code_CODE_OUTCOME_UNKNOWN:
 		return recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
 			"%s did not confirm the write (%v); send it again with the same idempotency key", shards, t.err)
-	case code != recantpb.Code_CODE_OUTCOME_UNKNOWN && rt.Layout().Ended(t.group):
+	case code != recantpb.Code_CODE_OUTCOME_UNKNOWN && t.outdated(rt.Layout()):
 		return ErrDivided
 	case t.elsewhere && (t.unanswered || describe(t.err) == noLeader || describe(t.err) == errBehind.Error()):
 		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s cannot answer now: %s", shards, rt.Outage(t.group))
@@ -270,7 +271,7 @@ func (m *Method[Req, Resp]) shouldRetry(t *task[Req, Resp], tried cluster.NodeID
 		t.unknown = true
 		return m.mode&once == 0
 	}
-	return t.elsewhere && !m.router.Layout().Ended(t.group)
+	return t.elsewhere && !t.outdated(m.router.Layout())
 }
 
 // inParallel runs the last item in the caller's goroutine.

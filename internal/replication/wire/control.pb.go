@@ -464,6 +464,7 @@ type Amendment struct {
 	//	*Amendment_Settings
 	//	*Amendment_Finalize
 	//	*Amendment_Gaps
+	//	*Amendment_Partition
 	Change isAmendment_Change `protobuf_oneof:"change"`
 	// The same in every attempt at one request, of which only one takes effect. A join needs none.
 	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
@@ -562,6 +563,15 @@ func (x *Amendment) GetGaps() []byte {
 	return nil
 }
 
+func (x *Amendment) GetPartition() string {
+	if x != nil {
+		if x, ok := x.Change.(*Amendment_Partition); ok {
+			return x.Partition
+		}
+	}
+	return ""
+}
+
 func (x *Amendment) GetRequest() []byte {
 	if x != nil {
 		return x.Request
@@ -602,6 +612,11 @@ type Amendment_Gaps struct {
 	Gaps []byte `protobuf:"bytes,8,opt,name=gaps,proto3,oneof"`
 }
 
+type Amendment_Partition struct {
+	// A prefix to partition, unless another is being declared. Since format 3.
+	Partition string `protobuf:"bytes,30,opt,name=partition,proto3,oneof"`
+}
+
 func (*Amendment_Join) isAmendment_Change() {}
 
 func (*Amendment_SetState) isAmendment_Change() {}
@@ -611,6 +626,8 @@ func (*Amendment_Settings) isAmendment_Change() {}
 func (*Amendment_Finalize) isAmendment_Change() {}
 
 func (*Amendment_Gaps) isAmendment_Change() {}
+
+func (*Amendment_Partition) isAmendment_Change() {}
 
 // Settings changes those that are not zero.
 type Settings struct {
@@ -794,6 +811,131 @@ func (x *NodeState) GetState() string {
 	return ""
 }
 
+// PartitionStep is one round of a cluster.Declaration.
+type PartitionStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	At     uint64                 `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// In the last round: all the partitions that there now are.
+	Partitions    []string `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionStep) Reset() {
+	*x = PartitionStep{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionStep) ProtoMessage() {}
+
+func (x *PartitionStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionStep.ProtoReflect.Descriptor instead.
+func (*PartitionStep) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PartitionStep) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *PartitionStep) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PartitionStep) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+// PartitionState is a group's answer.
+type PartitionState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions []string               `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The group holds the prefix empty for this declaration.
+	Claimed bool `protobuf:"varint,2,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// A key that stands in the way.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionState) Reset() {
+	*x = PartitionState{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionState) ProtoMessage() {}
+
+func (x *PartitionState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
+func (*PartitionState) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PartitionState) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *PartitionState) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *PartitionState) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 var File_internal_replication_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_control_proto_rawDesc = "" +
@@ -833,14 +975,15 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x01(\v2\x17.recant.wire.MembershipR\amembers\x12\x18\n" +
 	"\ahealing\x18\x04 \x01(\bR\ahealing\x12\x14\n" +
 	"\x05sound\x18\n" +
-	" \x01(\bR\x05sound\"\xc0\x02\n" +
+	" \x01(\bR\x05sound\"\xe0\x02\n" +
 	"\tAmendment\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x14\n" +
 	"\x04join\x18\x02 \x01(\fH\x00R\x04join\x125\n" +
 	"\tset_state\x18\x03 \x01(\v2\x16.recant.wire.NodeStateH\x00R\bsetState\x123\n" +
 	"\bsettings\x18\a \x01(\v2\x15.recant.wire.SettingsH\x00R\bsettings\x127\n" +
 	"\bfinalize\x18\x06 \x01(\v2\x19.recant.wire.FinalizationH\x00R\bfinalize\x12\x14\n" +
-	"\x04gaps\x18\b \x01(\fH\x00R\x04gaps\x12\x18\n" +
+	"\x04gaps\x18\b \x01(\fH\x00R\x04gaps\x12\x1e\n" +
+	"\tpartition\x18\x1e \x01(\tH\x00R\tpartition\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\fR\arequest\x12*\n" +
 	"\arefusal\x18\x14 \x01(\v2\x10.recant.v1.ErrorR\arefusalB\b\n" +
 	"\x06change\"\xad\x01\n" +
@@ -856,7 +999,19 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\"5\n" +
 	"\tNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state2J\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"W\n" +
+	"\rPartitionStep\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\tR\n" +
+	"partitions\"\\\n" +
+	"\x0ePartitionState\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\tR\n" +
+	"partitions\x12\x18\n" +
+	"\aclaimed\x18\x02 \x01(\bR\aclaimed\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key2J\n" +
 	"\aLayouts\x12?\n" +
 	"\x05Since\x12\x1a.recant.wire.LayoutVersion\x1a\x1a.recant.wire.LayoutChangesB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
@@ -872,7 +1027,7 @@ func file_internal_replication_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_control_proto_rawDescData
 }
 
-var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*LayoutVersion)(nil),  // 0: recant.wire.LayoutVersion
 	(*LayoutChanges)(nil),  // 1: recant.wire.LayoutChanges
@@ -884,18 +1039,20 @@ var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*Settings)(nil),       // 7: recant.wire.Settings
 	(*Finalization)(nil),   // 8: recant.wire.Finalization
 	(*NodeState)(nil),      // 9: recant.wire.NodeState
-	(*Membership)(nil),     // 10: recant.wire.Membership
-	(*recantpb.Error)(nil), // 11: recant.v1.Error
+	(*PartitionStep)(nil),  // 10: recant.wire.PartitionStep
+	(*PartitionState)(nil), // 11: recant.wire.PartitionState
+	(*Membership)(nil),     // 12: recant.wire.Membership
+	(*recantpb.Error)(nil), // 13: recant.v1.Error
 }
 var file_internal_replication_wire_control_proto_depIdxs = []int32{
 	5,  // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
 	3,  // 1: recant.wire.Pulse.disk:type_name -> recant.wire.Disk
 	4,  // 2: recant.wire.Disk.replicas:type_name -> recant.wire.ReplicaSize
-	10, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
+	12, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
 	9,  // 4: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
 	7,  // 5: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
 	8,  // 6: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
-	11, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
+	13, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
 	0,  // 8: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
 	1,  // 9: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
 	9,  // [9:10] is the sub-list for method output_type
@@ -917,6 +1074,7 @@ func file_internal_replication_wire_control_proto_init() {
 		(*Amendment_Settings)(nil),
 		(*Amendment_Finalize)(nil),
 		(*Amendment_Gaps)(nil),
+		(*Amendment_Partition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -924,7 +1082,7 @@ func file_internal_replication_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_control_proto_rawDesc), len(file_internal_replication_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

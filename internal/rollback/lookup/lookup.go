@@ -39,9 +39,9 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s := &Lookup{rt: rt, budget: b, rollbacks: rollbacks}
 	s.firstTarget = route.Register(rt, "rollback.firstTarget", route.AnyReplica, s.handleFirstTarget)
 	s.nextChange = route.Register(rt, "rollback.nextChange", route.AnyReplica, handleNextChange)
-	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing)
+	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing).ByKeys(route.KeysOfRefs)
 	s.between = route.Register(rt, "rollback.between", route.AnyReplica, s.handleBetween)
-	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent)
+	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent).ByKeys(route.OneKey)
 	return s
 }
 

@@ -76,10 +76,11 @@ func (s *Lookup) handleBetween(ctx context.Context, r *replica.Replica, req *pb.
 }
 
 // ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else nothing.
-func (l *Losses) ReadBy(c *change.Change) change.Ref {
+// The partitions are those of c's group.
+func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change.Ref {
 	for _, read := range c.Reads {
 		for _, gap := range l.gaps {
-			if gap.Spans(read.Version) && gap.HasShard(recantpb.ShardOf(read.Key, l.shards)) && !l.kept[read] {
+			if gap.Spans(read.Version) && gap.HasShard(partitions.ShardOf(read.Key, l.shards)) && !l.kept[read] {
 				return read
 			}
 		}

@@ -23,7 +23,7 @@ func TestAGapIsTracedToItsEndHoweverMuchOfItSurvives(t *testing.T) {
 		{Key: "lost", Version: 2 * maxKept}:    true,
 		{Key: "later", Version: 2*maxKept + 1}: false,
 	} {
-		if got := losses.ReadBy(&change.Change{Reads: []change.Ref{read}}) == read; got != lost {
+		if got := losses.ReadBy(&change.Change{Reads: []change.Ref{read}}, nil) == read; got != lost {
 			t.Errorf("%v counts as lost: %v, want %v", read, got, lost)
 		}
 	}

@@ -93,7 +93,7 @@ func (s *Store) TargetGroups(t *pb.Targets) []cluster.GroupID {
 	if t.GetSelect().SizeVT() == 0 { // it is lost
 		return s.rt.Layout().AllGroups()
 	}
-	return target.SetOf(t).Groups(s.rt.Layout())
+	return target.SetOf(t).Groups(s.rt.Placement())
 }
 
 // AskTargeted calls the groups that have keys to decide, through any split.

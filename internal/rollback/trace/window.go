@@ -72,7 +72,7 @@ func (w *Window) Read(ctx context.Context, source Source, pacer Pacer, req *pb.S
 	if err := w.fillFrom(ctx, source, pacer, rangeOf(req), int(req.GetWindowBytes()), int(req.GetReadBytes())); err != nil {
 		return nil, err
 	}
-	outbound, err := w.outbound(req.GetShards(), req.GetFirstShards(), paceOf(ctx, pacer))
+	outbound, err := w.outbound(source.Partitions(), req.GetShards(), req.GetFirstShards(), paceOf(ctx, pacer))
 	return &pb.StepResponse{Through: uint64(w.UpTo), Bytes: uint64(w.Bytes()), Reads: outbound}, err
 }
 
@@ -161,7 +161,7 @@ func (w *Window) find(version hlc.Timestamp) uint32 {
 }
 
 // outbound sorts the window's reads by the range of shards that has their keys. Each is a version and a key.
-func (w *Window) outbound(shards uint32, firstShards []uint32, pace func()) (sorted []*pb.Reads, err error) {
+func (w *Window) outbound(partitions recantpb.Partitions, shards uint32, firstShards []uint32, pace func()) (sorted []*pb.Reads, err error) {
 	if shards == 0 || len(firstShards) == 0 || firstShards[0] != 0 {
 		return nil, errMalformed
 	}
@@ -177,7 +177,7 @@ func (w *Window) outbound(shards uint32, firstShards []uint32, pace func()) (sor
 			continue
 		}
 		*last = r
-		to, first := slices.BinarySearch(firstShards, recantpb.ShardOf(string(key), shards))
+		to, first := slices.BinarySearch(firstShards, partitions.ShardOf(string(key), shards))
 		if !first {
 			to--
 		}

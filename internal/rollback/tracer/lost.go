@@ -20,7 +20,7 @@ func (s *source) LostRead(c *change.Change) change.Ref {
 	if s.losses == nil {
 		return change.Ref{}
 	}
-	read := s.losses.ReadBy(c)
+	read := s.losses.ReadBy(c, s.Partitions())
 	if s.pass == nil {
 		s.mayHaveLostRead = s.mayHaveLostRead || read.Version != 0
 		return change.Ref{}

@@ -99,9 +99,9 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep)
 	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
 	s.extent = route.Register(rt, "rollback.extent", route.AnyReplica, handleExtent)
-	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict)
+	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict).ByKeys(route.OneKey)
 	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
-	s.taint = route.Register(rt, "rollback.taint", route.Leader, s.handleTaint)
+	s.taint = route.Register(rt, "rollback.taint", route.Leader, s.handleTaint).ByKeys(route.KeysOfRefs)
 	s.scanTaint = route.Register(rt, "rollback.scanTaint", route.Leader, s.handleScanTaint)
 	return s
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/system/term"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // CallWork is how long a handler works or waits before it replies with how far it got. Its caller
@@ -35,7 +34,7 @@ func ToEach[Req any](groups []cluster.GroupID, req Req) map[cluster.GroupID]Req 
 func HeldBy(rt *route.Router, r *replica.Replica) func(key string) bool {
 	layout := rt.Layout()
 	own := layout.RangeOf(r.ID()).Span() // the layout may give the keys to heirs at any moment
-	return func(key string) bool { return own.Has(recantpb.ShardOf(key, layout.Shards)) }
+	return func(key string) bool { return own.Has(r.Store().Partitions().ShardOf(key, layout.Shards)) }
 }
 
 // partial is a group's reply about its keys up to one that it has not looked at, or to the end.

@@ -7,7 +7,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // heirs are the groups of a new cluster that one group of a backup is divided into, in order.
@@ -24,7 +23,7 @@ func (h heirs) splitHistory(changes []*store.Packed) ([][]*store.Packed, error) 
 	parts, stored := make([][]*store.Packed, len(h.groups)), h.layout.RangeOf(h.groups[0]).Stored()
 	for _, c := range changes {
 		heir := h.of(c.Key())
-		if stored.Has(recantpb.ShardOf(c.Key(), h.layout.Shards)) { // after a split, that is its siblings' too
+		if stored.Has(h.layout.ShardOf(c.Key())) { // after a split, that is its siblings' too
 			heir = 0
 		}
 		if heir < 0 || heir >= len(parts) {
@@ -51,8 +50,9 @@ func (h heirs) newRowSplitter() *rowSplitter {
 }
 
 func (s *rowSplitter) heirOf(key string) int {
-	heir := s.heirs.of(key)
-	if heir < 0 || heir >= len(s.heirs.groups) {
+	layout := s.heirs.layout
+	heir := layout.Ranges[s.heirs.groups[0]:][:len(s.heirs.groups)].PlaceOfRow(key, layout.Shards, layout.Partitions)
+	if heir < 0 {
 		s.strayKey, heir = key, 0
 	}
 	return heir

@@ -6,6 +6,7 @@ import { bytes, count, words } from '../lib/format.js';
 import { live } from '../ui/load.js';
 import { badge, card, figures, heading, notice, table } from '../ui/parts.js';
 import { legend, shardGrid, shardRange } from '../ui/shards.js';
+import { partitions } from './partitions.js';
 import { planButton } from './recovery.js';
 import { waits } from './waits.js';
 
@@ -19,7 +20,7 @@ const groupTone = (group) => (!group?.leader ? 'bad' : group.replicas.every(heal
 
 const signedMs = (ms) => `${ms <= -0.05 ? '−' : '+'}${Math.abs(ms).toFixed(1)} ms`;
 
-export const clusterPage = () => [heading('Cluster'), live((limit) => api.get('/v1/status', {}, limit), health, () => 2000), waits()];
+export const clusterPage = () => [heading('Cluster'), live((limit) => api.get('/v1/status', {}, limit), health, () => 2000), waits(), partitions()];
 
 function health({ shards, shards_available: available, nodes, groups, epoch, advice = [] }) {
   const up = nodes.filter((node) => node.up);

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func declare(via *machine, prefix string) error {
+	_, err := call(via, api.DeclarePartition, &recantpb.DeclarePartitionRequest{Prefix: prefix})
+	return err
+}
+
+// createBraced makes one attempt at eight records of one customer, and remembers those that are acknowledged.
+func (s *scenario) createBraced(via *machine, prefix, customer string) (keys []string) {
+	req := &recantpb.WriteRequest{}
+	for i := range 8 {
+		key := fmt.Sprintf("%s{%s}/%d", prefix, customer, i)
+		req.Writes = append(req.Writes, &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, Value: valueOf(key)})
+	}
+	reply, _ := call(via, api.Write, req) // a failure has no results
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, result := range reply.GetResults() {
+		if result.Error == nil {
+			keys, s.acked = append(keys, req.Writes[i].Key), append(s.acked, &recantpb.Ref{Key: req.Writes[i].Key, Version: result.Version})
+		}
+	}
+	return keys
+}
+
+func (s *scenario) mustCreateBraced(via *machine, prefix, customer string) []string {
+	s.t.Helper()
+	keys := s.createBraced(via, prefix, customer)
+	if len(keys) != 8 {
+		s.t.Fatalf("of 8 records under %s, %s created %v", prefix, via, keys)
+	}
+	return keys
+}
+
+func TestWritesThatRaceADeclarationAreKeptWhicheverWins(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 5, 4), func(s *scenario) {
+		outcomes := map[recantpb.Code]int{}
+		for n := range 30 {
+			prefix := fmt.Sprint("race", n, "/")
+			var racing sync.WaitGroup
+			racing.Go(func() {
+				time.Sleep(time.Duration(n) * 4 * time.Millisecond)
+				if keys := s.createBraced(s.machines[n%5], prefix, "c1"); len(keys) != 8 {
+					t.Errorf("beside the declaration of %s, only %v were created", prefix, keys)
+				}
+			})
+			outcomes[recantpb.CodeOf(declare(s.machines[(n+2)%5], prefix))]++
+			racing.Wait()
+			s.mustCreateBraced(s.machines[(n+1)%5], prefix, "c2")
+		}
+		if len(outcomes) != 2 || outcomes[recantpb.Code_CODE_UNSPECIFIED] == 0 || outcomes[recantpb.Code_CODE_EXISTS] == 0 {
+			t.Errorf("each side should sometimes win, and the declarations gave %v", outcomes)
+		}
+	})
+}
+
+func TestADeclarationOutlivesANodeAtAnyStep(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
+		for n := range 12 {
+			status, err := s.machines[0].status()
+			s.must(err)
+			leader := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == status.Control.Leader })]
+			prefix, via := fmt.Sprint("kill", n, "/"), s.except(leader)[0]
+			var racing sync.WaitGroup
+			racing.Go(func() {
+				time.Sleep(time.Duration(20+8*n) * time.Millisecond)
+				leader.kill()
+				s.createBraced(via, prefix, "c1")
+			})
+			first := declare(via, prefix)
+			racing.Wait()
+			leader.start()
+			s.awaitRest()
+			if again := declare(leader, prefix); recantpb.CodeOf(again) != recantpb.CodeOf(first) {
+				t.Errorf("%s gave %v, and then %v", prefix, first, again)
+			}
+			s.mustCreateBraced(leader, prefix, "c2")
+		}
+	})
+}
+
+func TestANodeThatHasNotHeardOfAPartitionMissesNoRecord(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 5, 4), func(s *scenario) {
+		late := s.machines[4]
+		s.change(drain, late) // so that no declaration waits for it
+		s.awaitRest()
+		for n := range 4 {
+			// Whatever it is told comes too late for the plans that it makes at first.
+			heal := func() {}
+			for _, m := range s.except(late) {
+				heal = both(heal, s.network.Delay(m.host, late.host, 400*time.Millisecond))
+			}
+			prefix := fmt.Sprint("late", n, "/")
+			s.must(declare(s.machines[0], prefix))
+			keys, found := s.mustCreateBraced(s.machines[0], prefix, "c1"), 0
+			if slices.Contains(mustCall(late, api.Routes, &recantpb.RoutesRequest{}).Partitions, prefix) {
+				t.Fatalf("%s has heard of %s already", late, prefix)
+			}
+			count := func(records []*recantpb.Record) {
+				found = len(slices.DeleteFunc(records, func(r *recantpb.Record) bool { return r.Version == 0 }))
+			}
+			switch n {
+			case 0:
+				count(mustCall(late, api.Get, &recantpb.GetRequest{Keys: keys}).Records)
+			case 1:
+				count(mustCall(late, api.Read, &recantpb.ReadRequest{Keys: keys, AsOf: s.acked[len(s.acked)-1].Version}).Records)
+			case 2:
+				found = len(mustCall(late, api.Audit, &recantpb.AuditRequest{Keys: keys}).Changes)
+			case 3:
+				found = len(s.createBraced(late, prefix, "c2"))
+			}
+			if heal(); found != len(keys) {
+				t.Errorf("call %d has %d of %d records", n, found, len(keys))
+			}
+			s.awaitRest()
+		}
+	})
+}
+
+func TestPartitionsStayWholeThroughSplits(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(1), 1, 2), func(s *scenario) {
+		via := s.machines[0]
+		for i := range 8 { // these leave their outcomes in groups that are about to lose their keys
+			mustCall(via, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{
+				{Op: recantpb.Op_OP_DELETE, Key: fmt.Sprint("account/{gone}/", i), Overwrite: true, IdempotencyKey: []byte("k")},
+			}})
+		}
+		s.must(declare(via, "account/"))
+		for customer := range 10 {
+			s.mustCreateBraced(via, "account/", fmt.Sprint(customer))
+		}
+		before := askEvidence(s, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{}).Document
+		s.splitInto(8)
+		s.awaitGroups(8)
+		if changes := mustCall(via, api.Audit, &recantpb.AuditRequest{Limit: 1000}).Changes; len(changes) != len(s.acked) {
+			t.Errorf("of %d writes, an audit has %d", len(s.acked), len(changes))
+		}
+		if v := askEvidence(s, recantpb.EvidenceClient.Verify, &recantpb.VerifyRequest{Checkpoint: before}); !v.Intact {
+			t.Errorf("verify finds %v", v)
+		}
+	})
+}

@@ -49,7 +49,7 @@ Voiding by a date would not cover a key that the lost history had retired, so a 
 The reply with the new token can be lost. A key derived from the old token would allow a repeat, and so would sparing the old token altogether, but the first adds cryptography and the second leaves it good.
 The policy instead has its hash, which lets it make that one call for an hour.
 
-A gap that a fenced disk shows later voids nothing: no command is running that could print a token, and the cluster would lock everybody out by itself. To take over only its revocations is the merge that locked the operator out. So the status names the lost orders.
+A gap that a fenced disk shows later cannot void them all: no command is running that could print a token. Its revocations are [replayed one by one](bugs/wrong-vouch-lifts-orders.md).
 
 The first form of that hash kept no ID and no expiry. A model tester found that the token still got new ones after it was revoked or had expired, and could begin further recoveries.
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/access/orders"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -67,7 +68,7 @@ func (p *process) settle(ctx context.Context, due *epoch.Due) error {
 		logged, _, err := wal.Read(wal.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Dir, logDir), MarkFS: o.MarkFS, MarkPath: o.markPathOf(p.identity)})
 		if err == nil {
 			self := p.identity.Layout.Node(p.identity.Self)
-			p.settled = due.Settle(ctx, p.folder, epoch.Data{Self: self, Layout: p.view.Layout(), Store: st, Logged: logged, Salvage: o.writeSalvage, Log: o.Log}, p.settled)
+			p.settled = due.Settle(ctx, p.folder, epoch.Data{Self: self, Layout: p.view.Layout(), Store: st, Logged: logged, Salvage: o.writeSalvage, OfferOrders: orders.Offer, Log: o.Log}, p.settled)
 		}
 		return err
 	})

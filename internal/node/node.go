@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/access/orders"
 	"github.com/harbor-mutual/recant/internal/access/signin"
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/archiver"
@@ -220,6 +221,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair)
+	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
+	n.keeper.Replay = replayer.Replay
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper,

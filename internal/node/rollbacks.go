@@ -31,6 +31,7 @@ type rollbackCalls struct {
 	*resolve.Resolver
 	*suspension.Suspensions
 	repairs *repair.Repairs
+	system  *system.Records
 }
 
 // newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
@@ -59,5 +60,5 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	})
 	repairs := repair.New(rt, host, sys, terms)
 	repairs.Steps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
-	return rollbackCalls{requests, lists, resolver, suspensions, repairs}
+	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys}
 }

@@ -77,10 +77,11 @@ func (s *Suspensions) SetSuspension(ctx context.Context, by records.Author, req 
 	return recorded, nil
 }
 
-// recordSuspension writes doc, unless that is what the record already says.
+// recordSuspension writes doc, unless that is what the record already says. After a recovery it writes even that
+// once, so that a lost order is not replayed over it.
 func (s *Suspensions) recordSuspension(ctx context.Context, by records.Author, doc suspension) (*recantpb.Suspension, error) {
 	stored, err := s.system.Amend(ctx, by, suspensionPrefix+doc.Actor, by.Request(strconv.FormatBool(doc.Suspended)), func(stored *recantpb.Record) (system.Amendment, error) {
-		if stored.GetVersion() != 0 {
+		if stored.GetVersion() > uint64(s.rt.Layout().LastRecovery().At) {
 			if old, err := parseSuspension(stored); err != nil || old.GetSuspended() == doc.Suspended && old.GetReason() == doc.Reason {
 				return system.Amendment{}, err
 			}

@@ -76,16 +76,19 @@ type Keepers struct {
 	Sets   [][]cluster.NodeID `json:"sets"`
 }
 
+// ParsePolicy decodes a value of PolicyKey for the signer's cluster.
+func (s *Signer) ParsePolicy(value []byte) (*Policy, error) { return ParsePolicy(value, s.clusterID) }
+
 // ParsePolicy decodes a value of PolicyKey. An absent one is the policy of a new cluster.
-func (s *Signer) ParsePolicy(value []byte) (*Policy, error) {
+func ParsePolicy(value []byte, clusterID string) (*Policy, error) {
 	p := &Policy{RevokedTokens: map[string]time.Time{}, RevokedSubjects: map[string]time.Time{}, Signing: Signing{Keys: map[string]uint32{}}}
 	if len(value) > 0 {
 		if err := json.Unmarshal(value, p, json.RejectUnknownMembers(true)); err != nil {
 			return nil, fmt.Errorf("the record %s: %w", PolicyKey, err)
 		}
 	}
-	if p.Signing.Cluster != s.clusterID {
-		p.Signing = Signing{Cluster: s.clusterID, Keys: map[string]uint32{}}
+	if p.Signing.Cluster != clusterID {
+		p.Signing = Signing{Cluster: clusterID, Keys: map[string]uint32{}}
 	}
 	return p, nil
 }

@@ -59,10 +59,10 @@ func (s *Service) checkPrefixIsFree(ctx context.Context, p *auth.Policy, provide
 	}
 	var good []string
 	now := s.deps.Signer.Now()
-	err := s.eachChange(ctx, &recantpb.AuditRequest{Prefix: tokenKeyPrefix}, func(change *recantpb.Change) (bool, error) {
-		var token tokenRecord
+	err := s.eachChange(ctx, &recantpb.AuditRequest{Prefix: auth.TokenKeyPrefix}, func(change *recantpb.Change) (bool, error) {
+		var token auth.TokenRecord
 		err := json.Unmarshal(change.Value, &token)
-		id := strings.TrimPrefix(change.Key, tokenKeyPrefix)
+		id := strings.TrimPrefix(change.Key, auth.TokenKeyPrefix)
 		if provider.Owns(token.Subject) && token.Expires.After(now) && p.Accepts(id, token.Subject, token.Issued, token.Generation, token.Lineage) {
 			good = append(good, id)
 		}

@@ -52,6 +52,7 @@ func (s *Service) revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequ
 	if err != nil {
 		return err
 	}
+	p.NumberRecallsIn(s.deps.Router.Layout().LastRecovery().Epoch)
 	if req.Subject != "" {
 		p.RevokedSubjects[req.Subject] = s.deps.Signer.Stamp().UTC()
 		for _, alias := range p.Aliases(req.Subject) {
@@ -74,7 +75,7 @@ func keptIDs(req *recantpb.RevokeRequest, p *auth.Policy) []string {
 	return ids
 }
 
-func revokeToken(p *auth.Policy, id string, token tokenRecord, keep []string, c Caller) {
+func revokeToken(p *auth.Policy, id string, token auth.TokenRecord, keep []string, c Caller) {
 	p.RevokedTokens[id] = token.Expires
 	if slices.Contains(token.Roles, auth.Operator) {
 		p.RevokedTokens[id] = token.Expires.Add(maxJoinTokenTTLS * time.Second) // by when its join tokens have expired too
@@ -83,11 +84,11 @@ func revokeToken(p *auth.Policy, id string, token tokenRecord, keep []string, c 
 }
 
 // tokenOnRecord returns what history has of a token. Of a join token, it has only the expiry.
-func (s *Service) tokenOnRecord(ctx context.Context, id string) (token tokenRecord, err error) {
+func (s *Service) tokenOnRecord(ctx context.Context, id string) (token auth.TokenRecord, err error) {
 	if err := recantpb.CheckText("the id", id, recantpb.MaxNameBytes); err != nil {
 		return token, err
 	}
-	prefix := tokenKeyPrefix
+	prefix := auth.TokenKeyPrefix
 	if raw, err := hex.DecodeString(id); err == nil && len(raw) == joinTokenIDBytes {
 		prefix = joinTokenKeyPrefix
 	}

@@ -15,22 +15,7 @@ const (
 	defaultTokenTTL = 24 * time.Hour
 	maxTokenTTL     = 10 * 366 * 24 * time.Hour
 	maxPrefixes     = 100
-
-	tokenKeyPrefix = recantpb.SystemPrefix + "token/"
 )
-
-// tokenRecord is what history keeps of a token. It lacks the signature, so it cannot be used as one.
-type tokenRecord struct {
-	Subject  string      `json:"subject"`
-	Roles    []auth.Role `json:"roles"`
-	Prefixes []string    `json:"prefixes,omitempty"`
-	Expires  time.Time   `json:"expires"`
-	// With these, a repeat of a request that had an idempotency key gets the same token.
-	Issued     time.Time `json:"issued,omitzero"`
-	Generation uint32    `json:"generation,omitzero"`
-	// Lineage is empty in a record of format 1, and only there.
-	auth.Lineage `json:",inline"`
-}
 
 // IssueToken returns a new token, but only once history holds a record of it.
 func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueTokenRequest) (*recantpb.IssueTokenResponse, error) {
@@ -52,8 +37,7 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 		if err != nil {
 			return nil, err
 		}
-		first, err := recordFirst(ctx, s, c, tokenKeyPrefix+claims.ID,
-			tokenRecord{claims.Subject, claims.Roles, claims.Prefixes, claims.Expires.UTC(), claims.Issued().UTC(), claims.Generation(), claims.Lineage()}, "")
+		first, err := recordFirst(ctx, s, c, auth.TokenKeyPrefix+claims.ID, claims.Record(), "")
 		if err != nil {
 			return nil, about("no token was issued, because it could not be recorded", err)
 		}
@@ -67,7 +51,7 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 }
 
 // issueAgain signs the token that an earlier attempt recorded. Whatever voids that one voids this.
-func (s *Service) issueAgain(grant auth.Grant, first *tokenRecord) (string, *auth.Claims, error) {
+func (s *Service) issueAgain(grant auth.Grant, first *auth.TokenRecord) (string, *auth.Claims, error) {
 	grant.By, grant.Issued, grant.Expires, grant.Lineage = nil, first.Issued, first.Expires, first.Lineage
 	token, claims, err := s.deps.Signer.Issue(grant)
 	if err == nil && (claims.Generation() != first.Generation || s.deps.Signer.Check(claims) != nil) {

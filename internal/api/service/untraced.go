@@ -22,7 +22,7 @@ const untracedPage = 1000
 type untraced struct {
 	id, by string
 	at     time.Time
-	tokenRecord
+	auth.TokenRecord
 	// provider is set for settings. They have the roles that their rules give, and expire when they are replaced.
 	provider *auth.Provider
 }
@@ -51,7 +51,7 @@ func (s *Service) revokeUntraced(ctx context.Context, c Caller, req *recantpb.Re
 			return err
 		}
 	}
-	tokens, err := s.untracedUnder(ctx, tokenKeyPrefix)
+	tokens, err := s.untracedUnder(ctx, auth.TokenKeyPrefix)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (s *Service) revokeUntraced(ctx context.Context, c Caller, req *recantpb.Re
 	_, err = s.requestEdit(ctx, c, "revoke_untraced", reason, req, func(p *auth.Policy) error {
 		for _, token := range ended {
 			if token.provider == nil {
-				revokeToken(p, token.id, token.tokenRecord, keptIDs(req, p), c)
+				revokeToken(p, token.id, token.TokenRecord, keptIDs(req, p), c)
 			} else if token.id == auth.UntracedProviderID {
 				p.RecallUntracedProvider(token.by, keptIDs(req, p), c.claims)
 			}
@@ -132,14 +132,14 @@ func untracedAt(change *recantpb.Change, id string) untraced {
 func (s *Service) untracedUnder(ctx context.Context, prefix string) (tokens []untraced, err error) {
 	err = s.eachChange(ctx, &recantpb.AuditRequest{Prefix: prefix}, func(change *recantpb.Change) (bool, error) {
 		var record struct {
-			tokenRecord `json:",inline"`
-			MadeWith    *auth.Origin `json:"made_with"`
+			auth.TokenRecord `json:",inline"`
+			MadeWith         *auth.Origin `json:"made_with"`
 		}
 		if err := json.Unmarshal(change.Value, &record); err != nil || len(record.IssuedBy) > 0 || record.MadeWith != nil {
 			return true, err
 		}
 		token := untracedAt(change, strings.TrimPrefix(change.Key, prefix))
-		token.tokenRecord = record.tokenRecord
+		token.TokenRecord = record.TokenRecord
 		tokens = append(tokens, token)
 		return false, nil
 	})

@@ -26,9 +26,10 @@ const (
 	opCompare op = "compare"
 	opSupply  op = "supply"
 	// A fenced node asks these of one that serves.
-	opStart op = "start"
-	opChain op = "chain"
-	opGaps  op = "gaps"
+	opStart  op = "start"
+	opChain  op = "chain"
+	opGaps   op = "gaps"
+	opOrders op = "orders"
 	// It asks this of every node.
 	opPolicy op = "policy"
 )
@@ -45,10 +46,11 @@ type request struct {
 	Wanted []byte            `json:"wanted,omitempty"`
 	Groups []cluster.GroupID `json:"groups,omitempty"`
 	// Epoch is the one that a fenced node takes the other to serve in or, for opPolicy, that of its own data.
-	Epoch recovery.Epoch `json:"epoch,omitempty"`
-	Shard uint32         `json:"shard,omitempty"`
-	Stamp hlc.Timestamp  `json:"stamp,omitempty"`
-	Gaps  []cluster.Gap  `json:"gaps,omitempty"`
+	Epoch  recovery.Epoch  `json:"epoch,omitempty"`
+	Shard  uint32          `json:"shard,omitempty"`
+	Stamp  hlc.Timestamp   `json:"stamp,omitempty"`
+	Gaps   []cluster.Gap   `json:"gaps,omitempty"`
+	Orders json.RawMessage `json:"orders,omitempty"`
 }
 
 type reply struct {
@@ -56,6 +58,8 @@ type reply struct {
 	Presence presence        `json:"presence,omitzero"`
 	Report   recovery.Report `json:"report,omitzero"`
 	Chains   [][]byte        `json:"chains,omitempty"`
+	// Left is what Replay returns.
+	Left []string `json:"left,omitempty"`
 	// Chain is that of the group that has Shards.
 	Chain  []byte       `json:"chain,omitempty"`
 	Shards cluster.Span `json:"shards,omitzero"`
@@ -147,8 +151,8 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 		if r.Presence = k.presence(); r.Presence.Known == req.Presence.Known {
 			r.Presence.Start = nil
 		}
-	case req.Op == opStart || req.Op == opChain || req.Op == opGaps: // a lost node may be removed before its disk turns up
-		r, err = k.help(ctx, req)
+	case req.Op == opStart || req.Op == opChain || req.Op == opGaps || req.Op == opOrders: // a lost node may be removed before its disk turns up
+		r, err = k.help(ctx, from, req)
 	case req.Op == opPolicy:
 		r = k.policyFor(from, req.Epoch)
 	case from.State == cluster.Removed:

@@ -120,7 +120,7 @@ func (d *Due) askHelper(ctx context.Context, req request) (reply, error) {
 }
 
 // help is the helper's side.
-func (k *Keeper) help(ctx context.Context, req request) (reply, error) {
+func (k *Keeper) help(ctx context.Context, from cluster.Node, req request) (reply, error) {
 	own, layout := k.presence(), k.Layout()
 	switch {
 	case k.shown.Load().Halted() || own.Known != req.Epoch:
@@ -129,6 +129,9 @@ func (k *Keeper) help(ctx context.Context, req request) (reply, error) {
 		return reply{Presence: own}, nil
 	case req.Op == opGaps:
 		return reply{}, k.Control.AddGaps(ctx, req.Gaps)
+	case req.Op == opOrders:
+		left, err := k.Replay(ctx, req.Orders, from.ID != 0 && from.State != cluster.Removed)
+		return reply{Left: left}, err
 	}
 	holder := layout.Ranges.Holding(req.Shard)
 	at, err := k.chain.Call(ctx, holder.Group, &wire.ChainAt{Stamp: uint64(req.Stamp)})

@@ -52,6 +52,8 @@ type Config struct {
 // Keeper keeps a running node in its epoch.
 type Keeper struct {
 	Config
+	// Replay must be set before the node runs.
+	Replay Replay
 	caller
 	chain *route.Method[*wire.ChainAt, *wire.ChainAt]
 	// ctx ends with Run. A step that has begun goes on until then, whatever becomes of whoever asked for it.

@@ -29,7 +29,9 @@ type Data struct {
 	Logged map[cluster.GroupID]*wal.Group
 	// Salvage makes a durable export under a name, and returns its path.
 	Salvage func(name string, changes iter.Seq2[*recantpb.Change, error]) (path string, _ error)
-	Log     *slog.Logger
+	// OfferOrders returns the keys of those that are not known to be settled, even if it fails.
+	OfferOrders func(Lacking) (left []string, _ error)
+	Log         *slog.Logger
 }
 
 // Outcome says why a node is still fenced after Settle.
@@ -41,20 +43,21 @@ type Outcome struct {
 	failures int
 }
 
-func (o Outcome) keeps(f *fence) bool { return o.of == f && o.kept != "" }
+func (o Outcome) keeps(f *fence) bool { return o.of == f && o.kept != "" && o.failures == 0 }
 
 func (o Outcome) describe(f *fence) string {
-	if o.keeps(f) {
+	if o.of == f && o.kept != "" {
 		return f.Why + ", and it keeps its data, as " + o.kept
 	}
 	return f.Why + ", and it waits for the other nodes to show that they have its history"
 }
 
 // Settle exports the changes that the fenced node holds and the cluster lacks. The cluster gets a gap for any that may
-// have been acknowledged. If none is known to have been committed, the folder is then due to be emptied. Otherwise the node keeps everything.
+// have been acknowledged, and gives their revocations and suspensions again.
+// If none is known to have been committed, the folder is then due to be emptied. Otherwise the node keeps everything.
 func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Outcome {
 	kept, err := d.salvage(ctx, data)
-	if member := d.into.Layout.Node(data.Self.ID); kept == "" && (member.Name != data.Self.Name || member.Key != data.Self.Key) {
+	if member := d.into.Layout.Node(data.Self.ID); kept == "" && err == nil && (member.Name != data.Self.Name || member.Key != data.Self.Key) {
 		kept = "it is not a member in that epoch; it can join again with an empty folder"
 	}
 	if kept == "" && err == nil {
@@ -67,7 +70,7 @@ func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Ou
 	}
 	if isHelpers(err) {
 		data.Log.Warn("could not salvage this node's data yet", "error", err)
-		return Outcome{failures: last.failures + 1}
+		return Outcome{of: f.fence, kept: kept, failures: last.failures + 1}
 	} else if err != nil {
 		kept = "that could not be salvaged: " + err.Error()
 	}
@@ -81,7 +84,8 @@ type surplus struct {
 	shards   cluster.Span
 	versions []hlc.Timestamp
 	// committed says that the replica knows some of them to be. It cannot know that of the last before a crash.
-	committed bool
+	committed         bool
+	mayBeAcknowledged bool
 }
 
 // salvage returns the reason to keep the data, if there is one.
@@ -95,7 +99,7 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	number := epochOf(d.into.Layout).Number()
 	for _, s := range found {
 		first, last := s.versions[0], s.versions[len(s.versions)-1]
-		if newest = max(newest, last); s.committed || !d.proved(s.shards) {
+		if newest = max(newest, last); s.mayBeAcknowledged {
 			gaps = append(gaps, cluster.Gap{Epoch: number, FirstShard: s.shards.First, LastShard: s.shards.Last, After: first - 1, UpTo: last})
 		}
 	}
@@ -107,10 +111,11 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	if len(gaps) == 0 {
 		return "", nil
 	}
-	orders, err := salvage.Orders(changesIn(found))
-	if err == nil {
-		_, err = d.askHelper(ctx, request{Op: opGaps, Gaps: gaps})
+	if _, err := d.askHelper(ctx, request{Op: opGaps, Gaps: gaps}); err != nil {
+		return "", err
 	}
+	left, err := data.OfferOrders(d.lackingIn(ctx, found))
+	orders := salvage.Orders(left)
 	switch {
 	case slices.ContainsFunc(found, func(s surplus) bool { return s.committed }):
 		kept = "it holds committed writes that the cluster lacks, which are in " + path + orders
@@ -147,7 +152,8 @@ func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ er
 			if err != nil {
 				return nil, err
 			} else if len(versions) > 0 {
-				found = append(found, surplus{g, span, versions, versions[0] <= committed})
+				known := versions[0] <= committed
+				found = append(found, surplus{g, span, versions, known, known || !d.proved(span)})
 			}
 		}
 	}

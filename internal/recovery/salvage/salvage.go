@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -61,24 +60,15 @@ func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
 // namedOrders keeps the advice in a status short.
 const namedOrders = 10
 
-// Orders returns a sentence that names the system records among the changes, which an operator has to change again, or "" if there are none.
-func Orders(changes iter.Seq2[*recantpb.Change, error]) (string, error) {
-	found := map[string]bool{}
-	for c, err := range changes {
-		if err != nil {
-			return "", err
-		}
-		if recantpb.IsSystemKey(c.Key) && !strings.HasPrefix(c.Key, recantpb.SystemPrefix+"token/") { // a token works without its record
-			found[c.Key] = true
-		}
-	}
-	if len(found) == 0 {
-		return "", nil
+// Orders returns a sentence that names the system records which an operator has to change again, or "" if there are none.
+func Orders(keys []string) string {
+	if len(keys) == 0 {
+		return ""
 	}
 	// The short keys are the sign-in policy's and the suspensions', which matter most.
-	keys := slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }))
 	return fmt.Sprintf(". Operators' orders are among them, and are not in force until you give them again: revocations, suspensions or the like, in %d records such as %q",
-		len(keys), keys[:min(len(keys), namedOrders)]), nil
+		len(keys), keys[:min(len(keys), namedOrders)])
 }
 
 func itemOf(c *recantpb.Change, base uint64) item {

@@ -214,9 +214,10 @@ func TestTheSettingsOfAnEpochThatIsGivenUpGoWithIt(t *testing.T) {
 func TestAFencedDiskNamesTheOrdersThatOnlyItHas(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		fenced, _ := s.vouchWrongly(func() {
-			s.mustRevoke(s.machines[0], "ann")
-			answer(s, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
+		s.machines[0].setSuspended("job", true)
+		fenced, _ := s.vouchWrongly(func() { // the cluster gives neither of these again
+			answer(s, api.RotateKeys, &recantpb.RotateKeysRequest{})
+			s.machines[0].setSuspended("job", false)
 		}, func() {})
 		s.awaitKept(fenced)
 		if advice := strings.Join(answer(s, api.Status, &recantpb.StatusRequest{}).Advice, " "); !strings.Contains(advice, `["_signin" "_suspension/job"]`) {

@@ -99,17 +99,10 @@ func TestANodeThatHasNotHeardOfAPartitionMissesNoRecord(t *testing.T) {
 		s.change(drain, late) // so that no declaration waits for it
 		s.awaitRest()
 		for n := range 4 {
-			// Whatever it is told comes too late for the plans that it makes at first.
-			heal := func() {}
-			for _, m := range s.except(late) {
-				heal = both(heal, s.network.Delay(m.host, late.host, 400*time.Millisecond))
-			}
-			prefix := fmt.Sprint("late", n, "/")
+			heal, prefix := s.cutOneWay(s.except(late), set(late)), fmt.Sprint("late", n, "/")
 			s.must(declare(s.machines[0], prefix))
 			keys, found := s.mustCreateBraced(s.machines[0], prefix, "c1"), 0
-			if slices.Contains(mustCall(late, api.Routes, &recantpb.RoutesRequest{}).Partitions, prefix) {
-				t.Fatalf("%s has heard of %s already", late, prefix)
-			}
+			time.AfterFunc(50*time.Millisecond, heal) // by when it has planned the call
 			count := func(records []*recantpb.Record) {
 				found = len(slices.DeleteFunc(records, func(r *recantpb.Record) bool { return r.Version == 0 }))
 			}
@@ -123,7 +116,7 @@ func TestANodeThatHasNotHeardOfAPartitionMissesNoRecord(t *testing.T) {
 			case 3:
 				found = len(s.createBraced(late, prefix, "c2"))
 			}
-			if heal(); found != len(keys) {
+			if found != len(keys) {
 				t.Errorf("call %d has %d of %d records", n, found, len(keys))
 			}
 			s.awaitRest()

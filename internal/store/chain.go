@@ -33,7 +33,9 @@ func (h *hashChain) extend(version hlc.Timestamp, records *[columnCount][]byte) 
 // Chain returns the hash of all changes up to a time, which is the same on every sound replica. It
 // starts from the value kept for the nearest block.
 func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
-	upTo = min(upTo, g.Applied().Stamp)
+	if upTo = min(upTo, g.Applied().Stamp); upTo == 0 { // an empty replica asks this of its source, which may lack the first block
+		return Hash{}, nil
+	}
 	if g.LocalFrom() != 0 { // at the end of a block the kept value will do, and that block may be in the archive
 		if row, err := g.get(chainPrefix + versionText(upTo+1)); err != nil || len(row) == len(Hash{}) {
 			var sum Hash

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -267,7 +266,7 @@ func TestASurvivorThatWasHealingHealsFromAFencedDisk(t *testing.T) {
 	})
 }
 
-// The survivor may hold too little even to give a copy, so the recovery is asked for again once the disk is back.
+// The survivor lacks the start of history, and must give the stand-in a copy all the same.
 func TestASurvivorHealsFromFencedHeirsThatItHasNeverHeardOf(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
@@ -294,12 +293,9 @@ func TestASurvivorHealsFromFencedHeirsThatItHasNeverHeardOf(t *testing.T) {
 		survivor.start()
 		s.standIn(survivor, lost)
 		time.Sleep(5 * time.Second)
-		req := &recantpb.RecoverRequest{Plan: mustCall(survivor, api.PlanRecovery, &recantpb.PlanRecoveryRequest{}).Id, AcceptLoss: true}
-		reply, err := call(survivor, api.Recover, req)
-		if whole.start(); err != nil {
-			s.await(func() error { reply, err = call(survivor, api.Recover, req); return err })
-		}
-		s.token = cmp.Or(reply.Token, s.token)
+		s.recover(survivor)
+		s.write(survivor, 5)
+		whole.start()
 		s.awaitKept(whole) // it has the records of those orders
 		giveUpHistoryOf(whole)
 	})

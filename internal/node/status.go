@@ -213,7 +213,9 @@ func showParent(heir, parent *recantpb.ReplicaStatus) {
 const handoverPatience = 750 * time.Millisecond
 
 // Ready returns nil if the node knows the time, and a leader for each of its groups.
-func (o overseer) Ready() error {
+func (o overseer) Ready() error { return o.keeper.Advise(o.awaitLeaders()) }
+
+func (o overseer) awaitLeaders() error {
 	if err := cmp.Or(o.keeper.Fenced(), o.host.Clock.Ready()); err != nil {
 		return err
 	}

@@ -62,7 +62,8 @@ func (a *app) upCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "up", Short: "Create or restart a cluster, and return when every shard takes writes", Args: takes(0, 0),
 		Long: `Create a cluster in the folder, or start the stopped nodes of the one that is there, and return when
-every shard takes writes. The nodes run until "recant local down".
+every shard takes writes. The nodes run until "recant local down". If they need a recovery, or one is
+fenced, it says so and fails, and they go on running.
 
 cluster.json in the folder lists the nodes, and has a token with every role.`,
 		Example: `  recant local up --dir /tmp/recant

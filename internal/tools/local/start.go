@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,8 @@ const (
 
 	logTailLines = 15
 	logTailBytes = 8 << 10
+
+	maxReasonBytes = 8 << 10
 )
 
 var (
@@ -139,6 +142,11 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 
 // await returns once the node answers a probe with 200, or has exited.
 func (c *Cluster) await(ctx context.Context, name, path string) error {
+	return c.watch(ctx, name, path, func(error) {})
+}
+
+// watch is await for a caller that sees each probe's result.
+func (c *Cluster) watch(ctx context.Context, name, path string, see func(error)) error {
 	node, err := c.Node(name)
 	if err != nil {
 		return err
@@ -150,6 +158,7 @@ func (c *Cluster) await(ctx context.Context, name, path string) error {
 			return true, errExited
 		}
 		err := probe(ctx, node.HTTP+path)
+		see(err)
 		return err == nil, err
 	})
 	if err != nil {
@@ -192,7 +201,11 @@ func probe(ctx context.Context, url string) error {
 	if reply.StatusCode == http.StatusOK {
 		return nil
 	}
-	why, _ := io.ReadAll(io.LimitReader(reply.Body, 500)) // a part of the reason will do
+	why, _ := io.ReadAll(io.LimitReader(reply.Body, maxReasonBytes)) // a part of the reason will do
+	var refusal struct{ Error struct{ Message string } }
+	if json.Unmarshal(why, &refusal) == nil && refusal.Error.Message != "" {
+		why = []byte(refusal.Error.Message)
+	}
 	return fmt.Errorf("%s says %s: %s", url, reply.Status, strings.TrimSpace(string(why)))
 }
 

@@ -44,7 +44,7 @@ type Options struct {
 }
 
 // Up creates the cluster if its folder holds none, starts whichever nodes are down, and returns
-// once every shard takes writes. If it fails, it stops the nodes that it started.
+// once every shard takes writes. If it fails, it stops the nodes that it started, unless they wait for an operator.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if o.Nodes < 0 || o.Nodes > MaxNodes {
 		return nil, fmt.Errorf("a local cluster has from 1 to %d nodes, not %d", MaxNodes, o.Nodes)
@@ -60,17 +60,19 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	defer func() { c.justMade = false }()
 
 	started := make([]bool, len(c.Nodes))
-	nodes, nodesCtx := errgroup.WithContext(ctx)
-	for i, name := range c.names() {
-		nodes.Go(func() error {
-			err := c.Start(nodesCtx, name, 0)
-			if started[i] = err == nil; err != nil && !errors.Is(err, ErrRunning) {
-				return err
-			}
-			return c.await(nodesCtx, name, "/readyz")
-		})
+	err = c.onEach(ctx, func(ctx context.Context, i int, name string) error {
+		err := c.Start(ctx, name, 0)
+		if started[i] = err == nil; errors.Is(err, ErrRunning) {
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		err = c.onEach(ctx, func(ctx context.Context, _ int, name string) error { return c.awaitReady(ctx, name) })
 	}
-	if err := nodes.Wait(); err != nil {
+	if errors.As(err, new(stuckError)) {
+		return nil, err
+	} else if err != nil {
 		for i, name := range c.names() {
 			if started[i] {
 				err = errors.Join(err, c.Kill(name))
@@ -79,6 +81,15 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// onEach runs fn for every node at once, until the first fails.
+func (c *Cluster) onEach(ctx context.Context, fn func(ctx context.Context, i int, name string) error) error {
+	nodes, ctx := errgroup.WithContext(ctx)
+	for i, name := range c.names() {
+		nodes.Go(func() error { return fn(ctx, i, name) })
+	}
+	return nodes.Wait()
 }
 
 func openOrCreate(o Options) (c *Cluster, err error) {

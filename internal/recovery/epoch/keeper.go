@@ -175,14 +175,15 @@ func (k *Keeper) Last() *recovery.Plan { return k.shown.Load().plan() }
 
 // Fenced returns an error if the node must serve nothing.
 func (k *Keeper) Fenced() error {
-	if k.shown.Load().fence == nil {
-		return nil
+	if f := k.shown.Load().fence; f != nil {
+		return k.fencedError(f)
 	}
-	return k.fencedError()
+	return nil
 }
 
-func (k *Keeper) fencedError() error {
-	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "node %s is fenced: %s", k.Layout().Node(k.Host.Self).Name, k.Status().Fenced)
+// fencedError is shown to anybody, so unlike the status it does not say what the node holds.
+func (k *Keeper) fencedError(f *fence) error {
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "node %s is fenced: %s", k.Layout().Node(k.Host.Self).Name, f.Why)
 }
 
 // Status is where a node stands.

@@ -44,7 +44,7 @@ func (k *Keeper) LaterPolicies(ctx context.Context) (policies []json.RawMessage,
 	_ = asks.Wait() // none fails
 	for _, r := range replies {
 		if r.Withheld {
-			return nil, k.fencedError()
+			return nil, k.fencedError(s.fence)
 		} else if r.Policy != nil {
 			policies = append(policies, r.Policy)
 		}

@@ -21,6 +21,9 @@ func TestAFencedNodeRefusesAnOperatorWhoWasRevokedLater(t *testing.T) {
 		s.mustRevoke(serving[0], "olga")
 		s.requireShutOut(olga, s.machines...)
 		s.requireStatusCode(fenced, "olga's", olga, recantpb.Code_CODE_FORBIDDEN)
+		if _, err := get(fenced.bearer(olga), "any"); err == nil || strings.Contains(err.Error(), "salvage/") {
+			t.Errorf("a refusal should not say what the node holds, and it is %v", err)
+		}
 		if advice := s.adviceOf(fenced); !strings.Contains(advice, fenced.name+" is fenced") {
 			t.Errorf("another operator is advised %q", advice)
 		}

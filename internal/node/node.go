@@ -223,7 +223,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair)
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay
-	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.ListRollbacks), newBackupMetric(finished))
+	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.Survey), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper,
 		Clock: clock, Router: n.router, Records: recs, Audits: audit.New(n.router, background),

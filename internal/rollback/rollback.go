@@ -20,6 +20,7 @@
 //	lookup            small questions about history
 //	record            the system record
 //	trace             the rules of taint, and the steps of a trace
+//	watch             which rollbacks a group's new changes may concern
 //	target            what is aimed at, and a key's outcome
 //	table             the stored rows
 //	warnings          a status's warnings, in words
@@ -39,6 +40,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/undone"
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Deps are what Rollbacks is built on.
@@ -69,9 +71,12 @@ type Rollbacks struct {
 	lists       *list.Lists
 	planner     *plan.Planner
 	undone      *undone.Registry
+	survey      *route.Method[*recantpb.ListRollbacksRequest, *recantpb.ListRollbacksResponse]
 }
 
 // New returns a node's Rollbacks.
 func New(d Deps) *Rollbacks {
-	return &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone}
+	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, nil}
+	s.survey = route.Register(d.Router, "rollback.survey", route.Leader, s.handleSurvey)
+	return s
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -23,6 +24,9 @@ func (o *outdated) list() []string {
 	}
 	return nil
 }
+
+// Outdated returns them for a group that this node leads. Their traces must take steps there, even if nothing changes.
+func (s *Index) Outdated(lead *term.Term) []string { return s.states.In(lead).outdated.list() }
 
 func (o *outdated) set(id string, is bool) {
 	o.changing.Lock()

@@ -17,8 +17,9 @@ const (
 	// followRest times a step's length is how long a rollback then rests.
 	followRest = 3
 	// A rollback with largeDamage keys costs about as much to follow as the node's shared reading. Those, and
-	// the ones that are catching up, wait until no rollback has been deciding here for quietFor.
+	// the ones that are farBehind, wait until no rollback has been deciding here for quietFor.
 	largeDamage = 100_000
+	farBehind   = 15 * time.Second
 	quietFor    = 2 * time.Second
 	// A catching up that takes over longestTurn joins a queue of its own, so that it holds back no short ones.
 	longestTurn = 5 * time.Second
@@ -50,25 +51,24 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 	if err != nil {
 		return err
 	}
-	defer t.Follow(ended)()
+	f := t.Follow(ended)
+	defer f.Stop()
 	// A cancelled rollback's trace may not have begun, or have been saved. Nor has that of one from release 0.1.0.
 	for rest, saved := time.Duration(0), rec.State == record.Complete && t.Progress().Through >= rec.Cut; wait.Sleep(ctx, rest); {
-		seen, busy := t.Progress(), s.decider.IdleFor() < quietFor
-		if rest = quietFor; busy && (!saved || seen.Targets+seen.Derived >= largeDamage) {
-			continue
-		}
 		upTo, shared := ended, false
 		if saved {
-			if upTo, shared, err = t.NextWindow(ctx); err != nil {
+			if upTo, shared, err = f.Sleep(ctx); err != nil {
 				return err
 			}
 		}
+		seen := t.Progress()
 		switch {
-		case saved && upTo <= seen.Through:
-			rest = 0
+		case s.decider.IdleFor() < quietFor && (upTo > seen.Through.Add(farBehind) || seen.Targets+seen.Derived >= largeDamage):
+			rest = quietFor
+			continue
 		case shared:
 			rest, err = followTo(ctx, t, upTo)
-		case !busy:
+		default:
 			rest, err = s.catchUp(ctx, t, upTo)
 		}
 		if saved = true; err != nil {

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -112,13 +113,16 @@ func VersionValue(version hlc.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(version))
 }
 
+// VersionIn is the inverse of VersionValue.
+func VersionIn(value []byte) hlc.Timestamp { return hlc.Timestamp(binary.BigEndian.Uint64(value)) }
+
 // ReadVersion returns zero if there is no such row.
 func ReadVersion(rows Reader, row string) (hlc.Timestamp, error) {
 	value, err := rows.Row(store.Rollbacks, row)
 	if value == nil {
 		return 0, err
 	}
-	return hlc.Timestamp(binary.BigEndian.Uint64(value)), nil
+	return VersionIn(value), nil
 }
 
 // Obey makes a group follow an order that a version of a system record gave, unless it has followed
@@ -226,13 +230,30 @@ func (s Space) Save(ctx context.Context, rows []store.Row) error {
 
 // Raise implements trace.Rows.
 func (s Space) Raise(ctx context.Context, row store.Row) error {
-	return s.replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
-		stored, err := w.Row(store.Rollbacks, s.prefix+row.Key)
-		if err == nil && bytes.Compare(stored, row.Value) < 0 {
-			w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
+	return s.RaiseAll(ctx, []store.Row{row})
+}
+
+// raisedAtOnce rows are each read under the write lock.
+const raisedAtOnce = 64
+
+// RaiseAll is Raise for any number of rows.
+func (s Space) RaiseAll(ctx context.Context, rows []store.Row) error {
+	for some := range slices.Chunk(rows, raisedAtOnce) {
+		err := s.replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
+			for _, row := range some {
+				if stored, err := w.Row(store.Rollbacks, s.prefix+row.Key); err != nil {
+					return err
+				} else if bytes.Compare(stored, row.Value) < 0 {
+					w.SetRow(store.Rollbacks, s.prefix+row.Key, row.Value)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // LacksRoom implements trace.Rows.

@@ -2,50 +2,102 @@ package target
 
 import (
 	"slices"
-	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Labels are the names by which a selector could pick any of some changes. The zero value is ready for use.
-type Labels struct{ actors, vias, runs, rollbacks nameSet }
+// Labels are hashes of the names by which a selector could pick any of some changes. They are the same on every node.
+type Labels map[uint64]bool
 
-type nameSet map[string]struct{}
+// A label is the hash of a name, plus one of these.
+const (
+	actorLabel = iota
+	viaLabel
+	runLabel
+	rollbackLabel
+	keyLabel
+	// LostRead is the whole label of a change that may have read what a gap has lost.
+	LostRead
+)
 
-func (s *nameSet) add(name string) {
-	if _, has := (*s)[name]; has || name == "" {
+func labelOf(field uint64, name string) uint64 { return xxhash.Sum64String(name) + field }
+
+// Add leaves out the key.
+func (l Labels) Add(c *change.Change) {
+	for field, name := range [...]string{actorLabel: c.Actor, viaLabel: c.Via, runLabel: c.Run, rollbackLabel: c.Rollback} {
+		if name != "" {
+			l[labelOf(uint64(field), name)] = true
+		}
+	}
+}
+
+// KeyLabel returns the label of a key's first bytes.
+func KeyLabel(key []byte, length uint32) uint64 {
+	return xxhash.Sum64(key[:min(uint32(len(key)), length)]) + keyLabel
+}
+
+// Concern is what some changes' labels must have for a selector to name one of them.
+type Concern struct {
+	// Needs has lists of labels, and takes one of each.
+	Needs [][]uint64
+	// KeyLength is that of the labels of keys among them, or zero.
+	KeyLength uint32
+	to        hlc.Timestamp
+}
+
+// NamesOf returns the concern of a selector above its cut, as far as Labels.Add can tell.
+func NamesOf(sel *recantpb.Selector) Concern {
+	switch {
+	case len(sel.GetGaps()) > 0:
+		return Concern{Needs: [][]uint64{{LostRead}}}
+	case len(sel.GetChanges()) > 0:
+		return Concern{Needs: [][]uint64{nil}}
+	}
+	c := Concern{to: hlc.Timestamp(sel.GetTo())}
+	c.need(rollbackLabel, sel.GetRollback())
+	c.need(runLabel, sel.GetRun())
+	c.need(viaLabel, sel.GetVia())
+	c.need(actorLabel, sel.GetActors()...)
+	return c
+}
+
+// ConcernOf is NamesOf with the keys too. Those cost a label for each change, so a selector that soon stops matching does without.
+func ConcernOf(sel *recantpb.Selector) Concern {
+	c := NamesOf(sel)
+	switch {
+	case sel.GetRun() != "" || sel.GetTo() != 0:
+	case len(sel.GetKeys()) > 0:
+		c.KeyLength = recantpb.MaxKeyBytes
+		c.need(keyLabel, sel.GetKeys()...)
+	default:
+		c.KeyLength = uint32(len(sel.GetPrefix()))
+		c.need(keyLabel, sel.GetPrefix())
+	}
+	return c
+}
+
+// need does nothing for a field that the selector leaves open.
+func (c *Concern) need(field uint64, names ...string) {
+	if len(names) == 0 || slices.Contains(names, "") {
 		return
 	}
-	if *s == nil {
-		*s = nameSet{}
+	labels := make([]uint64, len(names))
+	for i, name := range names {
+		labels[i] = labelOf(field, name)
 	}
-	(*s)[strings.Clone(name)] = struct{}{}
+	c.Needs = append(c.Needs, labels)
 }
 
-// admits is true of no name, which a selector leaves open.
-func (s nameSet) admits(name string) bool {
-	_, has := s[name]
-	return has || name == ""
+// Meet is false only if the selector names none of the changes, which are above a time.
+func (l Labels) Meet(c Concern, after hlc.Timestamp) bool {
+	return (c.to == 0 || after < c.to) && !slices.ContainsFunc(c.Needs, func(anyOf []uint64) bool {
+		return !slices.ContainsFunc(anyOf, func(label uint64) bool { return l[label] })
+	})
 }
 
-// Add keeps none of c's memory.
-func (l *Labels) Add(c *change.Change) {
-	l.actors.add(c.Actor)
-	l.vias.add(c.Via)
-	l.runs.add(c.Run)
-	l.rollbacks.add(c.Rollback)
-}
-
-// MayConcern is false only if, of the changes, which are above a time that is past its cut, a rollback made none and its selector names none.
-func (l *Labels) MayConcern(id string, sel *recantpb.Selector, after hlc.Timestamp) bool {
-	switch {
-	case l.rollbacks.admits(id):
-		return true
-	case len(sel.GetChanges())+len(sel.GetGaps()) > 0, sel.GetTo() != 0 && hlc.Timestamp(sel.GetTo()) <= after:
-		return false
-	}
-	return l.rollbacks.admits(sel.GetRollback()) && l.runs.admits(sel.GetRun()) && l.vias.admits(sel.GetVia()) &&
-		(len(sel.GetActors()) == 0 || slices.ContainsFunc(sel.GetActors(), l.actors.admits))
-}
+// MayBeBy is false only if a rollback made none of the changes.
+func (l Labels) MayBeBy(id string) bool { return l[labelOf(rollbackLabel, id)] }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/names"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -13,8 +14,8 @@ import (
 type Progress struct {
 	// Through is the watermark: every event at or below it is accounted for, and no other.
 	Through hlc.Timestamp
-	// LastFlag is the newest tainted change that is not a target.
-	LastFlag hlc.Timestamp
+	// LastSpan is where the newest span begins. Before format 3 it was the newest flagged change.
+	LastSpan hlc.Timestamp
 	Counts
 }
 
@@ -26,16 +27,27 @@ type checkpoint struct {
 	unconditional names.Counts
 }
 
+// Settled is a checkpoint of a whole trace, up to which every group has saved all its spans.
+type Settled struct{ checkpoint }
+
+// Row returns the driver's row for it.
+func (s Settled) Row() store.Row { return store.Row{Key: settledRow, Value: s.encode()} }
+
+// SameSpans reports whether no span was saved between two of them. A plan's spans bring its targets along.
+func (s Settled) SameSpans(other Settled) bool {
+	return s.LastSpan == other.LastSpan && s.Targets == other.Targets
+}
+
 func (c checkpoint) clone() checkpoint { return checkpoint{c.Progress, maps.Clone(c.unconditional)} }
 
 // countsAs reports whether two checkpoints differ in nothing but their watermarks.
 func (c checkpoint) countsAs(other checkpoint) bool {
-	return c.Counts == other.Counts && c.LastFlag == other.LastFlag && maps.Equal(c.unconditional, other.unconditional)
+	return c.Counts == other.Counts && c.LastSpan == other.LastSpan && maps.Equal(c.unconditional, other.unconditional)
 }
 
 // add takes in another group's.
 func (c *checkpoint) add(other checkpoint) {
-	c.LastFlag = max(c.LastFlag, other.LastFlag)
+	c.LastSpan = max(c.LastSpan, other.LastSpan)
 	c.Counts = Counts{
 		c.Targets + other.Targets, c.AfterCut + other.AfterCut,
 		c.Derived + other.Derived, c.Open + other.Open, c.Resolved + other.Resolved, c.Undecided + other.Undecided,

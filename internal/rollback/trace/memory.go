@@ -16,6 +16,8 @@ const (
 	rowsPerLookup = 50
 	// A part that holds under a 1,024th of the node's keys, or of its backlogs, would free too little by dropping them.
 	leastShare = 1 << 10
+	// lightKeys are read back in about a millisecond.
+	lightKeys = 1 << 12
 )
 
 // Unload frees the part's memory, and with it any progress that was not saved.
@@ -25,6 +27,11 @@ func (p *Part) Unload() {
 	p.backlog.clear()
 	p.publish(nil)
 	p.account()
+}
+
+// Light reports whether unloading the part would lose nothing that takes long to get back.
+func (p *Part) Light() bool {
+	return p.step == nil && p.window == nil && p.progress.Through == p.saved.Through && p.countedKeys <= lightKeys
 }
 
 // account counts what the part holds, and returns how many keys the node's parts hold.

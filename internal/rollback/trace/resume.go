@@ -6,7 +6,7 @@ import (
 )
 
 // Unsettled returns the driver's row with which the next driver asks each group how far it has really saved.
-func Unsettled() store.Row { return store.Row{Key: settledRow, Value: checkpoint{}.encode()} }
+func Unsettled() store.Row { return Settled{}.Row() }
 
 // WholeThrough returns the moment up to which a group's rows lack no span, or zero if it has never finished a save.
 // A save that was cut short may have left some later ones.

@@ -61,6 +61,9 @@ func (p *Part) saveSpans(ctx context.Context, marks *marker, after hlc.Timestamp
 		}
 	}
 	defer marks.flush()
+	if p.SpansSaved != nil {
+		defer p.SpansSaved()
+	}
 	if spans < p.PackFrom || len(p.packs) >= manyPacks && spans < largePack*p.PackFrom {
 		return p.saveRows(ctx, loose(rows))
 	}

@@ -136,7 +136,6 @@ func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 		return nil
 	}
 	next.state |= tainted | flagged | unsettled
-	p.progress.LastFlag = e.version
 	if next.shape == plainSpan && !was.has(flagged) {
 		next.because, next.other = c.key, c.version
 	}
@@ -146,6 +145,7 @@ func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 // startSpan begins a new span for a key.
 func (p *Part) startSpan(s *slot, next *unsaved) {
 	p.progress.move(s.state, next.state)
+	p.progress.LastSpan = next.from
 	if s.first == 0 {
 		s.first, s.firstState = next.from, next.state
 		p.table.spanned++

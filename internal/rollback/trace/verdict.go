@@ -84,16 +84,22 @@ const (
 	maxSearchedScans = 1 << 13
 )
 
-// declaredScans returns those of the step's events, each once.
-func (s *step) declaredScans() (scans []*recantpb.ScanRange, err error) {
+// scansUpTo returns those that the events declared, each once.
+func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
 	known := map[change.Scan]bool{}
-	for _, c := range s.scanners {
+	for _, c := range x.scanners {
 		for _, scan := range c.scans {
-			if !known[scan] && s.list[c.number].version <= s.UpTo {
+			if !known[scan] && x.list[c.number].version <= upTo {
 				known[scan], scans = true, append(scans, scan.Proto())
 			}
 		}
 	}
+	return scans
+}
+
+// declaredScans returns the step's.
+func (s *step) declaredScans() ([]*recantpb.ScanRange, error) {
+	scans := s.scansUpTo(s.UpTo)
 	if _, searching := s.finder.(*search); searching && len(scans) > maxSearchedScans {
 		return nil, errTooDear
 	}

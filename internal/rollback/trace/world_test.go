@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/watch"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -257,6 +258,7 @@ type group struct {
 	entries    []*entry
 	rows       *rows
 	part       *Part
+	index      *watch.Index
 	last       *entry // that was read
 }
 
@@ -264,14 +266,14 @@ func (g *group) lose() {
 	if g.part != nil {
 		g.part.Unload()
 	}
-	g.part = nil
+	g.part, g.index = nil, nil
 }
 
 func (g *group) ownPart() *Part {
 	if w := g.world; g.part == nil {
 		c := Config{
 			Source: g, Rows: g.rows, Pacer: w, Memory: w.memory, Cut: w.cut, Marks: w, MaxBacklogBytes: w.maxBacklogBytes, PackFrom: w.packFrom,
-			Confirm: func(context.Context) error { return w.fault() },
+			Confirm: func(context.Context) error { return w.fault() }, SpansSaved: func() { g.watched().Changed("rb", 0) },
 		}
 		if w.plan != nil {
 			c.Plan = w.plan.groups[slices.Index(w.groups, g)].rows

@@ -32,6 +32,15 @@ func (s *Tracer) awaitTrace(r *replica.Replica, p *pb.Pass, await func(*Trace) e
 	return t, err
 }
 
+// OpenConflicts is for a pass that the replica's node drives. It does not move the trace.
+func (s *Tracer) OpenConflicts(r *replica.Replica, p *pb.Pass) (open uint64, err error) {
+	_, err = s.awaitTrace(r, p, func(t *Trace) error {
+		open = t.Progress().Open
+		return nil
+	})
+	return open, err
+}
+
 // readPage shows saved keys to add, which returns the length of its page, until that is limit or
 // the call has worked long enough. It returns the first key not shown, or "" at the end.
 func readPage(ctx context.Context, job *budget.Job, rows trace.Rows, prefix, from string, asOf hlc.Timestamp, limit uint32, add func(*trace.History) int) (next string, err error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
 )
 
 // learnLosses must succeed before the source's first LostRead.
@@ -21,8 +22,8 @@ func (s *source) LostRead(c *change.Change) change.Ref {
 		return change.Ref{}
 	}
 	read := s.losses.ReadBy(c, s.Partitions())
-	if s.pass == nil {
-		s.mayHaveLostRead = s.mayHaveLostRead || read.Version != 0
+	if s.pass == nil && read.Version != 0 {
+		s.labels[target.LostRead] = true
 		return change.Ref{}
 	}
 	return read

@@ -22,14 +22,15 @@ const (
 	packFrom = 1 << 12
 	// abandonAfter is how long a part works on a request that its driver has stopped asking about.
 	abandonAfter = 5 * time.Second
-	// unloadAfter is how long an idle part stays in memory.
-	unloadAfter = 2 * time.Minute
+	// unloadAfter is how long an idle part stays in memory, and unloadLightAfter a light one.
+	unloadAfter, unloadLightAfter = 2 * time.Minute, 2 * longestRest
 )
 
 // parts are a group's, for one term.
 type parts struct {
-	lead   *term.Term
-	shared sharedWindows
+	lead    *term.Term
+	shared  sharedWindows
+	watched *watched
 
 	mu     sync.Mutex
 	byRows map[string]*worker
@@ -150,7 +151,7 @@ func (all *parts) watch(name string, w *worker) {
 		}
 		all.mu.Lock()
 		unasked := time.Since(w.askedAt)
-		if ended = ended || unasked > unloadAfter; ended {
+		if ended = ended || unasked > unloadAfter || unasked > unloadLightAfter && w.last.over() && w.part.Light(); ended {
 			delete(all.byRows, name)
 		}
 		if ended || unasked > abandonAfter {
@@ -187,6 +188,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 	}
 	if !p.GetDry() {
 		c.Plan, c.Marks = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: p.GetId(), Dry: true})), s.index.MarksFor(all.lead, p.GetId())
+		c.SpansSaved = func() { all.watched.Changed(p.GetId(), 0) }
 	}
 	return trace.NewPart(c)
 }

@@ -7,47 +7,75 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// A node has the groups read new changes once for all the complete rollbacks that it follows. To most of those
-// a change means the same: it is an edit or a revert by somebody else. So the groups read a window for no
-// rollback in particular, and note its actors and runs (shared.go).
+// To most complete rollbacks a new change means the same: it is an edit or a revert by somebody else. So the
+// groups read a window for no rollback in particular (shared.go), when the cluster's watcher tells them to
+// (watcher.go). This file has a node's list of those windows.
 
 const (
-	// The node has new changes read every readEvery, and restPerFollower later for each rollback that it
-	// follows, since each of those takes two calls to every group. That is about how late a mark can be.
+	// New changes are read every readEvery, and restPerFollower later for each rollback that is taking steps,
+	// since each of those takes two calls to every group. That is about how late a mark can be.
 	readEvery       = time.Second
 	restPerFollower = 20 * time.Millisecond
-	longestRest     = 4 * time.Second
-	// It counts on its last windows, for the rollbacks that were slow to take them, within both of these.
+	longestRest     = 5 * time.Second
+	// A node counts on its last windows, for the rollbacks that were slow to take them, within both of these.
 	maxRecentAge     = 15 * time.Second
 	maxRecentWindows = 16
 )
 
-// recent is the node's shared reading.
-type recent struct {
-	// turn is held for reading, and guards readAt.
-	turn   chan struct{}
-	readAt time.Time
-
-	mu        sync.Mutex
-	followers int
-	// windows are ascending. end is where the next begins, or zero if there is nothing to go on from.
-	windows []*trace.Prepared
-	end     hlc.Timestamp
+func restFor(least time.Duration, awake uint32) time.Duration {
+	return min(least+time.Duration(awake)*restPerFollower, longestRest)
 }
 
-// windowAfter returns the window that has the first events above a time, or nil. It may have earlier ones too.
-func (r *recent) windowAfter(t hlc.Timestamp) *trace.Prepared {
+// recent is the node's shared reading.
+type recent struct {
+	// turn is held for reading, and guards the two times.
+	turn             chan struct{}
+	readAt, storedAt time.Time
+
+	mu        sync.Mutex
+	followers map[*Follower]bool
+	// windows are in the order of their reading. end is where the next begins, or zero if there is nothing to go on from.
+	windows []*window
+	end     hlc.Timestamp
+	// readings counts those that were asked for, and savedBy is for the next request.
+	readings, savedBy uint64
+}
+
+// window is a shared one, and what the groups' check found in it.
+type window struct {
+	*trace.Prepared
+	// reading is the number of the one that it came from, or zero if it was not checked.
+	reading uint64
+	labels  target.Labels
+	touched map[string]bool
+}
+
+// windowAfter returns the newest window that has the first events above a time, or nil. It may have earlier ones too.
+func (r *recent) windowAfter(t hlc.Timestamp) *window {
+	for _, w := range slices.Backward(r.windows) {
+		if w.After <= t && t < w.UpTo {
+			return w
+		}
+	}
+	return nil
+}
+
+func (r *recent) sharedAfter(t hlc.Timestamp) *trace.Prepared {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.windows, func(w *trace.Prepared) bool { return w.After <= t && t < w.UpTo }); i >= 0 {
-		return r.windows[i]
+	if w := r.windowAfter(t); w != nil {
+		return w.Prepared
 	}
 	return nil
 }
@@ -55,99 +83,156 @@ func (r *recent) windowAfter(t hlc.Timestamp) *trace.Prepared {
 func (r *recent) drop(lost *trace.Prepared) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.windows = slices.DeleteFunc(r.windows, func(w *trace.Prepared) bool { return w == lost })
+	r.windows = slices.DeleteFunc(r.windows, func(w *window) bool { return w.Prepared == lost })
 }
 
-// goOnFrom adds a window that ends at a time, if there is one.
-func (r *recent) goOnFrom(end hlc.Timestamp, w *trace.Prepared) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.end = end; w != nil {
-		r.windows = append(r.windows[max(len(r.windows)+1-maxRecentWindows, 0):], w)
+// readOn waits for the next reading, and gives it to the followers. The caller must be one that sleeps, and hold the turn.
+func (s *Tracer) readOn(ctx context.Context) error {
+	r, read := &s.recent, s.askWatcher
+	if s.rt.Layout().ActiveFormat() < cluster.Format3 {
+		read = s.readAlone
 	}
-	r.windows = slices.DeleteFunc(r.windows, func(w *trace.Prepared) bool { return w.UpTo.Add(maxRecentAge) < end })
-}
-
-func (r *recent) state() (end hlc.Timestamp, rest time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.end, readEvery + min(time.Duration(r.followers)*restPerFollower, longestRest)
-}
-
-// Follow lets the trace use the node's shared reading above a time that its rollback had ended by. Call stop when following ends.
-func (t *Trace) Follow(completed hlc.Timestamp) (stop func()) {
-	r := &t.tracer.recent
-	t.groups.completed.Store(uint64(completed))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.followers++
-	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.followers--; r.followers == 0 {
-			r.windows, r.end = nil, 0
-		}
-	}
-}
-
-// NextWindow waits for the node's next reading of new changes, and returns where that ends. The end moves
-// only for changes to records, so the trace's own barriers and rows give it nothing more to do. shared says
-// that the groups have read what the trace needs next.
-func (t *Trace) NextWindow(ctx context.Context) (upTo hlc.Timestamp, shared bool, err error) {
-	r, asked := &t.tracer.recent, time.Now()
-	select {
-	case r.turn <- struct{}{}:
-		defer func() { <-r.turn }()
-	case <-ctx.Done():
-		return 0, false, ctx.Err()
-	}
-	through := t.Progress().Through
-	end, rest := r.state()
-	if end == 0 || !r.readAt.After(asked) {
-		if !wait.Sleep(ctx, rest-time.Since(r.readAt)) {
-			return 0, false, ctx.Err()
-		}
-		if end == 0 {
-			end = through
-		}
-		if end, err = t.tracer.readAfter(ctx, end); err != nil {
-			return 0, false, err
-		}
-		r.readAt = time.Now()
-	}
-	return end, t.groups.Shared(through) != nil, nil
-}
-
-// LastWindowEnd returns where the node's last reading of new changes ended, or zero.
-func (t *Trace) LastWindowEnd() hlc.Timestamp {
-	end, _ := t.tracer.recent.state()
-	return end
-}
-
-// readAfter has the groups read from a time up to the present, which it returns. If that is far, it leaves a gap.
-func (s *Tracer) readAfter(ctx context.Context, end hlc.Timestamp) (hlc.Timestamp, error) {
-	next, err := s.lookup.NextChange(ctx, end)
+	q := r.nextRequest()
+	got, err := read(ctx, q)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	now := end
-	if next != hlc.Max {
-		if now, err = s.system.Now(ctx, next); err != nil {
+	if r.deliver(q, got); time.Since(r.storedAt) > storeEvery {
+		r.storedAt = time.Now()
+		r.storePlaces()
+	}
+	return nil
+}
+
+// request is for one reading. newcomers are the followers for whose sake it may go back.
+type request struct {
+	*pb.WatchRequest
+	number    uint64
+	newcomers []*Follower
+}
+
+// reading is what came of one.
+type reading struct {
+	windows []*window
+	end     hlc.Timestamp
+	savedBy uint64
+}
+
+func (r *recent) nextRequest() request {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readings++
+	q := request{WatchRequest: &pb.WatchRequest{Followers: uint32(len(r.followers))}, number: r.readings}
+	if r.end != 0 {
+		q.After = []uint64{uint64(r.end)}
+	}
+	for f := range r.followers {
+		saved := f.trace.savedNow()
+		if f.checkedFrom == 0 || !saved.SameSpans(f.checked) {
+			f.checkedFrom, f.checked, r.savedBy = q.number, saved, 0
+		}
+		if !f.asleep {
+			q.Awake++
+		} else if !f.joined {
+			if q.newcomers = append(q.newcomers, f); r.end == 0 || saved.Through >= f.ended {
+				q.After = append(q.After, uint64(max(saved.Through, 1)))
+			}
+		}
+		for _, labels := range f.concern.Needs {
+			q.Labels = append(q.Labels, labels...)
+		}
+		if f.concern.KeyLength != 0 {
+			q.KeyLengths = append(q.KeyLengths, f.concern.KeyLength)
+		}
+	}
+	q.SavedBy, q.After, q.KeyLengths = r.savedBy, distinct(q.After), distinct(q.KeyLengths)
+	return q
+}
+
+func distinct[N uint32 | uint64 | string](all []N) []N {
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func (r *recent) deliver(q request, got reading) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.windows, r.end, r.savedBy = append(r.windows, got.windows...), max(got.end, hlc.Timestamp(q.After[0])), got.savedBy
+	for _, f := range q.newcomers {
+		f.joined = true
+	}
+	for f := range r.followers {
+		if f.skip(r) && f.asleep {
+			f.asleep = false
+			wait.Nudge(f.woken)
+		}
+	}
+	r.windows = slices.DeleteFunc(r.windows, func(w *window) bool { return w.UpTo.Add(maxRecentAge) < r.end })
+	r.windows = slices.Delete(r.windows, 0, max(len(r.windows)-maxRecentWindows, 0))
+}
+
+func (s *Tracer) askWatcher(ctx context.Context, q request) (reading, error) {
+	resp, err := s.watch.CallFor(ctx, watcherKey, q.WatchRequest)
+	got := reading{end: hlc.Timestamp(resp.GetEnd()), savedBy: resp.GetSavedBy()}
+	for _, c := range resp.GetWindows() {
+		w := &trace.Prepared{ID: c.GetId(), Range: store.Range{After: hlc.Timestamp(c.GetAfter()), UpTo: hlc.Timestamp(c.GetUpTo())}, Bytes: int(c.GetBytes())}
+		for _, g := range c.GetGroups() {
+			w.Groups = append(w.Groups, cluster.GroupID(g))
+		}
+		got.windows = append(got.windows, &window{w, q.number, setOf(c.GetLabels()), setOf(c.GetTouched())})
+	}
+	return got, err
+}
+
+func setOf[E comparable](list []E) map[E]bool {
+	set := make(map[E]bool, len(list))
+	for _, e := range list {
+		set[e] = true
+	}
+	return set
+}
+
+// readAlone is for before format 3, when there is no watcher and every rollback takes every step. It has
+// the groups read up to the present. If that is far, it leaves a gap.
+func (s *Tracer) readAlone(ctx context.Context, q request) (got reading, _ error) {
+	if !wait.Sleep(ctx, restFor(readEvery, q.Followers)-time.Since(s.recent.readAt)) {
+		return got, ctx.Err()
+	}
+	defer func() { s.recent.readAt = time.Now() }()
+	got.end = max(s.recent.lastEnd(), hlc.Timestamp(q.After[0]))
+	next, err := s.lookup.NextChange(ctx, got.end)
+	if err != nil || next == hlc.Max {
+		return got, err
+	}
+	unread := store.Range{After: got.end}
+	if unread.UpTo, err = s.system.Now(ctx, next); err == nil && unread.UpTo <= next.Add(maxRecentAge) {
+		job := s.budget.Start(budget.Trace, "")
+		_, err = inWindows(unread, func(rest store.Range) (*trace.Prepared, error) {
+			w, err := trace.Share(ctx, s.share.CallAll, s.Groups(), job, rest, leastBytes)
+			if err == nil {
+				got.windows = append(got.windows, &window{Prepared: w})
+			}
+			return w, err
+		})
+	}
+	got.end = unread.UpTo
+	return got, err
+}
+
+func (r *recent) lastEnd() hlc.Timestamp {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.end
+}
+
+// inWindows has share read a few windows from the start of a range, and returns where they end.
+func inWindows(rest store.Range, share func(rest store.Range) (*trace.Prepared, error)) (hlc.Timestamp, error) {
+	for n, began := 0, time.Now(); rest.After < rest.UpTo && n < maxRecentWindows/4 && time.Since(began) < longestRest; n++ {
+		if w, err := share(rest); err == nil {
+			rest.After = w.UpTo
+		} else if !errors.Is(err, trace.ErrLost) && !errors.Is(err, route.ErrDivided) {
 			return 0, err
 		}
 	}
-	job := s.budget.Start(budget.Trace, "")
-	for n := 0; end < now && n < maxRecentWindows/4 && now <= next.Add(maxRecentAge); n++ {
-		w, err := trace.Share(ctx, s.share.CallAll, s.Groups(), job, store.Range{After: end, UpTo: now}, leastBytes)
-		if errors.Is(err, trace.ErrLost) {
-			continue
-		}
-		if err != nil {
-			return 0, err
-		}
-		end = w.UpTo
-		s.recent.goOnFrom(end, w)
-	}
-	s.recent.goOnFrom(now, nil)
-	return now, nil
+	return rest.After, nil
 }

@@ -28,10 +28,9 @@ type sharedWindows struct {
 }
 
 type sharedWindow struct {
-	id              uint64
-	window          *trace.Window
-	labels          *target.Labels
-	mayHaveLostRead bool
+	id     uint64
+	window *trace.Window
+	labels target.Labels
 	// ready says that the window has been delivered to, and no longer changes. delivering is held until then.
 	delivering sync.Mutex
 	ready      bool
@@ -86,7 +85,7 @@ func (s *sharedWindows) seenBy(ctx context.Context, id uint64, source *source) (
 	switch {
 	case !ready:
 		return nil, trace.ErrLost
-	case w.labels.MayConcern(source.pass.GetId(), source.targets.GetSelect(), w.window.After), w.mayHaveLostRead && source.losses != nil:
+	case w.labels.MayBeBy(source.pass.GetId()), w.labels.Meet(target.NamesOf(source.targets.GetSelect()), w.window.After):
 		return w.window.Reread(ctx, source, source.job)
 	}
 	return w.window, nil
@@ -100,20 +99,25 @@ func (s *Tracer) handleShare(ctx context.Context, r *replica.Replica, req *pb.St
 	}
 	job := s.budget.Start(budget.Trace, "")
 	defer job.Pause()
-	if req.GetDo() == pb.StepRequest_READ {
+	_, resp, err := s.shareIn(ctx, all, job, req)
+	return resp, err
+}
+
+// shareIn also returns the window, unless it fails or has lost that.
+func (s *Tracer) shareIn(ctx context.Context, all *parts, job *budget.Job, req *pb.StepRequest) (w *sharedWindow, _ *pb.StepResponse, err error) {
+	if r := all.lead.Replica; req.GetDo() == pb.StepRequest_READ {
 		if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetUpTo())); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		w, source := all.shared.newWindow(), &source{Group: r.Store(), labels: &target.Labels{}, losses: lookup.PossibleLosses(s.rt.Layout())}
-		resp, err := w.Read(ctx, source, job, req)
+		w = &sharedWindow{id: req.GetStep(), window: all.shared.newWindow(), labels: target.Labels{}}
+		resp, err := w.window.Read(ctx, &source{Group: r.Store(), labels: w.labels, losses: lookup.PossibleLosses(s.rt.Layout())}, job, req)
 		if err == nil {
-			all.shared.add(&sharedWindow{id: req.GetStep(), window: w, labels: source.labels, mayHaveLostRead: source.mayHaveLostRead})
+			all.shared.add(w)
 		}
-		return resp, err
+		return w, resp, err
 	}
-	w := all.shared.find(req.GetStep())
-	if w == nil {
-		return &pb.StepResponse{Lost: true}, nil
+	if w = all.shared.find(req.GetStep()); w == nil {
+		return nil, &pb.StepResponse{Lost: true}, nil
 	}
 	w.delivering.Lock()
 	defer w.delivering.Unlock()
@@ -121,5 +125,5 @@ func (s *Tracer) handleShare(ctx context.Context, r *replica.Replica, req *pb.St
 		err = w.window.Deliver(ctx, job, req.GetReads())
 		w.ready = err == nil
 	}
-	return &pb.StepResponse{}, err
+	return w, &pb.StepResponse{}, err
 }

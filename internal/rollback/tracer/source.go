@@ -23,10 +23,9 @@ type source struct {
 	job     *budget.Job
 	holds   func(key string) bool
 	// labels is only for no pass, and takes the names of each change that is read.
-	labels *target.Labels
+	labels target.Labels
 	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
-	losses          *lookup.Losses
-	mayHaveLostRead bool
+	losses *lookup.Losses
 }
 
 func (s *source) KindOf(c *change.Change) trace.Kind {

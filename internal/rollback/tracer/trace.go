@@ -41,7 +41,7 @@ type Trace struct {
 	traceTo, saveTo hlc.Timestamp
 	seen            trace.Progress // never goes back, though the trace may
 	unconditional   names.Counts   // as of seen; never changed
-	savedThrough    hlc.Timestamp
+	saved           trace.Settled  // ahead of the driver's while the trace sleeps
 	news            *news
 	// needed says that more than a glance has asked for the present work. cancel ends that work.
 	needed bool
@@ -116,7 +116,8 @@ func (t *Trace) work(ctx context.Context) (ended bool, err error) {
 	wanted, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.mu.Lock()
-	traceTo, save := t.traceTo, t.saveTo > t.savedThrough
+	traceTo, save := t.traceTo, t.saveTo > t.saved.Through
+	t.driver.Skip(t.saved)
 	t.cancel, t.stint = cancel, stint{began: time.Now()}
 	t.mu.Unlock()
 	err = t.driver.Advance(wanted, traceTo, save, t.moved)
@@ -171,8 +172,25 @@ func (t *Trace) publish(err error) {
 	if p := t.driver.Progress(); p.Through > t.seen.Through {
 		t.seen, t.unconditional = p, t.driver.Unconditional()
 	}
-	t.savedThrough = t.driver.Saved().Through
+	if saved := t.driver.Saved(); saved.Through > t.saved.Through {
+		t.saved = saved
+	}
 	t.news = t.news.tell(err)
+}
+
+func (t *Trace) savedNow() trace.Settled {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.saved
+}
+
+// skipTo is trace.Driver's Skip.
+func (t *Trace) skipTo(to trace.Settled) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if to.Through > t.saved.Through {
+		t.saved, t.seen.Through = to, max(t.seen.Through, to.Through)
+	}
 }
 
 // Progress returns how far the trace has been.
@@ -213,7 +231,7 @@ func awaitNews(ctx context.Context, lead *term.Term, ask func() *news) error {
 func (t *Trace) ask(upTo hlc.Timestamp, saved, needed bool) *news {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.savedThrough >= upTo || !saved && t.seen.Through >= upTo {
+	if t.saved.Through >= upTo || !saved && t.seen.Through >= upTo {
 		return nil
 	}
 	t.traceTo, t.needed = max(t.traceTo, upTo), t.needed || needed

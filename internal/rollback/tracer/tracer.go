@@ -4,7 +4,7 @@
 // The leader of the group of a rollback's record, its driver, runs a Trace (trace.go). That has each group's
 // leader move its own part (parts.go), and save it as the group's conflict index. None of this holds up a write.
 //
-// Complete rollbacks follow new changes together (recent.go).
+// Complete rollbacks follow new changes together (recent.go), and take steps only for those that may concern them (follower.go).
 //
 // Other packages use the methods in results.go, and the driver moves the trace with Trace.Await.
 package tracer
@@ -12,6 +12,7 @@ package tracer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -29,13 +30,14 @@ import (
 // Index is the groups' conflict indexes.
 type Index interface {
 	MarksFor(lead *term.Term, id string) trace.Marks
+	Outdated(lead *term.Term) []string
 	Publish(lead *term.Term, p *pb.Pass, overlay *trace.Overlay)
 	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, error)
 }
 
 // Limits are a node's.
 type Limits struct {
-	// CacheBytes sizes what traces may hold: a quarter as much for each of the bounds in trace.Memory.
+	// CacheBytes sizes what traces may hold: a quarter as much for each of the bounds in trace.Memory, and for the watched keys.
 	CacheBytes int64
 	// LeastAllowance is trace.DriverConfig's.
 	LeastAllowance int64
@@ -58,8 +60,11 @@ type Tracer struct {
 	lookup    *lookup.Lookup
 	index     Index
 
-	// progress is a call to a rollback's driver, and the others are to the groups that have the keys.
+	// progress is a call to a rollback's driver, and watch to the watcher. The others are to the groups that have the keys.
 	progress    *route.Method[*pb.TraceRequest, *pb.TraceResponse]
+	watch       *route.Method[*pb.WatchRequest, *pb.WatchResponse]
+	check       *route.Method[*pb.CheckRequest, *pb.CheckResponse]
+	unread      *route.Method[*pb.Stamp, *pb.Unread]
 	step, share *route.Method[*pb.StepRequest, *pb.StepResponse]
 	extent      *route.Method[*pb.Range, *pb.Extent]
 	conflict    *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
@@ -72,6 +77,8 @@ type Tracer struct {
 	memory         trace.Memory
 	traces         term.Local[traces]
 	parts          term.Local[parts]
+	watchers       term.Local[watcher]
+	watchRoom      atomic.Int64
 	recent         recent
 }
 
@@ -90,14 +97,21 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	bytes := max(limits.CacheBytes/4, leastBytes)
 	s.roundBytes = int(min(max(bytes/2, leastBytes), mostRoundBytes))
 	s.memory = trace.Memory{Keys: bytes / trace.BytesPerKey, BacklogBytes: bytes, SearchBytes: bytes, WindowBytes: 2 * int64(s.roundBytes)}
-	s.recent.turn = make(chan struct{}, 1)
+	s.watchRoom.Store(bytes)
+	s.recent.turn, s.recent.followers = make(chan struct{}, 1), map[*Follower]bool{}
 	s.traces = term.NewLocal(terms, func(lead *term.Term) *traces {
 		return &traces{since: lead.Replica.Store().Applied().Stamp, byRows: map[string]*Trace{}}
 	})
-	s.parts = term.NewLocal(terms, func(lead *term.Term) *parts { return &parts{lead: lead, byRows: map[string]*worker{}} })
+	s.parts = term.NewLocal(terms, func(lead *term.Term) *parts {
+		return &parts{lead: lead, watched: s.newWatched(lead), byRows: map[string]*worker{}}
+	})
+	s.watchers = term.NewLocal(terms, func(lead *term.Term) *watcher { return &watcher{lead: lead, running: make(chan struct{}, 1)} })
 	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
 	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep)
 	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
+	s.watch = route.Register(rt, "rollback.watch", route.Leader, s.handleWatch).Divided()
+	s.check = route.Register(rt, "rollback.check", route.Leader, s.handleCheck)
+	s.unread = route.Register(rt, "rollback.unread", route.AnyReplica, handleUnread)
 	s.extent = route.Register(rt, "rollback.extent", route.AnyReplica, handleExtent)
 	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict).ByKeys(route.OneKey)
 	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)

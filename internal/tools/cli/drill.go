@@ -63,6 +63,7 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	countFlag(flags, &given.BadChanges, "bad-changes", "the `number` of records that the bad job rewrites")
 	flags.IntVar(&given.Age, "age", 0, "first edit each record this `number` of times, in no order")
 	countFlag(flags, &given.History, "history", "first make this `number` of changes at any speed, with the bad job spread through them")
+	flags.IntVar(&given.PastRollbacks, "past-rollbacks", 0, "first finish this `number` of small rollbacks, as an old cluster has")
 	flags.Float64Var(&given.Spread, "spread", drill.DefaultSpread, "the records built on bad ones, as a `multiple` of the bad ones")
 	flags.StringVar((*string)(&given.Interface), "interface", "", "how people call in the profile desk: grpc, http, client or `all` (default all)")
 	countFlag(flags, &given.Connections, "connections", "the `number` of people's connections in the profile desk (default 1000)")

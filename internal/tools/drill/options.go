@@ -38,6 +38,8 @@ type Options struct {
 	Age int `json:"age"`
 	// History is how many changes are made after that, at any speed. If there are any, the bad job is among them.
 	History int `json:"history"`
+	// PastRollbacks is how many small rollbacks are finished before all else.
+	PastRollbacks int `json:"past_rollbacks,omitzero"`
 	// Spread is how many other records are built on the bad ones, for each bad one.
 	Spread float64 `json:"spread"`
 	// Small makes the records and the edits small.
@@ -205,9 +207,9 @@ func (o *Options) pickOwn(n int, r *rand.Rand) int { return o.Part - 1 + o.Parts
 // terms are the options that all parts must agree on. They take the seed from the lead.
 func (o *Options) terms() string {
 	return fmt.Sprintf("parts=%d profile=%s rate=%d peak=%t records=%d bad-changes=%d job-sessions=%d exports=%d duration=%v resolve=%t"+
-		" age=%d history=%d spread=%v interface=%s connections=%d audits=%d",
+		" age=%d history=%d spread=%v interface=%s connections=%d audits=%d past-rollbacks=%d",
 		o.Parts, o.workName(), o.Rate, o.Peak, o.Records, o.BadChanges, o.JobSessions, o.Exports, o.Duration, o.Resolve,
-		o.Age, o.History, o.Spread, o.Interface, o.Connections, o.Audits)
+		o.Age, o.History, o.Spread, o.Interface, o.Connections, o.Audits, o.PastRollbacks)
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -219,6 +221,8 @@ func (o *Options) Validate() error {
 		return errors.New("a drill in several parts needs an existing cluster, and causes no faults itself")
 	case !(o.Spread >= 0) || math.IsInf(o.Spread, 0):
 		return fmt.Errorf("the spread must be a number from 0 up, not %v", o.Spread)
+	case o.PastRollbacks < 0 || o.PastRollbacks > maxPastRollbacks:
+		return fmt.Errorf("the past rollbacks must number 0 to %d, not %d", maxPastRollbacks, o.PastRollbacks)
 	case o.Age < 0 || o.Age > maxAge:
 		return fmt.Errorf("the age must be 0 to %d, not %d", maxAge, o.Age)
 	case o.History != 0 && (o.History < 2*o.BadChanges || o.History > maxHistory):

@@ -240,3 +240,34 @@ func TestAFinishedRollbackMissesNoLateWriteAfterARecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreFinishedRollbacksAddLittleTraffic(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
+		a := &aftermath{scenario: s}
+		sent := func() (bytes int) {
+			for _, from := range s.machines {
+				for _, to := range s.except(from) {
+					bytes += s.network.Sent(from.host, to.host)
+				}
+			}
+			return bytes
+		}
+		sentWith := func(rollbacks int) (bytes int) {
+			for n := len(a.rollbacks); n < rollbacks; n++ {
+				a.undo(n)
+			}
+			for i := range 60 {
+				if i == 30 {
+					bytes = -sent()
+				}
+				s.write(s.machines[0], 1)
+				time.Sleep(500 * time.Millisecond)
+			}
+			return bytes + sent()
+		}
+		if few, many := sentWith(5), sentWith(60); many > few*11/10 {
+			t.Errorf("the nodes sent each other %d bytes with 5 finished rollbacks, and %d with 60", few, many)
+		}
+	})
+}

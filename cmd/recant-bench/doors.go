@@ -159,6 +159,7 @@ func (d *grpcDoor) write(ctx context.Context, writes []client.Write) error {
 	req := &recantpb.WriteRequest{}
 	for _, w := range writes {
 		m := &recantpb.Write{Op: w.Op, Key: w.Key, Value: w.Value, Overwrite: w.Overwrite, Unconditional: w.Unconditional, Run: w.Run}
+		m.IfVersion, m.IdempotencyKey = uint64(w.IfVersion), []byte(w.IdempotencyKey)
 		for _, read := range w.Reads {
 			m.Reads = append(m.Reads, &recantpb.Ref{Key: read.Key, Version: uint64(read.Version)})
 		}

@@ -98,14 +98,16 @@ func (d *httpDoor) get(ctx context.Context, key string, asOf client.Version, vis
 
 // item is a write in the form that HTTP and `recant import` take.
 type item struct {
-	Op            string         `json:"op,omitzero"`
-	Key           string         `json:"key,omitzero"`
-	Value         jsontext.Value `json:"value,omitzero"`
-	Patch         jsontext.Value `json:"patch,omitzero"`
-	Overwrite     bool           `json:"overwrite,omitzero"`
-	Unconditional bool           `json:"unconditional,omitzero"`
-	Run           string         `json:"run"`
-	Reads         []ref          `json:"reads,omitzero"`
+	Op             string         `json:"op,omitzero"`
+	Key            string         `json:"key,omitzero"`
+	Value          jsontext.Value `json:"value,omitzero"`
+	Patch          jsontext.Value `json:"patch,omitzero"`
+	Overwrite      bool           `json:"overwrite,omitzero"`
+	Unconditional  bool           `json:"unconditional,omitzero"`
+	IfVersion      client.Version `json:"if_version,omitzero"`
+	IdempotencyKey string         `json:"idempotency_key,omitzero"`
+	Run            string         `json:"run"`
+	Reads          []ref          `json:"reads,omitzero"`
 }
 
 type ref struct {
@@ -115,6 +117,7 @@ type ref struct {
 
 func itemOf(w client.Write) item {
 	it := item{Op: apijson.Name(w.Op), Key: w.Key, Value: w.Value, Overwrite: w.Overwrite, Unconditional: w.Unconditional, Run: w.Run}
+	it.IfVersion, it.IdempotencyKey = w.IfVersion, w.IdempotencyKey
 	if w.Op == client.OpPatch {
 		it.Value, it.Patch = nil, w.Value
 	}

@@ -3,36 +3,48 @@ package jsondoc
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// maxOpenNames bounds the names that a checker holds, over all the objects that are open.
-const maxOpenNames = 128
+// An object's names are compared one by one up to fewNames. A wider one's go through a table when it ends.
+const fewNames = 32
+
+// maxOpenNames bounds the names that a checker holds, over all the objects that are open. The largest value has fewer.
+const maxOpenNames = recantpb.MaxValueBytes / 4
 
 // unsure is what a checker's methods return in place of an offset, when they cannot vouch for the text.
 const unsure = -1
 
 // A checker vouches for ordinary JSON in one pass, about three times as fast as jsontext. It leaves to that
-// whatever is invalid or unusual: escapes in names, surrogates, very wide objects, and names that hash alike.
+// whatever is invalid or unusual: escapes in names, surrogates, and names that hash alike.
 type checker struct {
 	doc []byte
 	// high has a high bit set if any string may be more than ASCII.
 	high   uint64
 	spaces int
-	names  [maxOpenNames]uint32
+	// names has a hash of each name of the open objects.
+	names, table []uint64
 }
+
+var checkers = sync.Pool{New: func() any { return new(checker) }}
 
 // vouch reports whether doc is surely one valid value with unique names, nested within the limit, and counts its white space.
 func vouch(doc []byte) (spaces int, sure bool) {
-	c := checker{doc: doc}
-	end := c.value(0, 0, 0)
-	if end == unsure {
-		return 0, false
+	c := checkers.Get().(*checker)
+	c.doc, c.high, c.spaces, c.names = doc, 0, 0, c.names[:0]
+	end := c.value(0, 0)
+	if end != unsure {
+		end, _ = c.token(end)
 	}
-	end, _ = c.token(end)
-	return c.spaces, end == len(doc) && (c.high&highs == 0 || utf8.Valid(doc))
+	spaces, sure = c.spaces, end == len(doc) && (c.high&highs == 0 || utf8.Valid(doc))
+	c.doc = nil
+	checkers.Put(c)
+	return spaces, sure
 }
 
 // token returns the offset and first byte of the next token. At the end that byte is zero.
@@ -46,16 +58,16 @@ func (c *checker) token(i int) (int, byte) {
 	return i, 0
 }
 
-// value returns where the value at or after doc[i] ends. It is inside depth objects and arrays, which have had that many names.
-func (c *checker) value(i, depth, names int) int {
+// value returns where the value at or after doc[i] ends. It is inside depth objects and arrays.
+func (c *checker) value(i, depth int) int {
 	i, first := c.token(i)
 	switch first {
 	case '"':
 		return c.text(i+1, true)
 	case '{':
-		return c.object(i+1, depth+1, names)
+		return c.object(i+1, depth+1)
 	case '[':
-		return c.array(i+1, depth+1, names)
+		return c.array(i+1, depth+1)
 	case 't':
 		return c.word(i, "true")
 	case 'f':
@@ -66,7 +78,7 @@ func (c *checker) value(i, depth, names int) int {
 	return c.number(i)
 }
 
-func (c *checker) object(i, depth, names int) int {
+func (c *checker) object(i, depth int) int {
 	if depth > recantpb.MaxValueDepth {
 		return unsure
 	}
@@ -75,27 +87,23 @@ func (c *checker) object(i, depth, names int) int {
 		return i + 1
 	}
 	var seen uint64 // a bit for each name, by its hash
-	for outer := names; next == '"' && names < maxOpenNames; i, next = c.token(i + 1) {
+	for outer := len(c.names); next == '"' && len(c.names) < maxOpenNames; i, next = c.token(i + 1) {
 		end := c.text(i+1, false)
 		if end == unsure {
 			return unsure
 		}
 		hash := hashName(c.doc[i:end])
-		if seen&(1<<(hash>>26)) != 0 {
-			for _, earlier := range c.names[outer:names] {
-				if earlier == hash {
-					return unsure
-				}
-			}
+		if seen&(1<<(hash>>58)) != 0 && len(c.names)-outer < fewNames && slices.Contains(c.names[outer:], hash) {
+			return unsure
 		}
-		c.names[names], names, seen = hash, names+1, seen|1<<(hash>>26)
+		c.names, seen = append(c.names, hash), seen|1<<(hash>>58)
 		if i, next = c.token(end); next != ':' {
 			return unsure
 		}
-		if i = c.value(i+1, depth, names); i == unsure {
+		if i = c.value(i+1, depth); i == unsure {
 			return unsure
 		}
-		if i, next = c.token(i); next == '}' {
+		if i, next = c.token(i); next == '}' && c.closeNames(outer) {
 			return i + 1
 		} else if next != ',' {
 			return unsure
@@ -104,22 +112,50 @@ func (c *checker) object(i, depth, names int) int {
 	return unsure
 }
 
-// hashName looks at a name's length and its first and last bytes.
-func hashName(quoted []byte) uint32 {
-	const odd = 0x9e3779b97f4a7c15
-	var first, last uint64
-	switch n := len(quoted); {
-	case n >= 8:
-		first, last = binary.LittleEndian.Uint64(quoted), binary.LittleEndian.Uint64(quoted[n-8:])
-	case n >= 4:
-		first, last = uint64(binary.LittleEndian.Uint32(quoted)), uint64(binary.LittleEndian.Uint32(quoted[n-4:]))
-	default:
-		first = uint64(quoted[1])
+// closeNames forgets an object's names, which begin at c.names[first]. It reports false if two of them hash alike.
+func (c *checker) closeNames(first int) bool {
+	own := c.names[first:]
+	if c.names = c.names[:first]; len(own) <= fewNames {
+		return true
 	}
-	return uint32((bits.RotateLeft64(first*odd, 32) ^ last + uint64(len(quoted))) * odd >> 32)
+	width := bits.Len(uint(len(own))) + 1
+	c.table = slices.Grow(c.table[:0], 1<<width)[:1<<width]
+	clear(c.table)
+	for _, hash := range own {
+		slot := hash >> (64 - width)
+		for ; c.table[slot] != 0; slot = (slot + 1) & (1<<width - 1) {
+			if c.table[slot] == hash {
+				return false
+			}
+		}
+		c.table[slot] = hash
+	}
+	return true
 }
 
-func (c *checker) array(i, depth, names int) int {
+// nameFactor is secret, so that no caller can pick names that crowd a table.
+var nameFactor = rand.Uint64() | 1
+
+// hashName is never zero.
+func hashName(quoted []byte) uint64 {
+	mix := func(sum, word uint64) uint64 {
+		high, low := bits.Mul64(sum^word, nameFactor)
+		return high ^ low
+	}
+	sum := uint64(len(quoted)) * nameFactor
+	switch n := len(quoted); {
+	case n >= 8:
+		for at := 0; at+8 < n; at += 8 {
+			sum = mix(sum, binary.LittleEndian.Uint64(quoted[at:]))
+		}
+		return mix(sum, binary.LittleEndian.Uint64(quoted[n-8:])) | 1
+	case n >= 4:
+		return mix(sum, uint64(binary.LittleEndian.Uint32(quoted))<<32|uint64(binary.LittleEndian.Uint32(quoted[n-4:]))) | 1
+	}
+	return mix(sum, uint64(quoted[1])) | 1
+}
+
+func (c *checker) array(i, depth int) int {
 	if depth > recantpb.MaxValueDepth {
 		return unsure
 	}
@@ -128,7 +164,7 @@ func (c *checker) array(i, depth, names int) int {
 		return i + 1
 	}
 	for {
-		if i = c.value(i, depth, names); i == unsure {
+		if i = c.value(i, depth); i == unsure {
 			return unsure
 		}
 		if i, next = c.token(i); next == ']' {

@@ -38,6 +38,24 @@ func TestOrdinaryJSONIsVouchedFor(t *testing.T) {
 	}
 }
 
+func TestARepeatedNameIsFoundInAnObjectOfAnyWidth(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, width := range []int{2, fewNames - 1, fewNames, fewNames + 1, fewNames + 2, 5000} {
+		members := make([]string, width)
+		for i := range members {
+			members[i] = fmt.Sprintf(`"the same start %04d and the same end":{"inner":1}`, i)
+		}
+		if _, sure := vouch([]byte("{" + strings.Join(members, ",") + "}")); !sure {
+			t.Errorf("not sure of %d members", width)
+		}
+		for range 200 {
+			repeated, at := slices.Clone(members), rng.IntN(width)
+			repeated[at] = members[(at+1+rng.IntN(width-1))%width]
+			wantNoFalseVouch(t, []byte("{"+strings.Join(repeated, ",")+"}"))
+		}
+	}
+}
+
 func TestNothingInvalidIsVouchedFor(t *testing.T) {
 	const telling = "{}[],:\"\\ \n\x00\x1f\x7f\x80\xc3\xff!#01-+.eEudD8abtn"
 	rng := rand.New(rand.NewPCG(1, 1))

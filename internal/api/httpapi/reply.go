@@ -72,7 +72,7 @@ func (h *handler) reply(w http.ResponseWriter, status int, body any) {
 		return
 	}
 	text := texts.Get().(*bytes.Buffer)
-	if err := apijson.Encode(text, body); err != nil {
+	if err := apijson.EncodeReply(text, body); err != nil {
 		h.fail(w, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the reply could not be encoded: %v", err))
 		return
 	}
@@ -111,7 +111,7 @@ func stream(w io.Writer, body any) (err error) {
 	if page, ok := body.(*recantpb.ExportPage); ok {
 		err = apijson.EncodeExportPage(out, page)
 	} else {
-		err = apijson.Encode(out, body)
+		err = apijson.EncodeReply(out, body)
 	}
 	return cmp.Or(err, out.Flush())
 }

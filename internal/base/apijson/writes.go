@@ -152,8 +152,15 @@ func keyOf(item []byte) string {
 	return form.Key
 }
 
-// DecodeBatch decodes {"writes": [...]}. It fails only if it cannot tell the items apart.
+// DecodeBatch decodes {"writes": [...]}. It fails only if it cannot tell the items apart. It may change the body, and keep parts of it.
 func DecodeBatch(body []byte) ([]Item, error) {
+	if items, ok := usualBatch(body); ok {
+		return items, nil
+	}
+	return batchByForms(body)
+}
+
+func batchByForms(body []byte) ([]Item, error) {
 	dec := jsontext.NewDecoder(bytes.NewBuffer(body), lenient)
 	errShape := recantpb.Invalidf(`a batch is an object whose one field is the list "writes"`)
 	expect := func(kind jsontext.Kind, text string) bool {

@@ -136,10 +136,11 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			hashes = hashes[1:]
 		case stepSetRow:
 			rowKey := s.table.rowKey(key)
-			g.dirty.Set(rowKey, viewString(s.value))
-			g.noteLate(s)
-			if s.table == Retries {
+			if g.noteLate(s); s.table == Retries {
+				g.dirty.Scatter(rowKey, viewString(s.value))
 				g.lastRetry = max(g.lastRetry, rowKey)
+			} else {
+				g.dirty.Set(rowKey, viewString(s.value))
 			}
 			if s.table == Suspensions {
 				g.suspensions[string(s.key)] = string(s.value)

@@ -145,7 +145,7 @@ func newRow(key, value string) Row { return Row{key, []byte(value)} }
 func scanView[T any](v View, kind, prefix, from string, item func(key, value string) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		rows, wanted := v.rows, kind+prefix
-		for ok := rows.Seek(kind + max(prefix, from)); ok && strings.HasPrefix(rows.Key, wanted); ok = rows.Next() {
+		for ok := rows.SeekWithin(wanted, kind+max(prefix, from)); ok && strings.HasPrefix(rows.Key, wanted); ok = rows.Next() {
 			if !yield(item(rows.Key[len(kind):], rows.Value), nil) {
 				return
 			}

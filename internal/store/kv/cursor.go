@@ -24,6 +24,8 @@ type layerCursor struct {
 	*Layer
 	iter  btree.MapIter[string, string]
 	valid bool
+	// sorted says that the layer's scattered rows are in a layer of their own, just before it.
+	sorted bool
 }
 
 // NewCursor returns a cursor over the layers, newest first, and the DB below them. It does no I/O.
@@ -48,8 +50,15 @@ func (db *DB) NewCursor(space Space, layers ...*Layer) (*Cursor, error) {
 }
 
 // Seek moves to the first row at or above key. It returns false at the end, and on an error.
-func (c *Cursor) Seek(key string) bool {
-	for i := range c.layers {
+func (c *Cursor) Seek(key string) bool { return c.SeekWithin("", key) }
+
+// SeekWithin is Seek for a caller who stops at the first row that lacks a prefix. The key must have that.
+func (c *Cursor) SeekWithin(prefix, key string) bool {
+	for i := 0; i < len(c.layers); i++ {
+		if l := &c.layers[i]; !l.sorted && l.scattered.mayHave(prefix, key) {
+			l.sorted = true
+			c.layers = slices.Insert(c.layers, i, layerCursor{Layer: l.sortScattered()})
+		}
 		l := &c.layers[i]
 		l.iter = l.rows.Iter()
 		l.valid = l.iter.Seek(key)

@@ -19,13 +19,13 @@ const (
 // Layer holds writes to one space that are newer than the layers and the DB below it. Values are
 // never empty. A nil Layer is an empty one that cannot be written.
 type Layer struct {
-	rows    *btree.Map[string, string]
-	dropped []span // in order and disjoint; they hide what lies below, not rows
-	// deferred is in order of writing. chunks holds its text and that of the rows, so that the
-	// collector finds few objects to mark. Only the last one grows.
-	deferred [][]textRef
-	chunks   [][]byte
-	bytes    int
+	rows      *btree.Map[string, string]
+	dropped   []span // in order and disjoint; they hide what lies below, not rows
+	deferred  refList
+	scattered scattered
+	// chunks holds the text of all of them, so that the collector finds few objects to mark. Only the last one grows.
+	chunks [][]byte
+	bytes  int
 }
 
 // textRef is a key and then a value in a layer's chunks. Later ones have higher places.
@@ -35,6 +35,8 @@ type textRef struct {
 
 type span struct{ from, before string }
 
+func (s span) has(key string) bool { return s.from <= key && key < s.before }
+
 // NewLayer returns an empty layer.
 func NewLayer() *Layer { return &Layer{rows: btree.NewMap[string, string](32)} }
 
@@ -43,13 +45,7 @@ func (l *Layer) Set(key, value string) { l.rows.Set(l.text(l.keep(key, value))) 
 
 // Defer is a much cheaper Set, for a row that need not be seen before the layer is in the DB. The key
 // may not be Set or dropped afterwards.
-func (l *Layer) Defer(key, value string) {
-	if n := len(l.deferred); n == 0 || len(l.deferred[n-1]) == refsPerChunk {
-		l.deferred = append(l.deferred, make([]textRef, 0, refsPerChunk))
-	}
-	last := &l.deferred[len(l.deferred)-1]
-	*last = append(*last, l.keep(key, value))
-}
+func (l *Layer) Defer(key, value string) { l.deferred.add(l.keep(key, value)) }
 
 func (l *Layer) keep(key, value string) textRef {
 	size := len(key) + len(value)
@@ -69,7 +65,7 @@ func (l *Layer) text(ref textRef) (key, value string) {
 	return both[:ref.keyBytes], both[ref.keyBytes:]
 }
 
-// all yields the rows in order, the deferred ones too. It calls pace while it sorts.
+// all yields the rows in order, the deferred and the scattered ones too. It calls pace while it sorts.
 func (l *Layer) all(pace func()) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		rows := l.rows.Iter()
@@ -98,6 +94,7 @@ func (l *Layer) Drop(prefix, before string) {
 		return
 	}
 	drop := span{prefix, prefix + before}
+	l.dropScattered(drop)
 	var doomed []string
 	l.rows.Ascend(drop.from, func(key, _ string) bool {
 		if key < drop.before {
@@ -121,12 +118,15 @@ func (l *Layer) Get(key string) (value string, known bool) {
 	if l == nil {
 		return "", false
 	}
+	if value, known = l.getScattered(key); known {
+		return value, true
+	}
 	value, known = l.rows.Get(key)
 	return value, known || l.hides(key)
 }
 
 func (l *Layer) hides(key string) bool {
-	return slices.ContainsFunc(l.dropped, func(s span) bool { return s.from <= key && key < s.before })
+	return slices.ContainsFunc(l.dropped, func(s span) bool { return s.has(key) })
 }
 
 // Bytes returns about how much memory the layer holds.
@@ -139,5 +139,9 @@ func (l *Layer) Bytes() int {
 
 // Clone returns a copy for a cursor, which shares memory until l is written. It counts as a write to l.
 func (l *Layer) Clone() *Layer {
-	return &Layer{rows: l.rows.Copy(), dropped: slices.Clone(l.dropped)}
+	clone := &Layer{rows: l.rows.Copy(), dropped: slices.Clone(l.dropped)}
+	if l.scattered.refs != nil {
+		clone.scattered, clone.chunks = l.scattered.clone(), slices.Clone(l.chunks)
+	}
+	return clone
 }

@@ -76,7 +76,7 @@ func New(rt *route.Router, b *budget.Budget) *Records {
 	s.readNow = route.RegisterInSteps(rt, "records.ReadNow", route.Leader, s.startRead).Metered(needOfReads).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads).ByKeys((*wire.Reads).GetKeys)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
-	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).ByKeys((*wire.Reads).GetKeys)
+	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
 	return s
 }
 

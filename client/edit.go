@@ -70,6 +70,10 @@ func (e *Editor) Patch(key string, patch []byte) (Version, error) { return e.sav
 // Delete removes a record that the edit has read.
 func (e *Editor) Delete(key string) (Version, error) { return e.save(OpDelete, key, nil) }
 
+func errOnlyInPart(key string) error {
+	return recantpb.Invalidf("the edit has read only a part of %q, so a put would drop the rest; patch it, or read it whole", key)
+}
+
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	base, known := e.read.baseOf(key)
 	switch {
@@ -77,7 +81,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 		e.outrunOn = cmp.Or(e.outrunOn, key)
 		return 0, recantpb.Errorf(CodeVersionMismatch, "%q was created after the edit found it absent", key)
 	case op == OpPut && e.read.onlyInPart(key):
-		return 0, recantpb.Invalidf("the edit has read only a part of %q, so a put would drop the rest; patch it, or read it whole", key)
+		return 0, errOnlyInPart(key)
 	case op == OpPut:
 	case !known:
 		return 0, recantpb.Invalidf("the edit must read the present version of %q before it patches or deletes it", key)

@@ -25,6 +25,7 @@ const (
 // mutating lists the methods whose lost reply leaves an unknown outcome.
 var mutating = map[string]bool{
 	recantpb.Recant_Write_FullMethodName:            true,
+	recantpb.Recant_Transact_FullMethodName:         true,
 	recantpb.Recant_CreateRollback_FullMethodName:   true,
 	recantpb.Recant_ControlRollback_FullMethodName:  true,
 	recantpb.Recant_SetSuspension_FullMethodName:    true,

@@ -72,9 +72,20 @@ func (b *batch) wavesOf(writes []Write) [][]int {
 // item is one write on its way.
 type item struct {
 	message recantpb.Write
-	bytes   int
-	last    *Error // why the latest attempt failed, or nil if it was applied
-	unsure  bool   // some attempt may have been applied, or may yet be
+	// transaction, if there is one, is sent in place of the message, which then has only its least key.
+	transaction *recantpb.TransactRequest
+	result      *recantpb.WriteResult // of a transaction
+	bytes       int
+	last        *Error // why the latest attempt failed, or nil if it was applied
+	unsure      bool   // some attempt may have been applied, or may yet be
+}
+
+// count returns how many items a node takes it for.
+func (it *item) count() int {
+	if it.transaction == nil {
+		return 1
+	}
+	return max(it.transaction.Items(), 1)
 }
 
 func itemsOf(writes []Write, actor string) []item {
@@ -82,34 +93,63 @@ func itemsOf(writes []Write, actor string) []item {
 	for i := range writes {
 		reads += len(writes[i].Reads)
 	}
-	items := make([]item, len(writes))
-	refs, pointers := make([]recantpb.Ref, reads), make([]*recantpb.Ref, reads)
-	random := make([]byte, recantpb.SingleUseKeyBytes*len(writes))
-	rand.Read(random)
+	items, refs, keys := make([]item, len(writes)), newRefRoom(reads), newSingleUseKeys(len(writes))
 	for i := range writes {
 		w, m := &writes[i], &items[i].message
-		m.Op, m.Key, m.Value = w.Op, w.Key, w.Value
-		m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
-		m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
-		m.IdempotencyKey = random[i*recantpb.SingleUseKeyBytes:][:recantpb.SingleUseKeyBytes]
-		copy(m.IdempotencyKey, recantpb.SingleUsePrefix)
-		if w.IdempotencyKey != "" {
-			m.IdempotencyKey = []byte(w.IdempotencyKey)
-		}
-		for j, read := range w.Reads {
-			refs[j].Key, refs[j].Version = read.Key, uint64(read.Version)
-			pointers[j] = &refs[j]
-		}
-		m.Reads, refs, pointers = pointers[:len(w.Reads)], refs[len(w.Reads):], pointers[len(w.Reads):]
-		for _, scan := range w.Scans {
-			m.Scans = append(m.Scans, scan.proto())
-		}
-		for _, set := range w.ReadSets {
-			m.ReadSets = append(m.ReadSets, string(set))
-		}
+		w.fill(m, actor, &refs)
+		m.IdempotencyKey = keys.at(i, w.IdempotencyKey)
 		items[i].bytes = m.SizeVT()
 	}
 	return items
+}
+
+func (w *Write) fill(m *recantpb.Write, actor string, refs *refRoom) {
+	m.Op, m.Key, m.Value, m.IdempotencyKey = w.Op, w.Key, w.Value, []byte(w.IdempotencyKey)
+	m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
+	m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
+	m.Reads = refs.take(w.Reads)
+	for _, scan := range w.Scans {
+		m.Scans = append(m.Scans, scan.proto())
+	}
+	for _, set := range w.ReadSets {
+		m.ReadSets = append(m.ReadSets, string(set))
+	}
+}
+
+// refRoom is the memory for all the references of a call.
+type refRoom struct {
+	refs     []recantpb.Ref
+	pointers []*recantpb.Ref
+}
+
+func newRefRoom(n int) refRoom { return refRoom{make([]recantpb.Ref, n), make([]*recantpb.Ref, n)} }
+
+func (r *refRoom) take(refs []Ref) (taken []*recantpb.Ref) {
+	for i, ref := range refs {
+		r.refs[i].Key, r.refs[i].Version = ref.Key, uint64(ref.Version)
+		r.pointers[i] = &r.refs[i]
+	}
+	taken, r.refs, r.pointers = r.pointers[:len(refs)], r.refs[len(refs):], r.pointers[len(refs):]
+	return taken
+}
+
+// singleUseKeys has an idempotency key for each item of a call.
+type singleUseKeys []byte
+
+func newSingleUseKeys(n int) singleUseKeys {
+	random := make([]byte, recantpb.SingleUseKeyBytes*n)
+	rand.Read(random)
+	return random
+}
+
+// at returns an item's key, which is the caller's if one was chosen.
+func (k singleUseKeys) at(i int, chosen string) []byte {
+	if chosen != "" {
+		return []byte(chosen)
+	}
+	key := k[i*recantpb.SingleUseKeyBytes:][:recantpb.SingleUseKeyBytes]
+	copy(key, recantpb.SingleUsePrefix)
+	return key
 }
 
 // batch is one call of Write, or one chain of updates.
@@ -166,14 +206,14 @@ func (b *batch) inRuns(wave []int) []int {
 
 // nextSlice takes from a wave as much as may be in flight at once. It reuses the wave's memory.
 func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
-	slice, bytes := wave[:0], 0
+	slice, bytes, count := wave[:0], 0, 0
 	for n, i := range wave {
 		if e := b.refuse(i); e != nil {
 			b.fail(ctx, i, e)
 			continue
 		}
-		bytes += b.items[i].bytes
-		if len(slice) == recantpb.MaxBatchItems || bytes > sliceBytes && len(slice) > 0 {
+		bytes, count = bytes+b.items[i].bytes, count+b.items[i].count()
+		if (count > recantpb.MaxBatchItems || bytes > sliceBytes) && len(slice) > 0 {
 			return slice, wave[n:]
 		}
 		slice = append(slice, i)
@@ -186,6 +226,9 @@ func (b *batch) refuse(i int) *Error {
 	it := &b.items[i]
 	if it.bytes > recantpb.MaxBatchBytes {
 		return recantpb.Errorf(CodeTooLarge, "the write has %d bytes; a value may have %d", it.bytes, recantpb.MaxValueBytes)
+	}
+	if it.transaction != nil { // they keep no order
+		return nil
 	}
 	if b.unsureKeys[it.message.Key] {
 		return recantpb.Errorf(CodeUnavailable, "not sent, because an earlier write to %q has an unknown outcome", it.message.Key)
@@ -218,15 +261,23 @@ func (b *batch) apply(ctx context.Context, todo []int) bool {
 
 // attempt sends the items once, and returns those to send again. It reuses todo's memory.
 func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
-	split := b.client.newSplitter(len(todo))
+	count := 0
+	for _, i := range todo {
+		count += b.items[i].count()
+	}
+	split := b.client.newSplitter(count)
 	for n, i := range todo {
 		it := &b.items[i]
-		it.message.IfPrevious = n > 0 && b.items[todo[n-1]].message.Key == it.message.Key
+		it.message.IfPrevious = it.transaction == nil && n > 0 && b.items[todo[n-1]].message.Key == it.message.Key
 		if b.chained && i > 0 {
 			it.message.IfVersion = uint64(b.results[i-1].Version) // zero if that one is sent with it
 		}
 		p := split.add(i, it.message.Key)
-		p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
+		if it.transaction != nil {
+			p.transactions, p.moreItems = append(p.transactions, it.transaction), p.moreItems+it.count()-1
+		} else {
+			p.writes = append(slices.Grow(p.writes, cap(p.index)-len(p.writes)), &it.message)
+		}
 		p.bytes, p.alone = p.bytes+it.bytes, b.alone
 	}
 	again = todo[:0]
@@ -237,7 +288,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 				it.last = a.results[j].Error
 			}
 			if it.last == nil {
-				b.results[i].Version = Version(a.results[j].Version)
+				b.results[i].Version, it.result = Version(a.results[j].Version), a.results[j]
 				if a.results[j].OutOfTurn {
 					b.client.busy.add(it.message.Key)
 				}

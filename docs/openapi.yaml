@@ -86,6 +86,22 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/transact:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: transact
+      tags: [records]
+      summary: Apply all the writes or none, within one partition
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/read:
     parameters: [{$ref: "#/components/parameters/after"}]
     post:
@@ -1064,6 +1080,7 @@ components:
         code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, too_large, overloaded, unavailable, outcome_unknown]}
         message: {type: string}
         retry_after_ms: {type: integer, format: int64}
+        key: {type: string, description: "In a transaction, the key whose write or check was refused."}
         version: {$ref: "#/components/schemas/Version"}
     Failure:
       type: object
@@ -1197,6 +1214,31 @@ components:
       required: [writes]
       properties:
         writes: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Write"}}
+    Transaction:
+      type: object
+      additionalProperties: false
+      properties:
+        writes: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Write"}}
+        checks: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Check"}}
+        read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}}
+        reads: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}}
+        run: {type: string}
+        reason: {type: string}
+        idempotency_key: {type: string}
+    Check:
+      type: object
+      description: The key must be at this version or, with none, have no record.
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+    Committed:
+      type: object
+      required: [results]
+      properties:
+        txn: {type: string}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
     Result:
       type: object
       description: It has a version or, in a batch, an error.
@@ -1232,6 +1274,7 @@ components:
         actor: {$ref: "#/components/schemas/Names"}
         via: {type: string}
         run: {type: string}
+        txn: {type: string}
         rollback: {type: string}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         prefix: {type: string}
@@ -1247,6 +1290,7 @@ components:
         actor: {$ref: "#/components/schemas/Names"}
         via: {type: string}
         run: {type: string}
+        txn: {type: string}
         rollback: {type: string}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         prefix: {type: string}
@@ -1279,6 +1323,7 @@ components:
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}}
         run: {type: string}
         reason: {type: string}
+        txn: {type: string}
         rollback: {type: string}
         restores: {$ref: "#/components/schemas/Version"}
         value: {$ref: "#/components/schemas/Value"}
@@ -1310,6 +1355,7 @@ components:
         actor: {$ref: "#/components/schemas/Names"}
         via: {type: string}
         run: {type: string}
+        txn: {type: string}
         rollback: {type: string}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         prefix: {type: string}
@@ -1538,6 +1584,7 @@ components:
         actor: {$ref: "#/components/schemas/Names"}
         via: {type: string}
         run: {type: string}
+        txn: {type: string}
         rollback: {type: string}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         prefix: {type: string}

@@ -7,6 +7,7 @@ idempotency key, and, inside Client.edit, declares what was read on what is save
 from __future__ import annotations
 
 import contextlib
+import copy
 import copyreg
 import http.client
 import ipaddress
@@ -26,7 +27,7 @@ from dataclasses import dataclass, field
 from decimal import Context, Decimal, InvalidOperation
 from typing import Any, TypeVar
 
-__all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot"]
+__all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot", "Transaction"]
 
 T = TypeVar("T")
 
@@ -62,6 +63,8 @@ class Error(Exception):
         self.code, self.message, self.retry_after_s = code, message, retry_after_s
         #: The deletion's version, when a record is not found because it was deleted, or the one that a failed condition found.
         self.version = version
+        #: In a transaction, the key whose write or check was refused.
+        self.key: str | None = None
         #: As in Record, for a deleted one.
         self.open_conflicts: tuple[str, ...] = ()
         #: As in Record, when a record is not found.
@@ -76,6 +79,7 @@ class Error(Exception):
         error = reply["error"]
         made = cls(error["code"], error["message"], reply.get("version", error.get("version")), error.get("retry_after_ms", 0) / 1000)
         made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
+        made.key = error.get("key")
         return made
 
     def _as_reply(self) -> dict:
@@ -250,6 +254,25 @@ def _names(fields: Iterable[str] | None) -> list[str] | None:
 
 def _only_part(key: str) -> Error:
     return Error("invalid", f"only a part of {key!r} was read, so a put would drop the rest; patch it, or read it whole")
+
+
+def _refuse_parts(items: list[dict]) -> None:
+    for item in items:
+        if isinstance(item, dict) and isinstance(value := item.get("value"), _Part) and value.key == item.get("key"):
+            raise _only_part(value.key)
+
+
+def _merged(value: Any, patch: Any) -> Any:
+    """Return what an RFC 7396 merge patch makes of a value."""
+    if not isinstance(patch, dict):
+        return patch
+    merged = dict(value) if isinstance(value, dict) else {}
+    for name, item in patch.items():
+        if item is None:
+            merged.pop(name, None)
+        else:
+            merged[name] = _merged(merged.get(name), item)
+    return merged
 
 
 def _record_path(key: str) -> str:
@@ -430,9 +453,7 @@ class Client:
         return [Error._of(row) if "error" in row else row["version"] for row in rows]
 
     def _write(self, items: list[dict]) -> list[dict]:
-        for item in items:
-            if isinstance(item, dict) and isinstance(value := item.get("value"), _Part) and value.key == item.get("key"):
-                raise _only_part(value.key)
+        _refuse_parts(items)
         # A proxy may repeat a PUT, a DELETE or a request with an Idempotency-Key, so nodes never say that one was not applied.
         keyed = [{**item, "idempotency_key": uuid.uuid4().hex} if isinstance(item, dict) and item.get("idempotency_key") is None else item
                  for item in items]
@@ -518,6 +539,38 @@ class Client:
                     turn_first_at = lost_on
                 lost_on = editor._outrun
                 self._note_busy(lost_on)
+
+    def commit(self, writes: Iterable[dict], **options: Any) -> dict:
+        """Apply items of POST /v1/write together or not at all. The options and the reply are those of POST /v1/transact."""
+        body = {**options, "writes": list(writes), "idempotency_key": options.get("idempotency_key") or uuid.uuid4().hex}
+        _refuse_parts(body["writes"])
+        return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
+
+    def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None) -> T:
+        """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
+
+        Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
+        is called again, even if it raised an exception. Those records and the saves must be in one partition.
+        """
+        retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
+        while True:
+            transaction = Transaction(self, run, reason, turn_s)
+            try:
+                return transaction._run(function)
+            except Exception:
+                turn_s = max(turn_s, 2 * (time.monotonic() - transaction._reader._began))
+                if transaction._outrun is None or not retry.wait():
+                    raise
+                if transaction._outrun in transaction._saved:
+                    self._note_busy(transaction._outrun)
+
+    def partition(self, prefix: str, *, reason: str = "") -> None:
+        """Have the keys under a prefix that has never had a record placed by their {braced} part alone. It is safe to repeat."""
+        self.call("PUT", "/v1/partitions", {"prefix": prefix, "reason": reason})
+
+    def partitions(self) -> list[str]:
+        """Return the partitioned prefixes."""
+        return self.call("GET", "/v1/partitions")["prefixes"]
 
     def _note_busy(self, key: str) -> None:
         now = time.monotonic()
@@ -821,3 +874,115 @@ class Editor:
         if key == self._turn_at:
             self._client._note_busy(key)
         return version
+
+
+class Transaction:
+    """One run of a transaction. Its gets show its own saves, which are applied together once the function has returned."""
+
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float):
+        self._client, self._reader = client, Editor(client, run, reason, turn_s)
+        self._seen: dict[str, Record] = {}  # the first whole read of each key at present
+        self._saved: dict[str, Record] = {}
+        self._writes: dict[str, dict] = {}
+        self._outrun: str | None = None
+        #: Once it has committed: its ID, and the version of each key that it saved.
+        self.txn: str | None = None
+        self.versions: dict[str, str] = {}
+
+    def get(self, key: str) -> Record:
+        """Do as Client.get does. Finding a record absent counts as a read too."""
+        if key not in self._seen and key not in self._saved:
+            try:
+                self._seen[key] = self._reader.get(key)
+            except Error as error:
+                if error.code != "not_found":
+                    raise
+                self._seen[key] = Record(key, error.version, None, None, False)
+        [record] = self.read([key])
+        if not record.exists:
+            raise Error("not_found", f"there is no record {key!r}", record.version)
+        return record
+
+    def read(self, keys: Iterable[str]) -> list[Record]:
+        """Return records in order, absent ones included. One that the run has saved has that value, and still the version that was read."""
+        keys = list(keys)
+        if unseen := [key for key in keys if key not in self._seen and key not in self._saved]:
+            self._seen.update((record.key, record) for record in self._reader.read(unseen))
+        return [copy.deepcopy(self._saved.get(key) or self._seen[key]) for key in keys]
+
+    def peek(self, key: str, *, as_of: str | None = None) -> Record:
+        """Do as Client.get does. The read is declared and not checked, so the key may be outside the partition."""
+        try:
+            record = self._client.get(key, as_of=as_of)
+        except Error as error:
+            if error.read_set:
+                self.declare(error.read_set)
+            raise
+        self.declare(record.read_set)
+        return record
+
+    def scan(self, prefix: str) -> Iterator[Record]:
+        """Do as Editor.scan does, before any save under the prefix.
+
+        The records that it yields are checked. One that is created in its range meanwhile does not fail the transaction.
+        """
+        for key in self._saved:
+            if key.startswith(prefix):
+                raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
+        for record in self._reader.scan(prefix):
+            yield copy.deepcopy(self._seen.setdefault(record.key, record))
+
+    def declare(self, *read_sets: str) -> None:
+        """Do as Editor.declare does. Those reads are not checked."""
+        self._reader.declare(*read_sets)
+
+    def put(self, key: str, value: Any) -> None:
+        """Replace a record that the run has read, or create one."""
+        value = copy.deepcopy(value)
+        self._save(key, value, {"op": "put", "value": value})
+
+    def patch(self, key: str, patch: Any) -> None:
+        """Apply a merge patch to a record, which it reads if the run has not."""
+        patch = copy.deepcopy(patch)
+        value = _merged(self.get(key).value, patch)
+        self._save(key, value, {"op": "put", "value": value} if key in self._saved else {"op": "patch", "patch": patch})
+
+    def delete(self, key: str) -> None:
+        """Delete a record, which it reads if the run has not."""
+        self.get(key)
+        self._save(key, None, {"op": "delete"})
+        if key not in self._seen or not self._seen[key].exists:  # the run itself had created it
+            del self._saved[key], self._writes[key]
+
+    def _save(self, key: str, value: Any, write: dict) -> None:
+        base = self._reader._base.get(key)
+        self._saved[key] = Record(key, base, None, value, write["op"] != "delete")
+        self._writes[key] = {**write, "key": key, "if_version": base}
+
+    def _run(self, function: Callable[[Transaction], T]) -> T:
+        try:
+            result = function(self)
+        except Exception:
+            with contextlib.suppress(Error):  # it may have failed on records that never stood together
+                self._commit({})
+            raise
+        self._commit(self._writes)
+        return result
+
+    def _commit(self, writes: dict[str, dict]) -> None:
+        reader = self._reader
+        if not writes and len(reader._base) <= 1:
+            return
+        for self._outrun in reader._appeared:  # a check would pass if it has been deleted again
+            raise Error("version_mismatch", f"{self._outrun!r} was created after the transaction found it absent")
+        try:
+            reply = self._client.commit(
+                writes.values(), scans=reader._scans, read_sets=reader._read_sets, **reader._labels,
+                checks=[{"key": key, "version": version} for key, version in reader._base.items() if key not in writes])
+        except Error as error:
+            if error.code in _RACED and error.key and (error.key in reader._base or reader._scanned(error.key)):
+                self._outrun = error.key
+            raise
+        self.txn, self.versions = reply.get("txn"), {row["key"]: row["version"] for row in reply["results"]}
+        if reader._turn_at in writes:
+            self._client._note_busy(reader._turn_at)

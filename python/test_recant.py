@@ -525,3 +525,42 @@ class WhileNodesCrash(WithClient):
         total = sum(counter.result() for counter in counters)
         self.assertGreater(total, 0)
         self.assertEqual([change["value"] for change in self.history("counter")], list(range(total + 1)))
+
+
+class Transactions(unittest.TestCase):
+    def setUp(self):
+        self.client = connect(Forgetful)
+        self.addCleanup(self.client.close)
+        self.client.partition("bank/")
+
+    def test_contended_transfers_each_apply_once(self):
+        cash, savings = "bank/{1}/cash", "bank/{1}/savings"
+        self.client.lose = 1
+        self.client.commit([{"op": "put", "key": key, "value": {"balance": 0}} for key in (cash, savings)])
+
+        def transfer(transaction):
+            for key, amount in ((cash, -2), (savings, 1), (savings, 1)):
+                transaction.patch(key, {"balance": transaction.get(key).value["balance"] + amount})
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda _: self.client.transact(transfer), range(12)))
+        self.assertEqual([record.value["balance"] for record in self.client.read([cash, savings])], [-24, 24])
+        self.assertIn("bank/", self.client.partitions())
+
+    def test_what_was_only_read_is_checked_and_declared(self):
+        seen = []
+        self.client.put("bank-rate", 1)
+
+        def copy_limit(transaction):
+            transaction.peek("bank-rate")
+            seen.append(transaction.read(["bank/{2}/limit"])[0].value)
+            if len(seen) == 1:
+                self.client.put("bank/{2}/limit", 7)
+            transaction.put("bank/{2}/copy", seen[-1])
+            return transaction
+
+        [change] = self.client.audit(txn=self.client.transact(copy_limit).txn)
+        self.assertEqual((seen, [read["key"] for read in change["reads"]]), ([None, 7], ["bank-rate", "bank/{2}/limit"]))
+        with self.assertRaises(recant.Error) as caught:
+            self.client.transact(lambda transaction: transaction.put("bank/{2}/copy", 0))
+        self.assertEqual((caught.exception.code, caught.exception.key), ("exists", "bank/{2}/copy"))

@@ -542,6 +542,7 @@ type ExportRequest struct {
 	Fields bool `protobuf:"varint,13,opt,name=fields,proto3" json:"fields,omitempty"`
 	// For the times in CSV: a name such as Europe/London, or an offset such as +01:00. Empty means UTC.
 	Zone          string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
+	Txn           string `protobuf:"bytes,15,opt,name=txn,proto3" json:"txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +675,13 @@ func (x *ExportRequest) GetZone() string {
 	return ""
 }
 
+func (x *ExportRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
 type ExportPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next rows, in the format asked for. The export is these bytes of all pages, joined.
@@ -787,7 +795,7 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x10UncheckedReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\tR\x06shards\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc1\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd3\x02\n" +
 	"\rExportRequest\x12\x16\n" +
 	"\x06actors\x18\x01 \x03(\tR\x06actors\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -803,7 +811,8 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x06format\x18\v \x01(\tR\x06format\x12\x16\n" +
 	"\x06before\x18\f \x01(\bR\x06before\x12\x16\n" +
 	"\x06fields\x18\r \x01(\bR\x06fields\x12\x12\n" +
-	"\x04zone\x18\x0e \x01(\tR\x04zone\"z\n" +
+	"\x04zone\x18\x0e \x01(\tR\x04zone\x12\x10\n" +
+	"\x03txn\x18\x0f \x01(\tR\x03txn\"z\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x16\n" +

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Recant_Get_FullMethodName               = "/recant.v1.Recant/Get"
 	Recant_Write_FullMethodName             = "/recant.v1.Recant/Write"
+	Recant_Transact_FullMethodName          = "/recant.v1.Recant/Transact"
 	Recant_Stream_FullMethodName            = "/recant.v1.Recant/Stream"
 	Recant_Read_FullMethodName              = "/recant.v1.Recant/Read"
 	Recant_Scan_FullMethodName              = "/recant.v1.Recant/Scan"
@@ -83,7 +84,9 @@ type RecantClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Stream carries Get and Write batches. Replies come in any order.
+	// Transact applies all its writes or none. Its keys must be in one partition.
+	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error)
+	// Stream carries batches of gets, writes and transactions. Replies come in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error)
 	// Read reads all its keys from one snapshot.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
@@ -164,6 +167,16 @@ func (c *recantClient) Write(ctx context.Context, in *WriteRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Recant_Write_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransactResponse)
+	err := c.cc.Invoke(ctx, Recant_Transact_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -620,7 +633,9 @@ type RecantServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
-	// Stream carries Get and Write batches. Replies come in any order.
+	// Transact applies all its writes or none. Its keys must be in one partition.
+	Transact(context.Context, *TransactRequest) (*TransactResponse, error)
+	// Stream carries batches of gets, writes and transactions. Replies come in any order.
 	Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error
 	// Read reads all its keys from one snapshot.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
@@ -692,6 +707,9 @@ func (UnimplementedRecantServer) Get(context.Context, *GetRequest) (*GetResponse
 }
 func (UnimplementedRecantServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
+}
+func (UnimplementedRecantServer) Transact(context.Context, *TransactRequest) (*TransactResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
 }
 func (UnimplementedRecantServer) Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -875,6 +893,24 @@ func _Recant_Write_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RecantServer).Write(ctx, req.(*WriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Transact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransactRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Transact(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Transact_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Transact(ctx, req.(*TransactRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1656,6 +1692,10 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Write",
 			Handler:    _Recant_Write_Handler,
+		},
+		{
+			MethodName: "Transact",
+			Handler:    _Recant_Transact_Handler,
 		},
 		{
 			MethodName: "Read",

@@ -34,9 +34,9 @@ func (e pageEnds) after(end hlc.Timestamp) pageEnds {
 func (q inquiry) lookAhead(ctx context.Context, position cursor.Cursor, stride int) (places []cursor.Cursor, ends pageEnds) {
 	// A failure costs only the look. If it lasts, the next page reports it.
 	matches, _, _ := q.search(ctx, position, search{upTo: position.AsOf, limit: min(pagesAhead*stride, maxRowsAhead) + 1, denseOnly: true})
-	for i := stride - 1; i < len(matches)-1; i += stride {
-		place := cursor.Cursor{AsOf: position.AsOf, Version: hlc.Timestamp(matches[i].version), Key: matches[i].key}
-		places, ends = append(places, place), append(ends, place.Version)
+	// Callers count on equal strides, so the look ends where one would divide a transaction.
+	for i := stride - 1; i < len(matches)-1 && matches[i].place != matches[i+1].place; i += stride {
+		places, ends = append(places, matches[i].cursor(position.AsOf)), append(ends, hlc.Timestamp(matches[i].at))
 	}
 	return places, ends
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/cursor"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -52,13 +53,14 @@ func keysOf[Part interface{ GetQuery() *recantpb.AuditRequest }](part Part) []st
 }
 
 func filterOf(req *recantpb.AuditRequest) Filter {
-	return Filter{Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix}
+	txn, _ := change.ParseTxnID(req.Txn) // the service has checked it
+	return Filter{Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, Txn: txn}
 }
 
 // queryOf returns a request's filter alone.
 func queryOf(req *recantpb.AuditRequest) *recantpb.AuditRequest {
 	return &recantpb.AuditRequest{
-		Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, From: req.From, To: req.To,
+		Actors: req.Actors, Via: req.Via, Run: req.Run, Rollback: req.Rollback, Keys: req.Keys, Prefix: req.Prefix, From: req.From, To: req.To, Txn: req.Txn,
 	}
 }
 
@@ -150,11 +152,6 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 	}
 	resp.Cursor = bearingsIn(q.layout).addTo(encodeCursor(position, ends, queryBytes))
 	return resp, nil
-}
-
-func positionAfter(changes []*recantpb.Change, asOf hlc.Timestamp) cursor.Cursor {
-	end := changes[len(changes)-1]
-	return cursor.Cursor{AsOf: asOf, Version: hlc.Timestamp(end.Version), Key: end.Key}
 }
 
 // page returns the changes after a position and up to its cut, and whether more follow. If it is

@@ -21,6 +21,7 @@ type Filter struct {
 	Via, Run, Rollback string
 	Keys               []string
 	Prefix             string
+	Txn                change.TxnID
 }
 
 // Matcher is a Filter made ready for use.
@@ -46,7 +47,7 @@ func setOf(names []string) map[string]bool {
 
 // Matches reports whether the filter selects c.
 func (m *Matcher) Matches(c *change.Change) bool {
-	return m.matchesNames(c.Actor, c.Via, c.Run, c.Rollback) && (len(m.keys) == 0 || m.keys[c.Key]) &&
+	return m.matchesNames(c.Actor, c.Via, c.Run, c.Rollback) && (len(m.keys) == 0 || m.keys[c.Key]) && (m.Txn.Commit == 0 || m.Txn == c.Txn) &&
 		strings.HasPrefix(c.Key, m.Prefix) && (m.byKey() || !recantpb.IsSystemKey(c.Key))
 }
 
@@ -61,6 +62,9 @@ func (m *Matcher) matchesActor(actor string) bool { return len(m.actors) == 0 ||
 
 // Groups returns the groups that can hold a match.
 func (m *Matcher) Groups(layout *cluster.Layout) []cluster.GroupID {
+	if len(m.keys) == 0 && m.Txn.Commit != 0 && m.Txn.Shard < layout.Shards {
+		return []cluster.GroupID{layout.Ranges.Holding(m.Txn.Shard).Group}
+	}
 	if len(m.keys) == 0 {
 		return layout.AllGroups()
 	}
@@ -86,6 +90,10 @@ func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, 
 // match, only the version, key and actor are sure to be set. It ends at an error.
 func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
+		if commit := m.Txn.Commit; commit != 0 {
+			g.Changes(store.Range{After: max(span.After, commit-1), UpTo: min(span.UpTo, commit+g.CommitLag())})(yield)
+			return
+		}
 		var indexed store.Range
 		rest, terms := span, m.terms()
 		if upTo, lacks := g.ArchiveLacks(span, terms); lacks {

@@ -140,7 +140,7 @@ func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (changes []*
 		if changes, more, err = f.inquire(f.by, f.query).pageOfGap(ctx, gap, max(f.bearings.start, f.bearings.again), f.position); err != nil {
 			return nil, nil, err
 		} else if more {
-			f.bearings.again = hlc.Timestamp(changes[len(changes)-1].Version) + 1
+			f.bearings.again = positionAfter(changes, 0).Version + 1
 			break
 		}
 		if f.bearings.gaps, f.bearings.again = f.bearings.gaps+1, 0; len(changes) > 0 {

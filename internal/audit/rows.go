@@ -35,12 +35,15 @@ func (d *draft) learn(at, size int) {
 
 // trim drops the matches that are certainly past the page's end, and returns the size of the rows in hand.
 func (d *draft) trim() (inHand int) {
-	bytes := 0
+	bytes, whole, wholeInHand := 0, 0, 0
 	for at, size := range d.sizes[:len(d.matches)] {
-		if !recantpb.Fits(at, bytes, size) {
-			clear(d.matches[at:])
-			d.matches = d.matches[:at]
-			break
+		if d.matches[at].place != d.matches[whole].place {
+			whole, wholeInHand = at, inHand
+		}
+		if !recantpb.Fits(whole, bytes, size) {
+			clear(d.matches[whole:])
+			d.matches = d.matches[:whole]
+			return wholeInHand
 		}
 		if bytes += size; d.matches[at].row != nil {
 			inHand += size
@@ -59,7 +62,7 @@ type gap struct {
 // that would overfill it. Only that row can show whether it does.
 func (d *draft) gaps(usual int) (gaps map[cluster.GroupID]gap, lacking int) {
 	gaps = map[cluster.GroupID]gap{}
-	for end, bytes := 0, 0; end < len(d.matches) && bytes <= recantpb.MaxPageBytes; end++ {
+	for end, bytes := 0, 0; end < len(d.matches) && (bytes <= recantpb.MaxPageBytes || d.matches[end].place == d.matches[0].place); end++ {
 		size := cmp.Or(d.sizes[end], usual)
 		if bytes += size; d.matches[end].row == nil {
 			g := d.matches[end].group

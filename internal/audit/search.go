@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -31,17 +30,10 @@ const (
 
 // match is a change's place in history, and its row if that has been read.
 type match struct {
+	place
 	version uint64
-	key     string
 	group   cluster.GroupID
 	row     *recantpb.Change
-}
-
-func inHistoryOrder(a, b match) int {
-	if a.version != b.version {
-		return cmp.Compare(a.version, b.version)
-	}
-	return strings.Compare(a.key, b.key)
 }
 
 // search says how far to look for matches.
@@ -58,8 +50,8 @@ type search struct {
 // search returns the first matches after a position, and whether more follow.
 func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (matches []match, more bool, err error) {
 	// Another group may have a change at the cursor's own version, so that version is searched again.
-	last := match{version: uint64(position.Version), key: position.Key}
-	start, end := max(q.req.From, last.version, 1)-1, uint64(s.upTo)
+	last := place{uint64(position.Version), position.Key}
+	start, end := max(q.req.From, last.at, 1)-1, uint64(s.upTo)
 
 	queries, covered := q.queriesByGroup(), map[cluster.GroupID]uint64{}
 	rowBytes := 0
@@ -77,13 +69,14 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 				part.RowBytes = uint32(rowBytes)
 			}
 		case source.Bound != nil:
-			part.UpTo, part.Limit = min(end, source.Bound.version), uint32(min(boundedGrowth*source.WantRows, s.limit+1))
+			part.UpTo, part.Limit = min(end, source.Bound.at), uint32(min(boundedGrowth*source.WantRows, s.limit+1))
 		}
 		return part
 	}
 	matches, more, err = route.Merge[match]{
-		Compare: inHistoryOrder,
-		Size:    func(m match) int { return len(m.key) },
+		Compare:   func(a, b match) int { return a.compare(b.place) },
+		Size:      func(m match) int { return len(m.name) },
+		KeepEqual: true,
 		Fetch: func(ctx context.Context, sources []*route.Source[match]) error {
 			reqs := make(map[cluster.GroupID]*wire.AuditPart, len(sources))
 			for _, source := range sources {
@@ -98,12 +91,12 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 			for _, source := range sources {
 				part := parts[source.Group]
 				source.Rows, covered[source.Group] = matchesAfter(last, source.Group, part), part.GetCovered()
-				source.Reached, source.Done = &match{version: part.GetCovered() + 1}, part.GetCovered() >= end
+				source.Reached, source.Done = &match{place: place{at: part.GetCovered() + 1}}, part.GetCovered() >= end
 			}
 			return err
 		},
 	}.Page(ctx, q.groups, s.limit)
-	return slices.DeleteFunc(matches, func(m match) bool { return m.version > end }), more, err
+	return slices.DeleteFunc(matches, func(m match) bool { return m.at > end }), more, err
 }
 
 // finder returns the method for a search. Those that read rows or look ahead take longer, so they have their own.
@@ -114,14 +107,17 @@ func (q inquiry) finder(s search) *route.Method[*wire.AuditPart, *wire.AuditMatc
 	return q.find[q.size()]
 }
 
-func matchesAfter(last match, g cluster.GroupID, part *wire.AuditMatches) []match {
+func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []match {
 	matches := make([]match, 0, len(part.GetVersions()))
 	for i, version := range part.GetVersions() {
-		m := match{version: version, key: part.Keys[i], group: g}
+		m := match{place: place{version, part.Keys[i]}, version: version, group: g}
+		if i < len(part.Txns) {
+			m.place = placeOf(version, part.Keys[i], part.Txns[i])
+		}
 		if i < len(part.Rows) {
 			m.row = part.Rows[i]
 		}
-		if inHistoryOrder(m, last) > 0 {
+		if m.compare(last) > 0 {
 			matches = append(matches, m)
 		}
 	}
@@ -143,11 +139,19 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 	matcher.followed = &a.followed
 	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
 	meter, bareBytes := admit.MeterOf(ctx), 0
-	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
+	// The span and Covered are of commit times, and the rest of a transaction may lie just past either.
+	lag, stopped := r.Store().CommitLag(), false
+	for c, err := range matcher.Candidates(ctx, job, r.Store(), store.Range{After: span.After, UpTo: min(span.UpTo+lag, r.Store().Applied().Stamp)}) {
 		if err != nil {
 			return nil, err
 		}
-		if matcher.Matches(c) {
+		if c.Version > hlc.Timestamp(found.Covered)+lag {
+			break
+		}
+		if commit := c.Commit(); commit > span.After && commit <= hlc.Timestamp(found.Covered) && matcher.Matches(c) {
+			if c.Txn.Commit != 0 {
+				found.Txns = append(append(found.Txns, make([]string, len(found.Keys)-len(found.Txns))...), c.Txn.String())
+			}
 			// The key is a part of its record, which may hold a megabyte of reads.
 			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, strings.Clone(c.Key))
 			size := len(c.Key)
@@ -160,11 +164,14 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 				return nil, err
 			}
 		}
-		seen++
+		if seen++; stopped {
+			continue
+		}
 		found.GaveUp = req.DenseOnly && seen > denseGap+denseLooks*len(found.Keys)
 		if found.GaveUp || len(found.Keys) == int(req.Limit) || seen%1024 == 0 && time.Since(began) > batchTime {
-			found.Covered = uint64(c.Version)
-			break
+			if found.Covered, stopped = min(found.Covered, uint64(c.Version)), true; lag == 0 || c.Op != 0 && c.Txn.Commit == 0 {
+				break
+			}
 		}
 	}
 	if len(found.Rows) == 0 {

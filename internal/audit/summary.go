@@ -110,6 +110,12 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
+	var afterErr, upToErr error
+	span.After, afterErr = r.Store().Through(span.After)
+	span.UpTo, upToErr = r.Store().Through(span.UpTo)
+	if err := cmp.Or(afterErr, upToErr); err != nil {
+		return nil, err
+	}
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	batch := countBatch{
@@ -118,6 +124,16 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	batch.buffers.Meter = admit.MeterOf(ctx)
 	if err := batch.run(ctx); err != nil {
 		return nil, err
+	}
+	if batch.rest.After < span.UpTo { // the next call would skip what is left of a transaction
+		var err error
+		batch.rest.UpTo, err = r.Store().Through(batch.rest.After)
+		for err == nil && batch.rest.After < batch.rest.UpTo {
+			err = batch.readChanges(ctx, math.MaxUint64)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return batch.part(batch.rest.After), nil
 }
@@ -140,7 +156,7 @@ type countBatch struct {
 }
 
 func (b *countBatch) run(ctx context.Context) error {
-	if b.matcher.byKey() || b.tallies[ByField] != nil { // the stored counts know of neither
+	if b.matcher.byKey() || b.matcher.Txn.Commit != 0 || b.tallies[ByField] != nil { // the stored counts know of none of these
 		return b.readChanges(ctx, math.MaxUint64)
 	}
 	if len(b.matcher.terms()) > 0 {

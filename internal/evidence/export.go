@@ -69,6 +69,12 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	query, err := apijson.Marshal(&recantpb.Selector{
 		Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
 	})
+	if err == nil && req.Txn != "" {
+		query, err = apijson.Marshal(struct {
+			Rest jsontext.Value `json:",embed"`
+			Txn  string         `json:"txn"`
+		}{query, req.Txn})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +127,7 @@ func (p *progress) nextLines(req *recantpb.ExportRequest, form *lineWriter,
 		}
 		rows, err := audit(&recantpb.AuditRequest{
 			Actors: req.Actors, Via: req.Via, Keys: req.Keys, Prefix: req.Prefix, Run: req.Run, Rollback: req.Rollback, From: req.From, To: req.To,
-			Limit: limit, Cursor: p.Audit, Before: form.Before, Fields: form.Fields,
+			Txn: req.Txn, Limit: limit, Cursor: p.Audit, Before: form.Before, Fields: form.Fields,
 		})
 		if err != nil {
 			return nil, nil, err
@@ -138,7 +144,7 @@ func (p *progress) nextLines(req *recantpb.ExportRequest, form *lineWriter,
 			if err := form.write(&lines, change); err != nil {
 				return nil, nil, err
 			}
-			if !recantpb.Fits(fitting, before, lines.Len()-before) {
+			if ofFirst := change.Txn != "" && change.Txn == rows.Changes[0].Txn; !ofFirst && !recantpb.Fits(fitting, before, lines.Len()-before) {
 				break
 			}
 			fitting++

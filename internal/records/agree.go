@@ -40,7 +40,7 @@ func (s *Records) readAgain(ctx context.Context, r *replica.Replica, req *wire.R
 	changed := map[int]bool{}
 	err := s.pacedIf(ctx, req, len(req.Keys) > maxUnpacedKeys, func() error {
 		for i, key := range req.Keys {
-			if version, err := r.Store().VersionAt(key, asOf); err != nil {
+			if version, err := r.Store().VersionShown(key, asOf); err != nil {
 				return err
 			} else if uint64(version) != req.KnownVersions[i] {
 				changed[i] = true

@@ -35,6 +35,7 @@ type judge struct {
 	delta    delta.Delta
 	hasDelta bool
 	value    []byte
+	weighed  weighed
 }
 
 var judges = sync.Pool{New: func() any { return new(judge) }}
@@ -81,19 +82,30 @@ func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recan
 		return 0, unfit, nil
 	}
 
-	c := &j.change
-	*c = change.Change{
-		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional, Reads: c.Reads[:0],
-		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
-	}
-	for _, read := range write.Reads {
-		c.Reads = append(c.Reads, change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)})
-	}
-	c.Scans = scansOf(write)
+	c := j.changeOf(write, digest)
 	if err := j.append(c, write); err != nil {
 		return 0, nil, err
 	}
 	return c.Version, nil, nil
+}
+
+// changeOf returns the change that a write is to make. It lasts until the next call.
+func (j *judge) changeOf(write *recantpb.Write, digest change.Digest) *change.Change {
+	actor, via := actorAndVia(j.subject, write)
+	c := &j.change
+	*c = change.Change{
+		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional,
+		Reads: appendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
+		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
+	}
+	return c
+}
+
+func appendRefs(dst []change.Ref, refs []*recantpb.Ref) []change.Ref {
+	for _, ref := range refs {
+		dst = append(dst, change.Ref{Key: ref.Key, Version: hlc.Timestamp(ref.Version)})
+	}
+	return dst
 }
 
 func scansOf(write *recantpb.Write) (scans []change.Scan) {
@@ -183,13 +195,21 @@ func createsOnly(write *recantpb.Write) bool {
 	return write.Op == recantpb.Op_OP_PUT && write.IfVersion == 0 && !write.Overwrite
 }
 
-func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
-	want := hlc.Timestamp(write.IfVersion)
+// checkVersion lets any version pass if none is wanted.
+func checkVersion(key string, want, head hlc.Timestamp) *recantpb.Error {
 	switch {
-	case want != 0 && head.Version == 0:
-		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q has no version %s: it has never existed", write.Key, want)
-	case want != 0 && want != head.Version:
-		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q is at version %s, not %s; read it again", write.Key, head.Version, want)
+	case want == 0 || want == head:
+		return nil
+	case head == 0:
+		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q has no version %s: it has never existed", key, want)
+	}
+	return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q is at version %s, not %s; read it again", key, head, want)
+}
+
+func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
+	switch mismatch := checkVersion(write.Key, hlc.Timestamp(write.IfVersion), head.Version); {
+	case mismatch != nil:
+		return mismatch
 	case createsOnly(write) && head.Value != nil:
 		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version or overwrite to replace it", write.Key, head.Version)
 	case write.IfNew && head.Version != 0:

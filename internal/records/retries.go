@@ -131,20 +131,21 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 // isFirstAttempt reports whether a write can have had no other outcome than it gets now. That is so if its
 // record is still as the write expects, unless a suspension has come and gone.
 func (j *judge) isFirstAttempt(write *recantpb.Write, head hlc.Timestamp) bool {
-	if head != hlc.Timestamp(write.IfVersion) || head == 0 && write.Op != recantpb.Op_OP_PUT {
-		return false
-	}
+	return head == hlc.Timestamp(write.IfVersion) && (head != 0 || write.Op == recantpb.Op_OP_PUT) && !j.wasEverSuspended(write)
+}
+
+func (j *judge) wasEverSuspended(write *recantpb.Write) bool {
 	actor, via := actorAndVia(j.subject, write)
 	if actor == j.neverSuspended {
-		return true
+		return false
 	}
 	for _, name := range [...]string{actor, via} {
 		if row, err := j.writer.Row(store.Suspensions, name); row != nil || err != nil {
-			return false
+			return true
 		}
 	}
 	j.neverSuspended = actor
-	return true
+	return false
 }
 
 // bodyOf adds the other conditions to a write's digest, as they bear on its rejection.

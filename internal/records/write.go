@@ -36,30 +36,35 @@ var errMaybeApplied = recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
 // Write applies each write on its own, and those of one key in order. A nil write gets a nil result.
 // A write with if_previous must come just after another of its key. For several writes, by must come from Sending.
 func (s *Records) Write(ctx context.Context, by Author, writes []*recantpb.Write) []*recantpb.WriteResult {
-	results := make([]*recantpb.WriteResult, len(writes))
-	method := s.writeKeyed
+	return s.write(ctx, writeBatch{by: by, writes: writes, bulk: isBulk(ctx, len(writes))})
+}
+
+func (s *Records) write(ctx context.Context, batch writeBatch) []*recantpb.WriteResult {
+	writes := batch.writes
+	batch.results, batch.method = make([]*recantpb.WriteResult, len(writes)), s.writeKeyed
 	todo := s.split(len(writes), func(i int) (string, bool) {
-		if writes[i] != nil && by.IdempotencyKey == "" && len(writes[i].IdempotencyKey) == 0 {
-			method = s.writeOnce
+		if writes[i] != nil && batch.by.IdempotencyKey == "" && len(writes[i].IdempotencyKey) == 0 {
+			batch.method = s.writeOnce
 		}
 		return writes[i].GetKey(), writes[i] != nil
 	})
-	batch := writeBatch{by: by, writes: writes, results: results, method: method, bulk: isBulk(ctx, len(writes))}
 	if len(todo) > 1 && slices.ContainsFunc(todo, func(p part) bool { return len(p.items) > maxTransactionWrites }) {
 		s.writeApart(ctx, batch, todo)
 	} else {
 		s.writeParts(ctx, &batch, todo)
 	}
-	return results
+	return batch.results
 }
 
 // writeBatch is one call of Write. Each part fills in its own results.
 type writeBatch struct {
-	by      Author
-	writes  []*recantpb.Write
-	results []*recantpb.WriteResult
-	method  *route.Method[*wire.Writes, *recantpb.WriteResponse]
-	bulk    bool
+	by     Author
+	writes []*recantpb.Write
+	// transactions, unless it is nil, has the one for which each write stands.
+	transactions []*recantpb.TransactRequest
+	results      []*recantpb.WriteResult
+	method       *route.Method[*wire.Writes, *recantpb.WriteResponse]
+	bulk         bool
 }
 
 // writeApart lets each part that needs several rounds go at its own pace, so a stalled group holds up no other's.
@@ -84,7 +89,7 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 		calls := make([]route.Call[*wire.Writes, *recantpb.WriteResponse], len(todo))
 		for i, p := range todo {
 			// most is set once the group has done fewer than it was sent.
-			req := nextWrites(b.by, writes, p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
+			req := b.nextWrites(p.items[:min(len(p.items), cmp.Or(p.most, maxTransactionWrites))])
 			if req.Bulk = b.bulk; writes[p.items[0]].IfPrevious {
 				req.Previous = results[p.items[0]-1].Version
 			}
@@ -120,19 +125,26 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 }
 
 // nextWrites takes one transaction's worth from the start of items.
-func nextWrites(by Author, writes []*recantpb.Write, items []int) *wire.Writes {
-	n := len(items)
+func (b *writeBatch) nextWrites(items []int) *wire.Writes {
+	by, writes, n := b.by, b.writes, len(items)
 	req := &wire.Writes{
 		Subject: by.Subject, After: uint64(by.After), Refusal: by.Refusal,
 		Writes: make([]*recantpb.Write, 0, n), RequestIds: make([]uint64, 0, n),
 	}
-	for size := 0; len(req.Writes) < n && size < maxTransactionBytes; {
+	for size, parts := 0, 0; len(req.Writes) < n && size < maxTransactionBytes && parts < maxTransactionWrites; {
 		i := items[len(req.Writes)]
 		if by.IdempotencyKey != "" {
 			req.OutcomeIds = append(req.OutcomeIds, requestID(by, writes[i], by.Places[i]))
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
 		size += len(writes[i].Value)
+		if b.transactions != nil {
+			t := b.transactions[i]
+			req.Transactions, parts = append(req.Transactions, t), parts+t.Items()
+			for _, write := range t.Writes {
+				size += len(write.Value)
+			}
+		}
 	}
 	return req
 }
@@ -156,10 +168,7 @@ type writeRest = route.Rest[*recantpb.WriteResponse]
 // startWrite begins to judge as many of the writes as fit one transaction. A rejection, too, is reported
 // only once the transaction commits: until then, what it was judged against is not certain.
 func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.Writes) writeRest {
-	keys, actor := make([]string, len(req.Writes)), ""
-	for i, write := range req.Writes {
-		keys[i], actor = write.Key, write.Actor
-	}
+	keys, actor := keysOf(req), req.Writes[len(req.Writes)-1].Actor
 	batch := r.Store().Batch(keys)
 	// Each path reads ahead, so that the lock is not held while the disk works.
 	if req.Bulk || s.rewrites.greedy(req.Subject) {
@@ -184,6 +193,40 @@ func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.
 	return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(nil) })
 }
 
+func keysOf(req *wire.Writes) []string {
+	keys := make([]string, 0, max(len(req.Writes), (&recantpb.TransactBatch{Transactions: req.Transactions}).Items()))
+	for i, write := range req.Writes {
+		if req.Transactions == nil {
+			keys = append(keys, write.Key)
+		} else {
+			keys = slices.AppendSeq(keys, req.Transactions[i].Keys())
+		}
+	}
+	return keys
+}
+
+// judgeItem gives one of a request's writes or transactions its result. An error ends the fragment.
+func (s *Records) judgeItem(r *replica.Replica, j *judge, req *wire.Writes, i int, result *recantpb.WriteResult) error {
+	write, ids := req.Writes[i], requestIDs{req.RequestIds[i], req.RequestIds[i]}
+	if len(req.OutcomeIds) > 0 {
+		ids.outcome = req.OutcomeIds[i]
+	}
+	if req.Transactions != nil {
+		for key := range req.Transactions[i].Keys() {
+			if err := s.router.CheckWritable(r, j.writer, key); err != nil {
+				return err
+			}
+		}
+		return j.transact(req.Transactions[i], write.Key, ids, s.router.Layout().Shards, result)
+	}
+	if err := s.router.CheckWritable(r, j.writer, write.Key); err != nil {
+		return err
+	}
+	version, rejection, err := j.write(write, ids)
+	result.Version, result.Error, j.previous = uint64(version), rejection, uint64(version)
+	return err
+}
+
 func isCallersWrite(w *recantpb.Write) bool { return !strings.HasPrefix(w.Key, recantpb.SystemPrefix) }
 
 // propose judges the writes and proposes their effects. What is left is the wait for the commit.
@@ -201,20 +244,18 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 			return err
 		}
 		j.previous, j.term, j.refusal = req.Previous, r.LeadTerm(), req.Refusal
-		for i := 0; i < len(results) && w.HasTimeAfter(i); i++ {
-			batch.FetchValue(i + 1)
-			if err := s.router.CheckWritable(r, w, req.Writes[i].Key); err != nil {
+		for i, fetched := 0, 0; i < len(results) && w.HasTimeAfter(i); i++ {
+			keys := 1
+			if req.Transactions != nil {
+				keys = req.Transactions[i].Items()
+			}
+			for range keys {
+				fetched++
+				batch.FetchValue(fetched)
+			}
+			if err := s.judgeItem(r, j, req, i, &results[i]); err != nil {
 				return err
 			}
-			ids := requestIDs{req.RequestIds[i], req.RequestIds[i]}
-			if len(req.OutcomeIds) > 0 {
-				ids.outcome = req.OutcomeIds[i]
-			}
-			version, rejection, err := j.write(req.Writes[i], ids)
-			if err != nil {
-				return err
-			}
-			results[i].Version, results[i].Error, j.previous = uint64(version), rejection, uint64(version)
 			resp.Results = append(resp.Results, &results[i])
 		}
 		if !req.Bulk && w.Work() > len(resp.Results)*largeRecordBytes {
@@ -224,9 +265,14 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 	})
 	// The next editor of a key builds on this proposal, and need not wait for its commit.
 	for i, write := range req.Writes {
-		if write.Turn != 0 {
+		switch {
+		case req.Transactions != nil:
+			for n := 0; !req.Bulk && err == nil && n < len(results[i].Versions); n++ {
+				results[i].OutOfTurn = s.turns.noteWrite(req.Transactions[i].Writes[n].Key) || results[i].OutOfTurn
+			}
+		case write.Turn != 0:
 			s.turns.end(write.Key, turn(write.Turn).ticket())
-		} else if !req.Bulk && err == nil && results[i].Version != 0 && !write.IfPrevious {
+		case !req.Bulk && err == nil && results[i].Version != 0 && !write.IfPrevious:
 			results[i].OutOfTurn = s.turns.noteWrite(write.Key)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"unsafe"
 
@@ -18,6 +19,9 @@ const (
 	metaRequest       = 0x40
 	metaScans         = 0x80
 )
+
+// metaTxn is in a second byte of flags, which follows all the rest if there is one.
+const metaTxn = 0x01
 
 // appendOlder encodes a version below base as the distance to it, and no version as zero.
 // Neighbouring keys that were last written together have the same distance, which compresses.
@@ -98,6 +102,9 @@ func appendAfterReads(dst []byte, c *change.Change) []byte {
 			dst = appendOlder(dst, c.Version, scan.AsOf)
 		}
 	}
+	if c.Txn.Commit != 0 {
+		dst = codec.AppendUvarints(append(dst, metaTxn), uint64(c.Members), uint64(c.Txn.Shard), uint64(c.Version-c.Txn.Commit))
+	}
 	return dst
 }
 
@@ -138,6 +145,12 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte, from *le
 				Prefix: viewString(r.Bytes()), After: viewString(r.Bytes()), Through: viewString(r.Bytes()), AsOf: readOlder(&r, version),
 			})
 		}
+	}
+	if c.Txn, c.Members = (change.TxnID{}), 0; r.More() {
+		if r.Byte() != metaTxn {
+			r.Fail()
+		}
+		c.Members, c.Txn.Shard, c.Txn.Commit = int(r.Uvarint()), uint32(r.Uvarint()), cmp.Or(readOlder(&r, version), version)
 	}
 	if !r.Done() {
 		return codec.Damaged("the change record for %v is malformed", version)

@@ -48,7 +48,7 @@ func (g *Group) record(dst []byte, column int, version hlc.Timestamp) ([]byte, e
 	return dst, err
 }
 
-// Record returns a key's state as of a time. The caller owns the value.
+// Record returns a key's state as of a time, going by commit times. The caller owns the value.
 func (g *Group) Record(key string, asOf hlc.Timestamp) (Record, error) {
 	return g.RecordIn(bytes.Clone, key, asOf)
 }
@@ -70,7 +70,7 @@ func into(dst []byte) Keep { return func(value []byte) []byte { return append(ds
 func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
-	version, next, err := r.seek(key, asOf)
+	version, next, err := r.seekCommitted(key, asOf)
 	if err != nil || version == 0 {
 		return Record{}, g.notice(err)
 	}

@@ -30,6 +30,9 @@ type reader struct {
 	chain      []revision
 	chainBytes []byte
 
+	// passedCommit is the commit field of the last revision that a seek went past.
+	passedCommit hlc.Timestamp
+
 	revisionBytes []byte
 	value, spare  []byte
 	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one.
@@ -79,7 +82,7 @@ func (r *reader) seekFrom(version, asOf hlc.Timestamp) (at, next hlc.Timestamp, 
 	for at = version; err == nil && at > asOf; {
 		var l revision
 		l, err = r.revision(at)
-		if next, at = at, l.prev; l.skip > asOf {
+		if next, at, r.passedCommit = at, l.prev, l.commit; l.skip > asOf {
 			at = l.skip
 		}
 	}

@@ -25,11 +25,15 @@ const (
 	revisionDepthMask  = 0x07
 	revisionSkipIsPrev = 0x40
 	revisionBaseIsSkip = 0x80
+	// revisionCommitsEarlier is no form. It stands before the flags, with a commit time that is below the version.
+	revisionCommitsEarlier = 0x07
 )
 
 // revision is a record of the data column: one version's value, and its place in its key's history.
 type revision struct {
 	version hlc.Timestamp
+	// commit is when the version takes effect, or zero if that is at the version itself.
+	commit hlc.Timestamp
 	// ordinal counts the key's earlier versions.
 	ordinal uint64
 	// prev is the version with ordinal n-1, and skip the one with ordinal n&(n-1). Both are zero in
@@ -64,7 +68,10 @@ func (l *revision) append(dst []byte) []byte {
 	if l.base == l.skip || !l.isDelta() {
 		flags |= revisionBaseIsSkip
 	}
-	dst = binary.AppendUvarint(append(codec.AppendBytes(dst, l.actor), flags), l.ordinal)
+	if dst = codec.AppendBytes(dst, l.actor); l.commit != 0 {
+		dst = appendOlder(append(dst, revisionCommitsEarlier), l.version, l.commit)
+	}
+	dst = binary.AppendUvarint(append(dst, flags), l.ordinal)
 	dst = appendOlder(dst, l.version, l.prev)
 	if flags&revisionSkipIsPrev == 0 {
 		dst = appendOlder(dst, l.version, l.skip)
@@ -80,6 +87,9 @@ func decodeRevision(version hlc.Timestamp, record []byte) (revision, error) {
 	r := codec.NewReader(record)
 	l := revision{version: version, actor: r.Bytes()}
 	flags := r.Byte()
+	if flags == revisionCommitsEarlier {
+		l.commit, flags = readOlder(&r, version), r.Byte()
+	}
 	l.form, l.depth = form(flags&revisionFormMask), int(flags>>revisionDepthShift&revisionDepthMask)
 	l.ordinal, l.prev = r.Uvarint(), readOlder(&r, version)
 	if l.skip = l.prev; flags&revisionSkipIsPrev == 0 {

@@ -24,6 +24,7 @@ func (a *api) describe() *grpc.ServiceDesc {
 		Methods: []grpc.MethodDesc{
 			unary(a, "Get", s.Get),
 			unary(a, "Write", s.Write),
+			unary(a, "Transact", s.Transact),
 			unary(a, "Read", s.Read),
 			unary(a, "Scan", s.Scan),
 			unary(a, "Audit", s.Audit),

@@ -24,6 +24,7 @@ func (h *handler) calls() []route {
 		bind(h, patch, record, writeRequest(recantpb.Op_OP_PATCH), h.writeOne),
 		bind(h, del, record, writeRequest(recantpb.Op_OP_DELETE), h.writeOne),
 		bind(h, post, "/v1/write", fromBody(maxBatchBodyBytes, apijson.DecodeBatch), h.writeBatch),
+		bind(h, post, "/v1/transact", fromBody(maxBodyBytes, apijson.DecodeTransact), h.transact),
 		bind(h, post, "/v1/read", fromBody(maxBodyBytes, apijson.DecodeRead), s.Read),
 		bind(h, get, "/v1/records", fromURL(scanRequest), s.Scan),
 		bind(h, post, "/v1/audit", fromBody(maxBodyBytes, apijson.DecodeAudit), s.Audit),
@@ -106,6 +107,13 @@ func (h *handler) writeOne(ctx context.Context, c service.Caller, w *recantpb.Wr
 		return apijson.Result{}, failure
 	}
 	return apijson.ResultOf(w.Key, resp.Results[0]), nil
+}
+
+func (h *handler) transact(ctx context.Context, c service.Caller, req *recantpb.TransactRequest) (*recantpb.TransactResponse, error) {
+	if err := h.checkKeyed(c, &recantpb.Write{IdempotencyKey: req.IdempotencyKey}); err != nil {
+		return nil, err
+	}
+	return h.service.Transact(ctx, c, req)
 }
 
 func (h *handler) writeBatch(ctx context.Context, c service.Caller, items []apijson.Item) (apijson.Results, error) {

@@ -126,6 +126,8 @@ func visitOperations(t *tour) {
 	t.call("GET /v1/suspensions")
 	t.call(`PUT /v1/partitions {"prefix":"account/","reason":"for transfers"}`)
 	t.call("GET /v1/partitions")
+	t.call(`POST /v1/transact {"writes":[{"op":"put","key":"account/{1}/a","value":1},{"op":"put","key":"account/{1}/b","value":2}],"checks":[{"key":"account/{1}/c"}]}`)
+	t.call(`POST /v1/audit {"prefix":"account/"}`)
 	t.call("DELETE /v1/suspensions/job")
 	if vouched := t.call("POST /v1/nodes/n3/vouch")["nodes"]; fmt.Sprint(vouched) != "[n3]" {
 		t.Errorf("the vouch was for %v", vouched)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -87,7 +88,7 @@ func checkBound(what, key, prefix string) error {
 func (s *Service) admitReads(ctx context.Context, b *batch) {
 	var newest hlc.Timestamp
 	for _, w := range b.writes {
-		newest = max(newest, newestRead(w))
+		newest = max(newest, records.NewestRead(w))
 	}
 	if newest == 0 || s.deps.Clock.Admit(ctx, newest) == nil {
 		return
@@ -100,21 +101,11 @@ func (s *Service) admitReads(ctx context.Context, b *batch) {
 	for i, w := range b.writes {
 		if earlier := putOff[w.GetKey()]; earlier != nil {
 			b.refuseIf(i, about("not attempted, as an earlier write to its record failed", earlier))
-		} else if version := newestRead(w); version != 0 {
+		} else if version := records.NewestRead(w); version != 0 {
 			b.refuseIf(i, about("reads", s.deps.Clock.Admit(ctx, version)))
 			if refusal := b.refused[i]; refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE || refusal != nil && version < soon {
 				putOff[w.Key] = refusal
 			}
 		}
 	}
-}
-
-func newestRead(w *recantpb.Write) (newest hlc.Timestamp) {
-	for _, read := range w.GetReads() {
-		newest = max(newest, hlc.Timestamp(read.Version))
-	}
-	for _, scan := range w.GetScans() {
-		newest = max(newest, hlc.Timestamp(scan.AsOf))
-	}
-	return newest
 }

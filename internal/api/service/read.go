@@ -20,6 +20,7 @@ type Records interface {
 	AdmitBatch(ctx context.Context, lane budget.Lane, items int) error
 	Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error)
 	Write(ctx context.Context, by records.Author, writes []*recantpb.Write) []*recantpb.WriteResult
+	Transact(ctx context.Context, by records.Author, transactions []*recantpb.TransactRequest) []*recantpb.WriteResult
 	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
 	Scan(ctx context.Context, by records.Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error)
 }

@@ -9,6 +9,7 @@ import (
 // auditPage is a request for a page of history.
 type auditPage struct {
 	Filter filter `json:",embed"`
+	Txn    name   `json:"txn"`
 	Limit  uint32 `json:"limit"`
 	Cursor string `json:"cursor"`
 	Before bool   `json:"before"`
@@ -20,6 +21,7 @@ func (p auditPage) proto() *recantpb.AuditRequest {
 	return &recantpb.AuditRequest{
 		Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
 		Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To), Limit: p.Limit, Cursor: p.Cursor, Before: p.Before, Fields: p.Fields,
+		Txn: string(p.Txn),
 	}
 }
 
@@ -45,11 +47,12 @@ func DecodeFeed(body []byte) (*recantpb.FeedRequest, error) {
 func DecodeSummarize(body []byte) (*recantpb.SummarizeRequest, error) {
 	var form struct {
 		Filter filter `json:",embed"`
+		Txn    name   `json:"txn"`
 		Limit  uint32 `json:"limit"`
 		By     names  `json:"by"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.SummarizeRequest{Audit: auditPage{Filter: form.Filter, Limit: form.Limit}.proto(), By: form.By}, err
+	return &recantpb.SummarizeRequest{Audit: auditPage{Filter: form.Filter, Txn: form.Txn, Limit: form.Limit}.proto(), By: form.By}, err
 }
 
 func fieldChangeForm(f *recantpb.FieldChange) any {

@@ -22,7 +22,7 @@ var encodeOptions = json.JoinOptions(
 	json.Deterministic(true),
 	json.WithMarshalers(json.JoinMarshalers(
 		as(errorForm), as(gapForm), as(refForm), as(recordForm), as(foundForm), as(changeForm),
-		as(getForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
+		as(getForm), as(transactedForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
 		as(signingKeyForm), as(checkpointForm), as(verificationForm), as(exportPageForm),
 		as(backupCutForm), as(backupRowsForm), as(backupHistoryForm), as(finishedBackupForm), as(readOnlyForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),

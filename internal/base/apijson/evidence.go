@@ -33,6 +33,7 @@ func DecodeVerify(body []byte) (*recantpb.VerifyRequest, error) {
 func DecodeExport(body []byte) (*recantpb.ExportRequest, error) {
 	var form struct {
 		Filter filter `json:",embed"`
+		Txn    name   `json:"txn"`
 		Limit  uint32 `json:"limit"`
 		Cursor string `json:"cursor"`
 		Format string `json:"format"`
@@ -45,7 +46,7 @@ func DecodeExport(body []byte) (*recantpb.ExportRequest, error) {
 	return &recantpb.ExportRequest{
 		Actors: f.Actor, Via: string(f.Via), Run: string(f.Run), Rollback: string(f.Rollback), Keys: f.Keys,
 		Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To), Limit: form.Limit, Cursor: form.Cursor,
-		Format: form.Format, Before: form.Before, Fields: form.Fields, Zone: form.Zone,
+		Format: form.Format, Before: form.Before, Fields: form.Fields, Zone: form.Zone, Txn: string(form.Txn),
 	}, err
 }
 

@@ -59,7 +59,8 @@ func errorForm(e *recantpb.Error) any {
 		Message      string  `json:"message"`
 		RetryAfterMs uint32  `json:"retry_after_ms,omitzero"`
 		Version      version `json:"version,omitzero"`
-	}{e.Code.Name(), e.Message, e.RetryAfterMs, version(e.Version)}
+		Key          string  `json:"key,omitzero"`
+	}{e.Code.Name(), e.Message, e.RetryAfterMs, version(e.Version), e.Key}
 }
 
 type ref struct {
@@ -121,6 +122,7 @@ func changeForm(c *recantpb.Change) any {
 		Reason   string         `json:"reason,omitzero"`
 		Rollback string         `json:"rollback,omitzero"`
 		Restores version        `json:"restores,omitzero"`
+		Txn      string         `json:"txn,omitzero"`
 		Value    jsontext.Value `json:"value,omitzero"`
 
 		Before        jsontext.Value          `json:"before,omitzero"`
@@ -128,7 +130,7 @@ func changeForm(c *recantpb.Change) any {
 		FieldsOmitted uint32                  `json:"fields_omitted,omitzero"`
 	}{
 		c.Key, version(c.Version), instant(c.Version), c.Actor, c.Via, Name(c.Op), version(c.Prev),
-		mapped(c.Reads, refForm), mapped(c.Scans, scanRangeForm), c.Run, c.Reason, c.Rollback, version(c.Restores), document(c.Value),
+		mapped(c.Reads, refForm), mapped(c.Scans, scanRangeForm), c.Run, c.Reason, c.Rollback, version(c.Restores), c.Txn, document(c.Value),
 		document(c.Before), c.Fields, c.FieldsOmitted,
 	}
 }

@@ -57,6 +57,10 @@ type Change struct {
 	Restores hlc.Timestamp
 
 	Request Digest
+
+	// Txn is the transaction that made it, if one did, and Members how many changes that made in all.
+	Txn     TxnID
+	Members int
 }
 
 // ReadPrev reports whether the change was built on the version that it replaced.
@@ -84,7 +88,7 @@ func (c *Change) Proto(value []byte) *recantpb.Change {
 	return &recantpb.Change{
 		Key: c.Key, Version: uint64(c.Version), Prev: uint64(c.Prev), Op: recantpb.Op(c.Op),
 		Reads: reads, Scans: scans, Value: value, Actor: c.Actor, Via: c.Via, Run: c.Run, Reason: c.Reason,
-		Rollback: c.Rollback, Restores: uint64(c.Restores),
+		Rollback: c.Rollback, Restores: uint64(c.Restores), Txn: c.Txn.String(),
 	}
 }
 

@@ -169,7 +169,8 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
-	var readErr error
+	// The moment before a version can show it already, if a transaction made it.
+	before, readErr := r.Store().VersionAt(key, hlc.Timestamp(req.GetEntry().GetOnset()-1))
 	recordAt := func(t hlc.Timestamp) *recantpb.Record {
 		stored, err := r.Store().Record(key, t)
 		readErr = cmp.Or(readErr, err, admit.MeterOf(ctx).Take(len(stored.Value)))
@@ -177,7 +178,7 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	}
 	detail := &recantpb.ConflictDetail{
 		AsOf: uint64(asOf), Conflict: req.GetEntry().GetConflict(),
-		Before: recordAt(hlc.Timestamp(req.GetEntry().GetOnset() - 1)), Current: recordAt(asOf),
+		Before: recordAt(before), Current: recordAt(asOf),
 	}
 	if req.GetBrief() || readErr != nil {
 		return detail, readErr

@@ -188,7 +188,7 @@ func (d *Due) lacking(ctx context.Context, g *store.Group, span cluster.Span, sh
 		if err != nil {
 			return nil, err
 		}
-		if span.Has(recantpb.ShardOf(c.Key, shards)) && c.Actor != cluster.Actor {
+		if span.Has(g.Partitions().ShardOf(c.Key, shards)) && c.Actor != cluster.Actor {
 			versions = append(versions, c.Version)
 		}
 	}

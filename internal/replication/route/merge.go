@@ -32,6 +32,8 @@ type Source[Row any] struct {
 type Merge[Row any] struct {
 	Compare func(a, b Row) int
 	Size    func(Row) int
+	// KeepEqual keeps equal rows, which must come in one batch, on one page. If they are its first, it may pass its limits.
+	KeepEqual bool
 	// Fetch gives each source its next batch, which may be empty.
 	Fetch func(ctx context.Context, sources []*Source[Row]) error
 	// Ticket gives the room for the rows. It may be nil.
@@ -127,12 +129,15 @@ func (m Merge[Row]) furthestBehind(a, b *Source[Row]) int {
 }
 
 func (m Merge[Row]) pageLength(rows []Row, limit int) (length, bytes int) {
-	for ; length < min(len(rows), limit); length++ {
-		size := m.Size(rows[length])
-		if !recantpb.Fits(length, bytes, size) {
+	for length < len(rows) {
+		end, size := length+1, m.Size(rows[length])
+		for ; m.KeepEqual && end < len(rows) && m.Compare(rows[length], rows[end]) == 0; end++ {
+			size += m.Size(rows[end])
+		}
+		if length > 0 && end > limit || !recantpb.Fits(length, bytes, size) {
 			break
 		}
-		bytes += size
+		length, bytes = end, bytes+size
 	}
 	return length, bytes
 }

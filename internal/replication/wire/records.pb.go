@@ -36,7 +36,9 @@ type Writes struct {
 	// The writes are to be rejected with this, unless they have had an outcome before.
 	Refusal *recantpb.Error `protobuf:"bytes,10,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// If the first write has if_previous: the version that the one before it made, or zero.
-	Previous      uint64 `protobuf:"fixed64,20,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous uint64 `protobuf:"fixed64,20,opt,name=previous,proto3" json:"previous,omitempty"`
+	// None, or one for each write, which then has only that transaction's least key. Since format 3.
+	Transactions  []*recantpb.TransactRequest `protobuf:"bytes,21,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Writes) GetPrevious() uint64 {
 		return x.Previous
 	}
 	return 0
+}
+
+func (x *Writes) GetTransactions() []*recantpb.TransactRequest {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
 }
 
 // Reads are keys of one group, to be read as of a time or, with none, now.
@@ -576,9 +585,11 @@ type AuditMatches struct {
 	Versions []uint64               `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The group has no other match up to this version.
-	Covered       uint64             `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
-	Rows          []*recantpb.Change `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	GaveUp        bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	Covered uint64             `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
+	Rows    []*recantpb.Change `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	GaveUp  bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	// The transaction of each version, up to the last that has one. Since format 3.
+	Txns          []string `protobuf:"bytes,20,rep,name=txns,proto3" json:"txns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +657,13 @@ func (x *AuditMatches) GetGaveUp() bool {
 		return x.GaveUp
 	}
 	return false
+}
+
+func (x *AuditMatches) GetTxns() []string {
+	if x != nil {
+		return x.Txns
+	}
+	return nil
 }
 
 // AuditWants asks a group for the rows of some of its changes, in ascending order.
@@ -877,7 +895,7 @@ var File_internal_replication_wire_records_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\x86\x02\n" +
+	"'internal/replication/wire/records.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xc6\x02\n" +
 	"\x06Writes\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12(\n" +
@@ -889,7 +907,8 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"outcomeIds\x12*\n" +
 	"\arefusal\x18\n" +
 	" \x01(\v2\x10.recant.v1.ErrorR\arefusal\x12\x1a\n" +
-	"\bprevious\x18\x14 \x01(\x06R\bpreviousJ\x04\b\x06\x10\t\"\xb4\x03\n" +
+	"\bprevious\x18\x14 \x01(\x06R\bprevious\x12>\n" +
+	"\ftransactions\x18\x15 \x03(\v2\x1a.recant.v1.TransactRequestR\ftransactionsJ\x04\b\x06\x10\t\"\xb4\x03\n" +
 	"\x05Reads\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x1b\n" +
@@ -933,13 +952,14 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
 	"\trow_bytes\x18\a \x01(\rR\browBytes\x12\x1d\n" +
 	"\n" +
-	"dense_only\x18\b \x01(\bR\tdenseOnly\"\x98\x01\n" +
+	"dense_only\x18\b \x01(\bR\tdenseOnly\"\xac\x01\n" +
 	"\fAuditMatches\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x06R\acovered\x12%\n" +
 	"\x04rows\x18\x04 \x03(\v2\x11.recant.v1.ChangeR\x04rows\x12\x17\n" +
-	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\"\xbb\x01\n" +
+	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\x12\x12\n" +
+	"\x04txns\x18\x14 \x03(\tR\x04txns\"\xbb\x01\n" +
 	"\n" +
 	"AuditWants\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
@@ -974,34 +994,36 @@ func file_internal_replication_wire_records_proto_rawDescGZIP() []byte {
 
 var file_internal_replication_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_replication_wire_records_proto_goTypes = []any{
-	(*Writes)(nil),                // 0: recant.wire.Writes
-	(*Reads)(nil),                 // 1: recant.wire.Reads
-	(*ScanPart)(nil),              // 2: recant.wire.ScanPart
-	(*ScanRows)(nil),              // 3: recant.wire.ScanRows
-	(*AuditPart)(nil),             // 4: recant.wire.AuditPart
-	(*AuditMatches)(nil),          // 5: recant.wire.AuditMatches
-	(*AuditWants)(nil),            // 6: recant.wire.AuditWants
-	(*AuditRows)(nil),             // 7: recant.wire.AuditRows
-	(*SummaryPart)(nil),           // 8: recant.wire.SummaryPart
-	(*recantpb.Write)(nil),        // 9: recant.v1.Write
-	(*recantpb.Error)(nil),        // 10: recant.v1.Error
-	(*recantpb.Record)(nil),       // 11: recant.v1.Record
-	(*recantpb.AuditRequest)(nil), // 12: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),       // 13: recant.v1.Change
+	(*Writes)(nil),                   // 0: recant.wire.Writes
+	(*Reads)(nil),                    // 1: recant.wire.Reads
+	(*ScanPart)(nil),                 // 2: recant.wire.ScanPart
+	(*ScanRows)(nil),                 // 3: recant.wire.ScanRows
+	(*AuditPart)(nil),                // 4: recant.wire.AuditPart
+	(*AuditMatches)(nil),             // 5: recant.wire.AuditMatches
+	(*AuditWants)(nil),               // 6: recant.wire.AuditWants
+	(*AuditRows)(nil),                // 7: recant.wire.AuditRows
+	(*SummaryPart)(nil),              // 8: recant.wire.SummaryPart
+	(*recantpb.Write)(nil),           // 9: recant.v1.Write
+	(*recantpb.Error)(nil),           // 10: recant.v1.Error
+	(*recantpb.TransactRequest)(nil), // 11: recant.v1.TransactRequest
+	(*recantpb.Record)(nil),          // 12: recant.v1.Record
+	(*recantpb.AuditRequest)(nil),    // 13: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),          // 14: recant.v1.Change
 }
 var file_internal_replication_wire_records_proto_depIdxs = []int32{
 	9,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
 	10, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
-	11, // 2: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	12, // 3: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	13, // 4: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
-	13, // 5: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	12, // 6: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 2: recant.wire.Writes.transactions:type_name -> recant.v1.TransactRequest
+	12, // 3: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	13, // 4: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	14, // 5: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
+	14, // 6: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	13, // 7: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_records_proto_init() }

@@ -172,6 +172,6 @@ func (s *Lookup) handleCurrent(ctx context.Context, r *replica.Replica, req *rec
 	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
-	version, err := r.Store().VersionAt(req.GetKey(), asOf)
+	version, err := r.Store().VersionShown(req.GetKey(), asOf)
 	return &pb.Stamp{Stamp: uint64(version)}, err
 }

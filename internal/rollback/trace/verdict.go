@@ -65,6 +65,8 @@ func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
 // judged is a group's part.
 type judged struct {
 	scans []change.Scan
+	// inVersions says that their moments have been turned into the versions up to which they saw this group.
+	inVersions bool
 	// first has the group's own verdicts. They are stale if there has been more taint since.
 	first []string
 	stale bool
@@ -150,6 +152,17 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 		return nil, err
 	}
 	defer s.showTaint(x, after, pace)()
+	if x.root != nil && !j.inVersions {
+		for i := range j.scans {
+			pace()
+			through, err := p.Source.Through(j.scans[i].AsOf)
+			if err != nil {
+				return nil, err
+			}
+			j.scans[i].AsOf = through
+		}
+		j.inVersions = true
+	}
 	for i := range j.scans {
 		key := x.root.first(&j.scans[i], pace)
 		if key == j.first[i] {

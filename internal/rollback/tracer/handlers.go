@@ -140,6 +140,9 @@ func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.Ta
 func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *pb.ScanTaintRequest) (*pb.ScanTaintResponse, error) {
 	scan := change.ScanOf(req.GetScan())
 	rows, err := s.index.Rows(ctx, r, req.GetPass(), scan.AsOf)
+	if err == nil {
+		scan.AsOf, err = r.Store().Through(scan.AsOf)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -149,9 +149,10 @@ func (a *app) exportCreateCommand() *cobra.Command {
 	before := cmd.Flags().Bool("before", false, "add the whole value before each change; CSV always has it")
 	fields := cmd.Flags().Bool("fields", false, "add the fields that each change altered; CSV always has them")
 	filterFlags(cmd.Flags(), &f)
+	txn := txnFlag(cmd, new(string))
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		req := &recantpb.ExportRequest{Actors: f.Actors, Via: f.Via, Keys: f.Keys, Prefix: f.Prefix, Run: f.Run, Rollback: f.Rollback, From: f.From, To: f.To}
-		req.Format, req.Before, req.Fields = *format, *before, *fields
+		req.Format, req.Before, req.Fields, req.Txn = *format, *before, *fields, *txn
 		if req.Format == evidence.FormatCSV || req.Format == "" && strings.EqualFold(filepath.Ext(args[0]), ".csv") {
 			req.Format, req.Zone = evidence.FormatCSV, a.zone.String()
 		}

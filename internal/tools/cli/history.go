@@ -31,6 +31,7 @@ var changeTableColumns = []string{"time", "version", "key", "actor", "op", "chan
 type changeQuery struct {
 	filter         recantpb.Selector
 	before, fields bool
+	txn            string
 	*listOptions
 }
 
@@ -48,7 +49,7 @@ func (q *changeQuery) request() (*recantpb.AuditRequest, error) {
 	}
 	return &recantpb.AuditRequest{
 		Actors: f.Actors, Via: f.Via, Keys: f.Keys, Prefix: f.Prefix, Run: f.Run, Rollback: f.Rollback,
-		From: f.From, To: f.To, Before: q.before, Fields: q.fields,
+		From: f.From, To: f.To, Before: q.before, Fields: q.fields, Txn: q.txn,
 	}, nil
 }
 
@@ -83,6 +84,7 @@ The table shows which fields each change touched. The other formats have the who
 	}
 	q, flags := changeQueryFlags(cmd), cmd.Flags()
 	filterFlags(flags, &q.filter)
+	txnFlag(cmd, &q.txn)
 	summary := flags.Bool("summary", false, "count the changes by actor, run, hour and field")
 	by := flags.StringSlice("by", nil, "with --summary, count only by these `kinds`; field is much the slowest")
 	follow := flags.Bool("follow", false, "go on printing changes as they are made")

@@ -147,3 +147,42 @@ func TestPartitionsStayWholeThroughSplits(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryKeepsAPartitionThatAGroupOrTheLayoutHasLost(t *testing.T) {
+	slow.Test(t)
+	for trio, name := range []string{"the layout", "a group"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, twoTrios(), func(s *scenario) {
+				left, lost, others := s.machines[3*trio+2], slices.Clone(s.machines[3*trio:][:2]), s.except(s.machines[3*trio:][:3]...)
+				s.awaitRest()
+				left.stop()
+				time.Sleep(3 * time.Second)
+				s.must(declare(others[0], "account/"))
+				before := len(s.acked)
+				for customer := range 6 {
+					s.mustCreateBraced(others[0], "account/", fmt.Sprint(customer))
+				}
+				kept := slices.DeleteFunc(s.acked[before:], func(ref *recantpb.Ref) bool {
+					return s.layout.Ranges[trio].Span().Has(recantpb.Partitions{"account/"}.ShardOf(ref.Key, s.layout.Shards))
+				})
+				if s.acked = s.acked[:before+len(kept)]; len(kept) == 0 {
+					t.Fatal("the other group has no record")
+				}
+				s.destroy(lost...)
+				if trio == 0 {
+					for _, m := range others {
+						m.lose("/layout")
+					}
+					startAll(others...)
+				}
+				left.start()
+				s.standIn(left, lost...)
+				s.recoverWithLoss(left)
+				for customer := range 6 {
+					s.mustCreateBraced(left, "account/", fmt.Sprint("new", customer))
+				}
+				s.awaitRest()
+			})
+		})
+	}
+}

@@ -28,6 +28,7 @@ func TestSpec(t *testing.T) {
 		"snapshots":        testSnapshots,
 		"read sets":        testReadSets,
 		"named fields":     testNamedFields,
+		"transactions":     testTransactions,
 		"audits":           testAudits,
 		"retries":          testRetries,
 		"access":           testAccess,

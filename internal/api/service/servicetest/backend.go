@@ -163,6 +163,17 @@ func (p parts) Write(ctx context.Context, by records.Author, writes []*pb.Write)
 	return results
 }
 
+func (p parts) Transact(ctx context.Context, by records.Author, transactions []*pb.TransactRequest) []*pb.WriteResult {
+	results := make([]*pb.WriteResult, len(transactions))
+	for i, t := range transactions {
+		if t != nil {
+			_, err := call(ctx, p, by, t, new(pb.TransactResponse))
+			results[i] = &pb.WriteResult{Versions: slices.Repeat([]uint64{uint64(Present)}, len(t.Writes)), Error: pb.AsError(err, pb.Code_CODE_OUTCOME_UNKNOWN)}
+		}
+	}
+	return results
+}
+
 func (p parts) Read(ctx context.Context, after hlc.Timestamp, req *pb.ReadRequest) (*pb.ReadResponse, error) {
 	return call(ctx, p, records.Author{After: after}, req, new(pb.ReadResponse))
 }

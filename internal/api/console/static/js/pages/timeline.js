@@ -20,7 +20,8 @@ async function pageBackFrom(key, version) {
   const changes = [];
   for (let span = 0n; version && changes.length < PAGE_ROWS; ) {
     const end = nanosOf(version);
-    const page = await fetchChanges({ keys: [key], from: rfc3339(end > span ? end - span : 1n), to: rfc3339(end + 1n) });
+    const start = nanosOf(await commitOf(key, version));
+    const page = await fetchChanges({ keys: [key], from: rfc3339(start > span ? start - span : 1n), to: rfc3339(end + 1n) });
     if (page.cursor && span > 0n) {
       span /= 16n;
       continue;
@@ -32,11 +33,24 @@ async function pageBackFrom(key, version) {
   return { changes, cursor: version };
 }
 
+/** How far a version can be above the commit time of its transaction. */
+const MOST_COMMIT_LAG = 2048n;
+
+/** An audit's bounds go by commit times. This resolves to that of a key's version, and to any other bound as it is. */
+async function commitOf(key, version) {
+  if (!key.includes('{') || !/^[0-9a-f]{16}$/.test(version)) return version;
+  const end = nanosOf(version);
+  let page = {};
+  do page = await fetchChanges({ keys: [key], from: rfc3339(end - MOST_COMMIT_LAG), to: rfc3339(end + 1n) }, page.cursor);
+  while (page.cursor);
+  return page.changes.find((change) => change.version === version)?.txn?.slice(0, 16) ?? version;
+}
+
 /** newestVersion() resolves to the key's newest version, a deletion's too. */
 export function timeline({ key, from, order }, newestVersion) {
   const backwards = order === 'newest';
   const fetchPage = async (cursor) =>
-    (backwards ? pageBackFrom(key, cursor ?? (await newestVersion())) : fetchChanges({ ...filterBody({ from }), keys: [key] }, cursor));
+    (backwards ? pageBackFrom(key, cursor ?? (await newestVersion())) : fetchChanges({ ...filterBody({ from: await commitOf(key, from) }), keys: [key] }, cursor));
   const whenEmpty = empty('No changes', from && !backwards ? 'Nothing has changed this record since then.' : 'This key has never been written.');
   return card(`Timeline, ${backwards ? 'newest' : 'oldest'} first`,
     paged('changes', fetchPage, (changes) => h('ol.timeline', changes.map(entry)), whenEmpty), [

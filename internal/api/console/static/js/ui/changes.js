@@ -5,6 +5,7 @@ import { h } from '../lib/dom.js';
 import { plural } from '../lib/format.js';
 import { href } from '../lib/route.js';
 import { dialog } from './dialog.js';
+import { load } from './load.js';
 import { actor, badge, facts, recordLink, rollbackLink, table, time } from './parts.js';
 import { briefFields, sideBySide } from './values.js';
 
@@ -33,6 +34,12 @@ export function builtOn(change) {
 
 export const runLink = (run) => run && h('a', { href: href('audit', { run }) }, run);
 
+function showTransaction(txn) {
+  dialog({ title: 'Changed together', wide: true, body: load(async () => changeTable((await fetchChanges({ txn })).changes)) });
+}
+
+export const transactionLink = (txn) => txn && h('button.link.mono', { type: 'button', onclick: () => showTransaction(txn) }, txn);
+
 function showChange(change) {
   dialog({
     title: 'Change', wide: true,
@@ -41,6 +48,7 @@ function showChange(change) {
         ['Record', recordLink(change.key)], ['Time (UTC)', h('time', change.time)], ['Version', h('code', change.version)],
         ['Actor', actor(change)], ['Operation', badge(change.op)], ['Run', runLink(change.run)], ['Reason', change.reason],
         ['Rollback', change.rollback && rollbackLink(change.rollback)], ['Also read', builtOn(change)],
+        ['Transaction', transactionLink(change.txn)],
         ['Restores', change.restores && versionLink({ key: change.key, version: change.restores })],
       ]),
       sideBySide([{ title: 'Before', doc: change.before }, { title: 'After', doc: change.value, tone: 'busy' }]),

@@ -1,0 +1,152 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+var transactRule = rule{name: "transact", anyOf: writeRule.anyOf, changes: true}
+
+// Transact applies all its writes or none.
+func (s *Service) Transact(ctx context.Context, c Caller, req *recantpb.TransactRequest) (*recantpb.TransactResponse, error) {
+	batch, err := s.TransactEach(ctx, c, &recantpb.TransactBatch{Transactions: []*recantpb.TransactRequest{req}})
+	if err != nil {
+		return nil, err
+	}
+	result := batch.Results[0]
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	resp := &recantpb.TransactResponse{Txn: result.Txn}
+	for i, version := range result.Versions {
+		resp.Results = append(resp.Results, &recantpb.Ref{Key: req.Writes[i].Key, Version: version})
+	}
+	return resp, nil
+}
+
+// TransactEach is to transactions what Write is to writes.
+func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.TransactBatch) (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, transactRule, func() (*recantpb.WriteResponse, error) {
+		if err := s.admitTransactions(ctx, c, req); err != nil {
+			return nil, err
+		}
+		all, newest := req.Transactions, make([]hlc.Timestamp, len(req.Transactions))
+		refusals := batch{writes: make([]*recantpb.Write, len(all))}
+		for i, t := range all {
+			var refusal error
+			if newest[i], refusal = c.prepareTransaction(t); refusal != nil {
+				refusals.refuseIf(i, refusal)
+				if err := c.Ticket.HoldRows(refusals.refusalBytes); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if len(all) > 0 && s.deps.Clock.Admit(ctx, slices.Max(newest)) != nil {
+			waiting, cancel := context.WithTimeout(ctx, time.Second) // they share one wait for the clock
+			defer cancel()
+			for i := range all {
+				refusals.refuseIf(i, about("reads", s.deps.Clock.Admit(waiting, newest[i])))
+			}
+		}
+		for i := range refusals.refused {
+			all[i] = nil
+		}
+		results := s.deps.Records.Transact(ctx, c.author(), all)
+		for i, failure := range refusals.refused {
+			results[i] = &recantpb.WriteResult{Error: failure}
+		}
+		countItems(s.metrics, "transact", results)
+		return &recantpb.WriteResponse{Results: results}, nil
+	})
+}
+
+// admitTransactions holds them together to the limits of a batch.
+func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb.TransactBatch) error {
+	writes := make([]*recantpb.Write, 0, req.Items())
+	for _, t := range req.Transactions {
+		writes = append(writes, t.Writes...)
+	}
+	if err := cmp.Or(s.checkFormat3("transactions"), checkCount("transactions", len(req.Transactions), recantpb.MaxBatchItems), checkBatch(writes)); err != nil {
+		return err
+	}
+	scans := 0
+	for _, t := range req.Transactions {
+		if scans += len(t.Writes) * (len(t.Scans) + len(t.ReadSets)); len(t.ReadSets) > 0 {
+			writes = append(writes, &recantpb.Write{ReadSets: t.ReadSets})
+		}
+	}
+	if err := s.deps.Records.AdmitBatch(ctx, budget.Lane{Caller: c.claims.Subject}, req.Items()); err != nil {
+		return err
+	}
+	if scans > 0 && c.Ticket != nil {
+		if err := c.Ticket.Hold(int64(min(scans, len(writes)*recantpb.MaxReads)) * copiedScanBytes); err != nil {
+			return err
+		}
+	}
+	return c.reserveReadSets(writes)
+}
+
+// copiedScanBytes is what each write's copy of a transaction's scan takes.
+const copiedScanBytes = 128
+
+// prepareTransaction does to each write what prepare does, and gives it the transaction's run, reason and scans. It
+// leaves the other reads that they share in t.Reads, and returns the newest version that any declares.
+func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Timestamp, _ error) {
+	shared := recantpb.Write{Reads: t.Reads, Scans: t.Scans, ReadSets: t.ReadSets}
+	if err := cmp.Or(
+		require(t.Items() > 0, "a transaction needs a write or a check"),
+		checkCount("writes in the transaction", len(t.Writes), recantpb.MaxTransactionWrites),
+		checkCount("checks in the transaction", len(t.Checks), recantpb.MaxTransactionChecks),
+		checkIdempotencyKey(len(t.IdempotencyKey)), c.prepareReads(&shared),
+	); err != nil {
+		return 0, err
+	}
+	for i, w := range t.Writes {
+		w.Run, w.Reason = cmp.Or(w.Run, t.Run), cmp.Or(w.Reason, t.Reason)
+		w.Scans = append(slices.Clip(w.Scans), shared.Scans...)
+		if err := cmp.Or(
+			c.prepare(w),
+			require(!w.IfPrevious && w.Turn == 0 && len(w.IdempotencyKey) == 0, "a write in a transaction takes no if_previous, turn or idempotency key of its own"),
+			require(!slices.ContainsFunc(t.Writes[:i], func(earlier *recantpb.Write) bool { return earlier.Key == w.Key }), "a transaction may write a key only once"),
+		); err != nil {
+			return 0, forKey(w.Key, err)
+		}
+		newest = max(newest, records.NewestRead(w))
+	}
+	for _, check := range t.Checks {
+		if err := cmp.Or(c.checkKey(check.Key), require(!recantpb.IsSystemKey(check.Key), "a system record cannot be checked")); err != nil {
+			return 0, forKey(check.Key, err)
+		}
+	}
+	// Only the leader is sure to know whether their prefixes are partitioned.
+	if apart := records.CheckTogether(t, recantpb.BracedPart); apart != nil {
+		return 0, apart
+	}
+	t.Reads, t.Scans, t.ReadSets, t.Run, t.Reason = shared.Reads, nil, nil, "", ""
+	return max(newest, records.NewestRead(&shared)), nil
+}
+
+// forKey leaves out a key that could not be sent back.
+func forKey(key string, err error) error {
+	if checkKey(key) != nil {
+		return err
+	}
+	return recantpb.AsError(err, recantpb.Code_CODE_INVALID).ForKey(key)
+}
+
+// checkTxn checks the transaction that a filter names, if any.
+func (s *Service) checkTxn(text string) error {
+	if text == "" {
+		return nil
+	}
+	_, err := change.ParseTxnID(text)
+	return cmp.Or(err, s.checkFormat3("transactions"))
+}

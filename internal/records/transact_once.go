@@ -1,0 +1,95 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// transactOnce is once for a transaction, and returns its commit time. Its row is kept with its least key. With a
+// single-use key it needs none where its first write would need none, as that write's change has its digest.
+func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids requestIDs, shard uint32) (hlc.Timestamp, *recantpb.Error, error) {
+	all, err := j.weighAll(t)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case len(t.Writes) == 0:
+		return 0, all.unfit, nil
+	case ids.change == 0:
+		return j.decideAll(t, all, shard, change.Digest{})
+	}
+	singleUse, digest := recantpb.IsSingleUse(t.IdempotencyKey), change.Digest{ID: ids.change}
+	if !singleUse {
+		digest.Body = bodyOfTransaction(t)
+	}
+	first, head := t.Writes[0], all.members[0].head
+	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.wasEverSuspended) {
+		switch earlier, err := j.outcomes.Find(leastKey, ids.outcome); {
+		case err != nil:
+			return 0, nil, err
+		case earlier != nil && earlier.Body != digest.Body:
+			return 0, recantpb.Invalidf("this idempotency key was already used for a different request about %q; %s", leastKey, askAgain), nil
+		case earlier != nil:
+			return earlier.Version, earlier.Refusal, nil
+		case singleUse && head > hlc.Timestamp(first.IfVersion) && (first.IfVersion != 0 || createsOnly(first)):
+			if commit, err := j.madeBy(first, digest.ID); commit != 0 || err != nil {
+				return commit, nil, err
+			}
+		}
+	}
+	commit, rejection, err := j.decideAll(t, all, shard, digest)
+	switch {
+	case err != nil:
+	case singleUse && all.outdated && rejection.GetCode() == recantpb.Code_CODE_VERSION_MISMATCH:
+	case singleUse && commit != 0 && (first.IfVersion != 0 || head == 0 && createsOnly(first)):
+	default:
+		err = j.outcomes.Add(leastKey, ids.outcome, Outcome{Version: commit, Refusal: rejection, Body: digest.Body})
+	}
+	return commit, rejection, err
+}
+
+// madeBy returns the version after the one that a write expects, if a certain request made it.
+func (j *judge) madeBy(write *recantpb.Write, request uint64) (hlc.Timestamp, error) {
+	version, err := j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
+	if err != nil || version == 0 {
+		return 0, err
+	}
+	if next, err := j.writer.Change(version); err != nil || next.Request.ID != request {
+		return 0, err
+	}
+	return version, nil
+}
+
+// bodyOfTransaction hashes what it asks for. As for a write, that leaves out the reason, and the order of the reads.
+func bodyOfTransaction(t *recantpb.TransactRequest) uint32 {
+	var d xxhash.Digest
+	d.Reset()
+	for _, write := range t.Writes {
+		hashText(&d, write.Key)
+		hashText(&d, write.Run)
+		hashNumbers(&d, uint64(bodyOf(write, digestOf(write, 1))), sumOfRefs(write.Reads))
+		for _, scan := range write.Scans { // the service has sorted and joined those
+			hashText(&d, scan.Prefix)
+			hashText(&d, scan.After)
+			hashText(&d, scan.Through)
+			hashNumbers(&d, scan.AsOf)
+		}
+	}
+	hashNumbers(&d, sumOfRefs(t.Checks), sumOfRefs(t.Reads))
+	return uint32(d.Sum64())
+}
+
+func sumOfRefs(refs []*recantpb.Ref) (sum uint64) {
+	var d xxhash.Digest
+	for _, ref := range refs {
+		d.Reset()
+		hashText(&d, ref.Key)
+		hashNumbers(&d, ref.Version)
+		sum += d.Sum64()
+	}
+	return sum
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+// A version is also an address, so a transaction's changes cannot share one. They share a commit time, which is the
+// first of their versions, and a moment shows every change whose commit time it has reached.
+
+// Upcoming returns the version that the next change will get, unless the Writer is raised first.
+func (w *Writer) Upcoming() hlc.Timestamp { return w.next.Lettered() }
+
+// seekCommitted is seek by commit times. Those of one key are in the order of its versions, and lie between them.
+func (r *reader) seekCommitted(key string, asOf hlc.Timestamp) (at, next hlc.Timestamp, err error) {
+	if at, next, err = r.seek(key, asOf); err == nil && next != 0 && r.passedCommit != 0 && r.passedCommit <= asOf {
+		return r.seek(key, next)
+	}
+	return at, next, err
+}
+
+// VersionShown returns the version that Record would.
+func (g *Group) VersionShown(key string, asOf hlc.Timestamp) (hlc.Timestamp, error) {
+	r := g.borrowReader()
+	defer r.giveBack()
+	version, _, err := r.seekCommitted(key, asOf)
+	return version, g.notice(err)
+}
+
+// CommitLag returns how far a version may be above its commit time. Only in a partition can a transaction have several changes.
+func (g *Group) CommitLag() hlc.Timestamp {
+	if len(g.Partitions()) == 0 {
+		return 0
+	}
+	return change.MaxTxnSpan
+}
+
+// Through returns the version up to which a moment shows the group's history: the moment itself, unless that
+// falls among the changes of a transaction. The group must have reached the moment.
+func (g *Group) Through(moment hlc.Timestamp) (hlc.Timestamp, error) {
+	through := moment
+	if moment == 0 {
+		return 0, nil
+	}
+	for c, err := range g.Skim(Range{After: moment, UpTo: moment + g.CommitLag()}) {
+		if err != nil || c.Commit() > moment {
+			return through, err
+		}
+		through = c.Version
+	}
+	return through, nil
+}

@@ -70,6 +70,7 @@ func (b *Batch) Finish() error {
 // Commit adds the batch to the DB, atomically and durably.
 func (b *Batch) Commit() error {
 	b.db.behind.Store(b.db.pebble.Metrics().Levels[0].Sublevels >= behindSublevels)
+	defer b.db.chooseFilters()
 	return classify(b.db.pebble.Ingest(context.Background(), []string{b.path}))
 }
 
@@ -78,6 +79,7 @@ func (b *Batch) Replace(space Space) error {
 	if err := b.db.checkEdges(space.span()); err != nil {
 		return err
 	}
+	defer b.db.chooseFilters()
 	_, err := b.db.pebble.IngestAndExcise(context.Background(), []string{b.path}, nil, nil, space.span())
 	return classify(err)
 }

@@ -59,15 +59,14 @@ type DB struct {
 	unpaced  atomic.Bool
 	hurried  atomic.Int32
 
+	cacheBytes int64
+	filters    atomic.Int32 // a filterUse
+
 	// Pebble panics when it is used during or after Close, so Close waits for its users.
 	mu     sync.RWMutex
 	closed bool
 	users  sync.WaitGroup
 }
-
-// filtersFromBytes is the least cache that is worth Bloom filters. A table's filter is one block of
-// up to about 2 MB, and if the cache cannot keep it, every look-up reads and checks all of it.
-const filtersFromBytes = 16 << 20
 
 // compactSublevels is how many commits gather in level 0. Each spans all the heads, so a compaction
 // rewrites most of the DB, however few it merges.
@@ -98,7 +97,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		},
 	}
 	if o.CacheBytes >= filtersFromBytes {
-		opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+		opts.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	}
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 	// Reads must not start compactions: the heads that they want are about to be rewritten anyway.
@@ -106,7 +105,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	opts.Experimental.CompactionScheduler = compactions
 	opts.EnsureDefaults()
 
-	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts, onDamage: o.OnDamage}
+	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts, onDamage: o.OnDamage, cacheBytes: o.CacheBytes}
 	db.unpaced.Store(o.Unpaced)
 	opts.FS = pacedFS{manifestFS{tablesFS{opts.FS}}, db}
 	err := removeOptionsFiles(fs, dir)
@@ -120,6 +119,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		}
 		return nil, classify(err)
 	}
+	db.chooseFilters()
 	compactions.start()
 	if err := errors.Join(fs.RemoveAll(db.incoming), fs.MkdirAll(db.incoming, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -173,6 +173,13 @@ func (db *DB) Close() error {
 
 // Get returns a key's value, or "" if it has none.
 func (db *DB) Get(space Space, key string) (string, error) {
+	if db.filters.Load() == noFilters { // Pebble's Get always uses the upper ones
+		values, err := db.GetMany(space, []string{key})
+		if err != nil {
+			return "", err
+		}
+		return values[0], nil
+	}
 	if err := db.enter(); err != nil {
 		return "", err
 	}

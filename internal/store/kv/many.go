@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,14 +14,18 @@ func (db *DB) GetMany(space Space, keys []string) ([]string, error) {
 		return nil, err
 	}
 	defer db.users.Done()
-	iter, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	filters, seek := db.filters.Load(), (*pebble.Iterator).SeekPrefixGE // a prefix is a whole key
+	if filters == noFilters {
+		seek = (*pebble.Iterator).SeekGE
+	}
+	iter, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: filters == allFilters})
 	if err != nil {
 		return nil, err
 	}
 	values := make([]string, len(keys))
 	var key []byte
 	for i := 0; i < len(keys) && iter.Error() == nil; i++ {
-		if key = space.appendKey(key[:0], keys[i]); iter.SeekPrefixGE(key) { // a prefix is a whole key
+		if key = space.appendKey(key[:0], keys[i]); seek(iter, key) && bytes.Equal(iter.Key(), key) {
 			values[i] = string(iter.Value())
 		}
 	}

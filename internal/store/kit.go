@@ -102,6 +102,9 @@ func (l *revision) copyVersion() hlc.Timestamp {
 	}
 }
 
+// restores reports whether l is a revert's, and so may rest on other versions than the one before it does.
+func (l *revision) restores() bool { return l.isDelta() && len(l.payload) == 0 }
+
 // open loads a version's kit, and reports whether the live state has one. If the version is in a
 // part's range and the kit is not cached, asking costs a read, so ask only when it is likely.
 func (r *reader) open(version hlc.Timestamp) bool {

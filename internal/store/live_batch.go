@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,9 @@ type kitBatch struct {
 	versions []hlc.Timestamp
 	kits     [][]byte // nil where there is none yet
 	memory   []byte
+	// bases are ascending times, at each of which most keys' current versions have kits. A new kit starts from its key's
+	// as of the last base before it, which takes one read where history takes six.
+	bases []hlc.Timestamp
 }
 
 // batchBytes is about the most memory that a batch should take. It is a millisecond's work at most.
@@ -58,8 +62,46 @@ func (g *Group) collectKits(versions []hlc.Timestamp, into *kitBatch) error {
 			lacking = append(lacking, kitOrder{version: version})
 		}
 	}
+	g.findEarlier(lacking, into.bases)
 	return g.buildKits(lacking, func(version hlc.Timestamp, encoded []byte) error {
 		into.put(version, encoded)
 		return nil
+	})
+}
+
+// maxStepsBack is about as many revisions as building a kit from history alone would read.
+const maxStepsBack = 4
+
+// findEarlier gives each order its key's version as of a base, if that is only a few revisions back.
+func (g *Group) findEarlier(orders []kitOrder, bases []hlc.Timestamp) {
+	baseOf := func(version hlc.Timestamp) hlc.Timestamp {
+		if i, _ := slices.BinarySearch(bases, version); i > 0 {
+			return bases[i-1]
+		}
+		return 0
+	}
+	var versions []hlc.Timestamp
+	reached := map[hlc.Timestamp]*kitOrder{}
+	for i, c := range orders {
+		if baseOf(c.version) != 0 {
+			versions, reached[c.version] = append(versions, c.version), &orders[i]
+		}
+	}
+	g.prefetchRevisions(versions, func(l revision, step int) hlc.Timestamp {
+		c := reached[l.version]
+		if c == nil {
+			return 0
+		}
+		base := baseOf(c.version)
+		c.restores = c.restores || l.restores()
+		if l.prev <= base {
+			c.earlier = l.prev
+		}
+		if l.prev <= base || step == maxStepsBack {
+			return 0
+		}
+		next := cmp.Or(above(l.skip, base), l.prev)
+		reached[next] = c
+		return next
 	})
 }

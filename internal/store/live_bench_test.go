@@ -118,3 +118,26 @@ func benchmarkCold(b *testing.B, versions int, kits bool) {
 	b.ReportMetric(float64(disk.writtenBytes.Load()-writtenBytes)/changes, "written-B/change")
 	b.ReportMetric(float64(g.store.LiveBytes())/mixKeys, "live-B/key")
 }
+
+// BenchmarkUpkeep counts one replica's background reads with 35 days of history above its floor, at Harbor's 2.16
+// changes a day for each key. Run it with -benchtime=1x.
+func BenchmarkUpkeep(b *testing.B) {
+	const day = mixKeys * 216 / 100
+	disk := &meteredDisk{FS: vfs.Default}
+	m := newMixOn(b, disk, Options{CacheBytes: 96 << 20, MemoryBytes: 1, SegmentBytes: 4 << 20, SettleTime: -1}, 40)
+	g := m.group
+	check(b, g.RaiseFloor(g.Applied().Stamp, noStep))
+	m.run(day / 4)
+	next := g.Applied().Stamp
+	m.run(35 * day)
+	sweepUpTo(b, g, hlc.Max, busyShare)
+	report := func(name string, changes float64, work func()) {
+		before := disk.reads.Load()
+		work()
+		b.ReportMetric(float64(disk.reads.Load()-before)/changes, name+"-reads/change")
+	}
+	report("raise", day/4, func() { check(b, g.RaiseFloor(next, noStep)) })
+	m.run(day / 16)
+	report("sweep", day/16, func() { sweepUpTo(b, g, hlc.Max, busyShare) })
+	report("scrub", day, func() { check(b, g.scrubLive(noStep)) })
+}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -54,6 +53,7 @@ func (g *Group) RaiseFloor(to hlc.Timestamp, step func() error) error {
 // raiseFloor also replaces the bad parts below the floor.
 func (g *Group) raiseFloor(to hlc.Timestamp, step func() error) error {
 	step = g.interruptible(step)
+	defer g.releaseIndexes()
 	if err := g.store.Checkpoint(); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (g *Group) raiseFloor(to hlc.Timestamp, step func() error) error {
 	if err != nil {
 		return err
 	}
-	newer := sweep{span: Range{from, end}, fillUpTo: to, wanted: wanted, cut: to, lacks: func(Range) bool { return true }}
+	newer := sweep{span: Range{from, end}, fillUpTo: to, wanted: wanted, cut: to, bases: []hlc.Timestamp{from}, lacks: func(Range) bool { return true }}
 	if err := g.rewrite(&newer, parts, step); err != nil {
 		return err
 	}
@@ -104,48 +104,44 @@ func union(a, b []hlc.Timestamp) []hlc.Timestamp {
 
 // wantedAt returns, in order, the versions that must have kits if the floor is at a durable time,
 // and those of them that only reverts want.
+//
+// A version was current at the floor if it is still a head, or if a later change replaced it. An edit rests only on what
+// the version before it does, and a revert on what it restores. So only the reverts to other versions up to the floor want more.
 func (g *Group) wantedAt(floor hlc.Timestamp, step func() error) (wanted, restored []hlc.Timestamp, err error) {
 	if wanted, err = g.storedHeads(step); err != nil {
 		return nil, nil, err
 	}
+	var reverts []replacement // each with the version that it restores
+	seen := 0
+	for c, err := range g.Skim(Range{floor, hlc.Max}) {
+		if seen++; err == nil && seen%warmRows == 0 {
+			err = step()
+		}
+		if err != nil {
+			return nil, nil, dangling(err)
+		}
+		if c.Prev != 0 && c.Prev <= floor {
+			wanted = append(wanted, c.Prev)
+		}
+		if c.Op == change.Revert && c.Restores != 0 && c.Restores <= floor {
+			reverts = append(reverts, replacement{c.Version, c.Restores})
+		}
+	}
 	slices.Sort(wanted)
 	r := g.borrowReader()
 	defer r.giveBack()
-	for later := range slices.Chunk(within(wanted, Range{floor, hlc.Max - 1}), PrefetchBatch) {
-		g.prefetchRevisions(slices.Clone(later), func(l revision, _ int) hlc.Timestamp {
-			return cmp.Or(above(l.skip, floor), above(l.prev, floor))
-		})
-		for _, head := range later {
-			at, _, err := r.seekFrom(head, floor)
-			if err := errors.Join(err, step()); err != nil {
-				return nil, nil, err
-			}
-			if at != 0 {
-				wanted = append(wanted, at)
-			}
+	for _, revert := range reverts {
+		if _, current := slices.BinarySearch(wanted, revert.prev); current {
+			continue
+		}
+		if err := step(); err != nil {
+			return nil, nil, err
+		}
+		if restored, err = r.appendRestored(restored, revert.version, floor); err != nil {
+			return nil, nil, dangling(err)
 		}
 	}
-	restored, err = g.restoredSince(floor, step)
-	return union(wanted, restored), restored, err
-}
-
-// restoredSince returns, in order, the versions up to a time on which later reverts rest, but for those that
-// their keys' kits of that time hold. An edit rests only on what the version before it does.
-func (g *Group) restoredSince(floor hlc.Timestamp, step func() error) (restored []hlc.Timestamp, _ error) {
-	r, seen := g.borrowReader(), 0
-	defer r.giveBack()
-	for c, err := range g.Skim(Range{floor, hlc.Max}) {
-		if seen++; err == nil && (seen%warmRows == 0 || c.Op == change.Revert) {
-			err = step()
-		}
-		if err == nil && c.Op == change.Revert {
-			restored, err = r.appendRestored(restored, c.Version, floor)
-		}
-		if err != nil {
-			return nil, dangling(err)
-		}
-	}
-	return union(restored, nil), nil
+	return union(wanted, restored), union(restored, nil), nil
 }
 
 func (r *reader) appendRestored(dst []hlc.Timestamp, revert, floor hlc.Timestamp) ([]hlc.Timestamp, error) {

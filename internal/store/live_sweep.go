@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -124,6 +123,8 @@ type sweep struct {
 	lacks func(Range) bool
 	// No new part lies across cut.
 	cut hlc.Timestamp
+	// bases are kitBatch's.
+	bases []hlc.Timestamp
 }
 
 // piece is a part, or a gap.
@@ -195,6 +196,7 @@ func (g *Group) claim(upTo hlc.Timestamp) ([]live.Part, error) {
 // sweepHeads carries out a plan whose span is durable, and keeps the heads.
 func (g *Group) sweepHeads(plan sweep, step func() error) error {
 	step = g.interruptible(step)
+	defer g.releaseIndexes()
 	g.live.followed.Store(0)
 	parts, err := g.claim(min(plan.fillUpTo, plan.span.UpTo))
 	if err != nil {
@@ -210,6 +212,11 @@ func (g *Group) sweepHeads(plan sweep, step func() error) error {
 			return err
 		} else if !fits {
 			plan.fillUpTo = 0
+		}
+	}
+	for _, p := range plan.pieces(parts) {
+		if p.gap {
+			plan.bases = append(plan.bases, p.After)
 		}
 	}
 	plan.tighten(parts, g.spareBytes())
@@ -254,7 +261,7 @@ func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error
 				span.UpTo = min(span.UpTo, plan.cut)
 			}
 			var err error
-			if run.After, err = g.writePart(span, within(plan.wanted, span), step); err != nil {
+			if run.After, err = g.writePart(span, within(plan.wanted, span), plan.bases, step); err != nil {
 				return err
 			}
 		}
@@ -264,8 +271,8 @@ func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error
 
 // writePart replaces the start of a range with one part, which has the kits of the versions there. It
 // returns where the part ends.
-func (g *Group) writePart(span Range, versions []hlc.Timestamp, step func() error) (hlc.Timestamp, error) {
-	var found kitBatch
+func (g *Group) writePart(span Range, versions, bases []hlc.Timestamp, step func() error) (hlc.Timestamp, error) {
+	found := kitBatch{bases: bases}
 	return g.fillPart(span, versions, func(part *live.Builder, versions []hlc.Timestamp) (int, error) {
 		batch := versions[:found.nextSize(len(versions))]
 		return len(batch), cmp.Or(step(), g.collectKits(batch, &found), found.each(part.Add))
@@ -291,40 +298,4 @@ func (g *Group) fillPart(span Range, versions []hlc.Timestamp, addSome func(*liv
 		}
 	}
 	return span.UpTo, part.Finish(span.UpTo, g.proof)
-}
-
-// scrubLive checks the live state's checksums, and above the floor that each settled kit is what history
-// gives. A part that fails is built again, and is no damage to the group.
-func (g *Group) scrubLive(step func() error) error {
-	if !g.live.proven.Load() {
-		return nil
-	}
-	var want []byte
-	settled := hlc.Max - 1
-	if settle := g.store.opts.SettleTime; settle > 0 && g.eager() { // most of the newer kits will soon be garbage
-		settled = g.Applied().Stamp - min(g.Applied().Stamp, hlc.Timestamp(settle))
-	}
-	return g.live.files.Check(g.store.outgrown.Load(), func(versions []hlc.Timestamp, kits [][]byte) (sound bool, err error) {
-		r, floor := g.borrowReader(), g.Floor()
-		defer r.giveBack()
-		if err := step(); err != nil {
-			return false, err
-		}
-		versions = within(versions, Range{UpTo: settled})
-		for i, version := range versions {
-			if err := step(); err != nil {
-				return false, err
-			}
-			if i%PrefetchBatch == 0 {
-				g.prefetchValues(versions[i:min(i+PrefetchBatch, len(versions))], floor)
-			}
-			if version <= floor {
-				continue
-			}
-			if want, err = r.appendKit(want[:0], version); err != nil || !bytes.Equal(want, kits[i]) {
-				return false, err
-			}
-		}
-		return true, nil
-	})
 }

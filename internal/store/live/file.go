@@ -77,21 +77,29 @@ func (h *handles) close() {
 	}
 }
 
-// load returns an acquired file's handles, and its size with the index. It returns nils if it cannot.
-func (f *file) load() (*handles, *size) {
+// open returns an acquired file's handles, or nil if it cannot.
+func (f *file) open() *handles {
 	if f.opened.Load() == nil {
 		cached, err := f.fs.Open(f.path, vfs.RandomReadsOption)
 		if err != nil {
 			if errors.Is(err, fs.ErrNotExist) {
 				f.bad.Store(true)
 			}
-			return nil, nil
+			return nil
 		}
 		if h := (&handles{cached, direct.Open(f.fs, f.path)}); !f.opened.CompareAndSwap(nil, h) {
 			h.close()
 		}
 	}
-	h, s := f.opened.Load(), f.size.Load()
+	return f.opened.Load()
+}
+
+// load is open, and also returns the file's size with the index.
+func (f *file) load() (*handles, *size) {
+	h, s := f.open(), f.size.Load()
+	if h == nil {
+		return nil, nil
+	}
 	if s.index.blocks() == s.blocks {
 		return h, s
 	}
@@ -102,6 +110,24 @@ func (f *file) load() (*handles, *size) {
 	}
 	f.size.Store(&loaded)
 	return h, &loaded
+}
+
+// ReleaseIndexes frees the finished files' indexes, each until it is next needed.
+func (d *Dir) ReleaseIndexes() {
+	for _, p := range d.list.Load().parts {
+		if s := *p.file.size.Load(); s.finished && s.index != nil {
+			s.index = nil
+			p.file.size.Store(&s)
+		}
+	}
+}
+
+// IndexBytes returns the memory that the files' indexes take.
+func (d *Dir) IndexBytes() (total int) {
+	for _, p := range d.list.Load().parts {
+		total += len(p.file.size.Load().index)
+	}
+	return total
 }
 
 // readIndex returns a finished file's index, or nil if it is not the one listed.

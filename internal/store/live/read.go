@@ -98,15 +98,14 @@ func (r *run) visit(data []byte, visit Visitor) {
 	}
 }
 
-// Check reads every finished file whole, and marks those that are bad. It passes judge the records of each
-// piece of about direct.MaxBytes. If judge finds them unsound, the file is bad too, and is read no more. It stops at
-// judge's first error.
-func (d *Dir) Check(bypass bool, judge func(versions []hlc.Timestamp, records [][]byte) (sound bool, err error)) error {
+// Check reads every finished file whole, marks those that are bad, and visits the records. It stops at visit's first error.
+// It keeps no index that was not in memory before.
+func (d *Dir) Check(bypass bool, visit func(version hlc.Timestamp, record []byte) error) error {
 	for _, p := range d.list.Load().parts {
 		if !p.file.size.Load().finished || !p.file.acquire() {
 			continue
 		}
-		sound, err := p.file.check(bypass, judge)
+		sound, err := p.file.check(bypass, visit)
 		p.file.release()
 		if err != nil {
 			return err
@@ -118,28 +117,35 @@ func (d *Dir) Check(bypass bool, judge func(versions []hlc.Timestamp, records []
 	return nil
 }
 
-func (f *file) check(bypass bool, judge func([]hlc.Timestamp, [][]byte) (bool, error)) (sound bool, err error) {
-	h, s := f.load()
-	sound = h != nil && (s.blocks == 0 || readIndex(h.cached, s) != nil)
+// Condemn marks the part that holds a version as bad, although its checksums are right. It is read no more.
+func (d *Dir) Condemn(version hlc.Timestamp) {
+	if p := d.list.Load().find(version); p != nil {
+		p.file.forged.Store(true)
+		p.file.bad.Store(true)
+	}
+}
+
+func (f *file) check(bypass bool, visit func(hlc.Timestamp, []byte) error) (sound bool, err error) {
+	h, s := f.open(), *f.size.Load()
+	if h == nil {
+		return false, nil
+	}
+	s.index = readIndex(h.cached, &s)
+	sound = s.index.blocks() == s.blocks
+	var data []byte
 	for next := 0; sound && err == nil && next < s.blocks; {
-		r := run{file: f, size: s, first: next, last: next}
+		r := run{file: f, size: &s, first: next, last: next}
 		for r.last+1 < s.blocks && r.reaches(r.last+1) {
 			r.last++
 		}
-		var data []byte
-		direct.ReadAll([]direct.Range{r.rangeIn(h, bypass)}, func(_ int, read []byte) { data = slices.Clone(read) })
-		var versions []hlc.Timestamp
-		var records [][]byte
-		sound = data != nil
+		sound = false
+		direct.ReadAll([]direct.Range{r.rangeIn(h, bypass)}, func(_ int, read []byte) { data, sound = append(data[:0], read...), true })
 		for start := s.index.offset(r.first); sound && next <= r.last; next++ {
 			sound = eachInBlock(data[s.index.offset(next)-start:s.endOf(next)-start], func(version hlc.Timestamp, record []byte) {
-				versions, records = append(versions, version), append(records, record)
+				if err == nil {
+					err = visit(version, record)
+				}
 			})
-		}
-		if sound {
-			if sound, err = judge(versions, records); !sound && err == nil {
-				f.forged.Store(true)
-			}
 		}
 	}
 	return sound, err

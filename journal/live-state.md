@@ -89,7 +89,7 @@ One goroutine also followed all groups. It fell behind its waits for the disk, s
 
 ## Next
 
-1. A follower's sweep and a raise of the floor build each kit from history, at about four reads. From the key's last kit it would be one.
+1. A follower's sweep and a raise of the floor built each kit from history. [They now start from the key's last.](archive-upkeep.md)
 2. A job whose values are cached still reads any of their kits that have left the cache, since follow needs them. After edits in no order, neighbouring keys' kits are not neighbours, until jobs have rewritten them.
 3. A change record that borrows its reads needs its lender, which is not in its kit. With a floor under 20 minutes old, that write's repeat asks the archive.
 4. Sweeps rest by themselves, and should be a class of the scheduler's. The scrub of the live state has no cursor within its stage.

@@ -228,6 +228,7 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 		}
 		rowBytes := row.SizeVT()
 		job.Handled(rowBytes)
+		job.Count()
 		if size += rowBytes; size > int(req.Room) {
 			rows.NextBytes = uint32(rowBytes)
 			break

@@ -168,6 +168,7 @@ type writeRest = route.Rest[*recantpb.WriteResponse]
 // startWrite begins to judge as many of the writes as fit one transaction. A rejection, too, is reported
 // only once the transaction commits: until then, what it was judged against is not certain.
 func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.Writes) writeRest {
+	s.budget.NoteWrites(len(req.Writes))
 	keys, actor := keysOf(req), req.Writes[len(req.Writes)-1].Actor
 	batch := r.Store().Batch(keys)
 	// Each path reads ahead, so that the lock is not held while the disk works.

@@ -19,3 +19,10 @@ func (a *allowance) charge(now time.Time, used time.Duration) {
 	}
 	a.paidTo = a.paidTo.Add(time.Duration(float64(used) / a.cores))
 }
+
+// forgive leaves a debt of at most that long.
+func (a *allowance) forgive(now time.Time, longest time.Duration) {
+	if a.debt(now) > longest {
+		a.paidTo = now.Add(longest)
+	}
+}

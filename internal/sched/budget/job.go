@@ -28,6 +28,7 @@ type Job struct {
 	began time.Time // zero between turns
 	from  threadUsage
 	steps uint
+	items int // for the pace
 }
 
 // Start returns a job. It takes no time from the budget until its first Step.
@@ -61,6 +62,9 @@ const stepsBetweenLooks, longItemBytes = 8, 64 << 10
 
 // Class returns the class of the job's last turn.
 func (j *Job) Class() Class { return j.class }
+
+// Count notes one of the items by which the job's class is paced: a key that is decided, or a row that is exported.
+func (j *Job) Count() { j.items++ }
 
 // Handled says that the last item had a value of that size.
 func (j *Job) Handled(bytes int) {

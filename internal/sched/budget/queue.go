@@ -9,7 +9,7 @@ import (
 // class is one class's part of the queue. Below its account are the callers' and then the people's, which hold the jobs.
 type class struct {
 	account
-	reserve allowance
+	reserve, pace allowance
 	// started counts the turns that have started and not ended.
 	started int
 }

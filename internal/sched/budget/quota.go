@@ -70,9 +70,7 @@ func (q *quota) wait() time.Duration {
 		used := q.processCPU()
 		q.income.charge(q.at, used-q.charged) // it was earning all the while
 		q.charged, q.at = used, now
-		if latest := now.Add(longestQuotaDebt); q.income.paidTo.After(latest) {
-			q.income.paidTo = latest
-		}
+		q.income.forgive(now, longestQuotaDebt)
 	}
 	return max(0, q.income.debt(now))
 }

@@ -3,6 +3,7 @@
 //
 //	recant-bench edits       single read-then-save edits on skewed keys
 //	recant-bench interfaces  each kind of call through HTTP, gRPC, the Go client and the command line
+//	recant-bench transactions  the same writes as plain batches and as transactions of four
 //	recant-bench mixes       jobs that read and change batches, with records, keys and batches of many shapes
 package main
 
@@ -21,7 +22,7 @@ import (
 // A benchmark declares its flags, and returns the function that runs it.
 type benchmark func(*flag.FlagSet) func(context.Context, *cluster, io.Writer) error
 
-var benchmarks = map[string]benchmark{"edits": editsBenchmark, "interfaces": interfacesBenchmark, "mixes": mixesBenchmark}
+var benchmarks = map[string]benchmark{"edits": editsBenchmark, "interfaces": interfacesBenchmark, "mixes": mixesBenchmark, "transactions": transactionsBenchmark}
 
 func main() {
 	debug.SetGCPercent(400) // so that the callers' garbage is not what is timed
@@ -36,7 +37,7 @@ func main() {
 
 func run(ctx context.Context, args []string, out io.Writer) (err error) {
 	if len(args) == 0 || benchmarks[args[0]] == nil {
-		return errors.New("name a benchmark, edits, interfaces or mixes; -help after it lists its flags")
+		return errors.New("name a benchmark, edits, transactions, interfaces or mixes; -help after it lists its flags")
 	}
 	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
 	binary := flags.String("recant", "recant", "the `program` to time")

@@ -77,26 +77,24 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
-		cursors, backup, err := s.pinAll(ctx, layout, cut, missed)
+		cursors, begun, err := s.pinAll(ctx, layout, cut, missed)
 		if errors.Is(err, store.ErrMissed) {
 			missed = cut
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		if !signRows && len(backup.Partitions) > 0 {
-			return nil, recantpb.Invalidf("a backup of a cluster with partitions needs sign_rows")
-		} else if !signRows {
-			backup = nil
+		if !signRows {
+			begun.Backup = nil
 		}
-		checkpoint, err := s.notary.SignCut(ctx, layout, cut, backup)
+		checkpoint, err := s.notary.SignCut(ctx, layout, cut, *begun)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
 	}
 	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
 }
 
 // pinAll also returns what the checkpoint is to say of the groups at the cut.
-func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed hlc.Timestamp) (cursors []string, _ *evidence.Backup, err error) {
+func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed hlc.Timestamp) (cursors []string, _ *evidence.Checkpoint, err error) {
 	groups, reqs := layout.AllGroups(), map[cluster.GroupID]*sourcepb.Position{}
 	for _, g := range groups {
 		reqs[g] = &sourcepb.Position{Cut: uint64(cut), Replaces: uint64(missed)}
@@ -105,7 +103,7 @@ func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed
 	if err != nil {
 		return nil, nil, err
 	}
-	backup := &evidence.Backup{Replicas: layout.Replicas(), Final: true}
+	begun := &evidence.Checkpoint{Backup: &evidence.Backup{Replicas: layout.Replicas(), Final: true}}
 	for i, g := range groups {
 		if pinned[g].Node == 0 {
 			return nil, nil, store.ErrMissed
@@ -114,10 +112,10 @@ func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed
 		if err != nil {
 			return nil, nil, err
 		}
-		cursors, backup.Final = append(cursors, cursor), backup.Final && pinned[g].ReadOnly
-		backup.Partitions = recantpb.Partitions(backup.Partitions).With(pinned[g].Partitions...)
+		cursors, begun.Backup.Final = append(cursors, cursor), begun.Backup.Final && pinned[g].ReadOnly
+		begun.Partitions = begun.Partitions.With(pinned[g].Partitions...)
 	}
-	return cursors, backup, nil
+	return cursors, begun, nil
 }
 
 func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb.Position) (*sourcepb.Position, error) {

@@ -35,6 +35,8 @@ type Checkpoint struct {
 	Backup *Backup        `json:"backup,omitzero"`
 	// Gaps are all that the cluster knew of.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Partitions, in a backup's, are those that any group had at the cut. No other group had a key that they move.
+	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 }
 
 // GroupRanges returns the range of each of Groups.
@@ -143,7 +145,7 @@ func (n *Notary) createCheckpoint(ctx context.Context, by records.Author, req *r
 	if err != nil {
 		return nil, err
 	}
-	document, err := n.signChains(ctx, layout, cut, nil, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+	document, err := n.signChains(ctx, layout, cut, Checkpoint{}, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		chain, err := n.extendToKept(ctx, by.Subject, g, slices.Clone(previous[g]), cut)
 		if len(req.Previous) == 0 && len(previous[g]) > 0 && recantpb.CodeOf(err) == recantpb.Code_CODE_VERSION_MISMATCH {
 			n.watch.host.Log.Error("the history does not grow from the last signed checkpoint, and is hashed anew; run recant verify with that one", "shards", layout.Describe(g))
@@ -192,16 +194,16 @@ func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.Grou
 }
 
 // SignCut signs a checkpoint of the chains that the replicas keep at a cut, without reading history.
-// It shows any later alteration, but cannot say where in a group that is.
-func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, backup *Backup) ([]byte, error) {
-	return n.signChains(ctx, layout, cut, backup, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
+// It shows any later alteration, but cannot say where in a group that is. begun has what only a backup's says.
+func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, begun Checkpoint) ([]byte, error) {
+	return n.signChains(ctx, layout, cut, begun, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err
 	})
 }
 
-func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, backup *Backup, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
-	c := Checkpoint{Cluster: layout.ID, Cut: Stamp(cut), Time: cut.Time(), Shards: layout.Shards, Groups: make([]Chain, len(layout.Ranges)), Backup: backup}
+func (n *Notary) signChains(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, c Checkpoint, chainOf func(context.Context, cluster.GroupID) (Chain, error)) ([]byte, error) {
+	c.Cluster, c.Cut, c.Time, c.Shards, c.Groups = layout.ID, Stamp(cut), cut.Time(), layout.Shards, make([]Chain, len(layout.Ranges))
 	if c.Gaps = signedGaps(cluster.GapProtos(layout.Gaps)); !layout.Ranges.Even() {
 		c.Ranges = layout.Ranges
 	}

@@ -14,8 +14,6 @@ type Backup struct {
 	Replicas int `json:"replicas"`
 	// Final says that every group was read-only at the cut.
 	Final bool `json:"final,omitzero"`
-	// Partitions are those that any group had at the cut. No other group had a key that they move.
-	Partitions []string `json:"partitions,omitempty"`
 }
 
 // Rows states what one group's rows were at a backup's cut, as far as they have been handed out.

@@ -184,7 +184,7 @@ func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 		return err
 	}
 	// Even a group with no rows must be past the cut, or it could take a change that the checkpoint denies.
-	if err := load(store.PartitionsPage(l.partitions())); err != nil {
+	if err := load(store.PartitionsPage(l.Checkpoint.Partitions)); err != nil {
 		return err
 	}
 	if r := l.layout.RangeOf(l.heirs[g][0]); r.Stored() != r.Span() {

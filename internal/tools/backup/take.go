@@ -241,7 +241,7 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 		if err != nil {
 			return err
 		}
-		within := store.CountWithin(read, held.Span(), t.Checkpoint.Shards, t.partitions())
+		within := store.CountWithin(read, held.Span(), t.Checkpoint.Shards, t.Checkpoint.Partitions)
 		at, changes, own = store.Place{Stamp: reached, Chain: at.Chain.Extend(read, nil)}, changes+uint64(len(read)), own+within
 		t.progress.Changes.Add(within)
 		content = append(content, page.Data...)

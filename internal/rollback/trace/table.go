@@ -3,6 +3,7 @@ package trace
 import (
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -21,6 +22,8 @@ type slot struct {
 	state, priorState state
 	// firstState is the state at first, which is usually a target and so the version most often asked about.
 	firstState state
+	// undoneWhole says that this rollback's revert went back to before first, so that no other can go past it to a target.
+	undoneWhole bool
 }
 
 // BytesPerKey is a slot, with its share of a table's index and filter.
@@ -146,6 +149,9 @@ func (t *table) add(k hashed, spans []span) *slot {
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
 		s.first, s.firstState, s.since, s.state = spans[0].from, spans[0].state, last.from, last.state
+	}
+	if i := slices.IndexFunc(spans, func(s span) bool { return s.state.has(reverted) }); i >= 0 {
+		s.undoneWhole = spans[i].shape == jumpSpan && spans[i].source < s.first
 	}
 	if n := len(spans); n > 1 {
 		s.prior, s.priorState = spans[n-2].from, spans[n-2].state

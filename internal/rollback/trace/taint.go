@@ -92,10 +92,10 @@ func (p *Part) takeRevert(s *slot, e *event, next *unsaved) error {
 		return err
 	}
 	if e.kind.plain() == Undo {
-		next.state = next.state&^aimed | reverted
+		next.state, s.undoneWhole = next.state&^aimed|reverted, e.follows < s.first
 		return nil
 	}
-	if !next.state.has(reverted) || !next.state.has(targeted) {
+	if !next.state.has(reverted) || !next.state.has(targeted) || s.undoneWhole {
 		return nil
 	}
 	past, err := p.goesPastUndo(e)

@@ -251,7 +251,7 @@ func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error
 			return false, err
 		}
 		if history.Open(index.through) {
-			st.marks.Set(id, history.LastChanged(), marks.FiledOpen, history.Key)
+			st.marks.Set(id, max(index.whole, history.LastChanged()), marks.FiledOpen, history.Key)
 			anyOpen = true
 		}
 	}

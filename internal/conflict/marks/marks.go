@@ -1,13 +1,15 @@
 // Package marks tells a read, without touching a row, which rollbacks have an open conflict on its key.
-// Of a rollback for which it has no room, it says only that the read must look in its conflict index.
+// Of a key for which it has no room, it says only that the read must look in the conflict index.
 package marks
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/harbor-mutual/recant/internal/base/bloom"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -15,32 +17,40 @@ import (
 // Marks is which of a group's keys have an open conflict, in its leader's memory. It follows the
 // conflict indexes, and runs ahead of them for resolves. It is safe for concurrent use.
 type Marks struct {
-	room *Room
-
-	mu sync.RWMutex
-	// byRollback has no empty set.
-	byRollback map[string]*set
-	// open has the marks in byRollback that are FiledOpen.
-	open openKeys
-	// spilled are the rollbacks that found no room. None is in byRollback, and none leaves. Readers share the list.
-	spilled []string
+	mu               sync.RWMutex
+	room, filterRoom share
+	// listOf has no empty list. It holds room for mostKeys, since a map does not shrink.
+	listOf   map[keyHash]uint32
+	mostKeys int
+	lists    lists
+	// filter has each key in listOf, and some that have left. It is small enough to stay in the processor's
+	// cache, and spares the look-up for nearly all other keys.
+	filter   bloom.Filter
+	filtered int
+	// spilled has, for each rollback that has run out of room, the open keys that got no mark. It gets no new marks.
+	spilled map[string]bloom.Filter
 	closed  bool
 }
 
-// set is one rollback's marks.
-type set struct {
-	// Keys are hashed to 64 bits: with a million marks, one key in 10^13 would be marked wrongly.
-	marks map[uint64]mark
-	// taken is the room that it holds: the most marks that it has had, since a map does not shrink.
-	taken int
-}
+// keyHash has 64 bits: with a million marks, one key in 10^13 would be marked wrongly. As two halves it takes no padding in a map.
+type keyHash [2]uint32
+
+func halves(hash uint64) keyHash { return keyHash{uint32(hash), uint32(hash >> 32)} }
+
+func (h keyHash) whole() uint64 { return uint64(h[0]) | uint64(h[1])<<32 }
+
+const (
+	// A rollback's filter of spilled keys is meant for spillFactor times the keys that the group had room for.
+	spillFactor = 3
+	// The map is built again once it has been shrinkFactor times as large.
+	shrinkFactor = 64
+)
 
 // New returns empty Marks, which hold room until they are closed.
-func New(room *Room) *Marks { return &Marks{room: room, byRollback: map[string]*set{}} }
-
-type mark struct {
-	asOf hlc.Timestamp
-	kind Kind
+func New(room *Room) *Marks {
+	m := &Marks{room: share{of: &room.marks}, filterRoom: share{of: &room.filters}, listOf: map[keyHash]uint32{}, spilled: map[string]bloom.Filter{}}
+	m.lists = newLists(&m.room)
+	return m
 }
 
 // Kind is a piece of news about a key.
@@ -54,100 +64,127 @@ const (
 	SettledHere
 )
 
-// Set records what was true of some keys at a moment, unless something later is known.
+// Set records what was true of some keys at a moment, unless something later is known. Few moments should be used for many keys.
 func (m *Marks) Set(id string, asOf hlc.Timestamp, kind Kind, keys ...string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if slices.Contains(m.spilled, id) {
+	if m.closed {
+		m.spilled[id] = everyKey()
 		return
 	}
-	held := m.byRollback[id]
-	if held == nil {
-		held = &set{marks: map[uint64]mark{}}
-		m.byRollback[id] = held
-	}
+	becomes := map[uint32]uint32{}
 	for _, key := range keys {
-		hash := xxhash.Sum64String(key)
-		was, known := held.marks[hash]
-		switch {
-		case was.asOf > asOf:
+		hash := halves(xxhash.Sum64String(key))
+		from := m.listOf[hash]
+		was := m.lists.byNumber[from]
+		i, known := was.find(id)
+		if known && was.marks[i].asOf > asOf || !known && kind == FiledClosed {
 			continue
-		case kind == FiledClosed:
-			delete(held.marks, hash)
-		case known || m.makeRoom(held):
-			held.marks[hash] = mark{asOf, kind}
-		default:
-			m.spilled = append(m.spilled, id)
-			m.forget(id)
-			return
 		}
-		if (was.kind == FiledOpen) != (kind == FiledOpen) {
-			m.open.toggle(hash, id)
+		if kind != FiledClosed && (!known && m.spilled[id] != nil || !m.room.has(keyBytes+listBytes(len(was.marks)+1))) {
+			if m.spill(id, hash); known {
+				m.move(hash, from, m.lists.numberOf(was.with(mark{id: id})))
+			}
+			continue
 		}
+		to, seen := becomes[from]
+		if !seen || m.lists.byNumber[to] == nil {
+			to = m.lists.numberOf(was.with(mark{id, asOf, kind}))
+		}
+		m.move(hash, from, to)
+		becomes[from] = to
 	}
-	if len(held.marks) == 0 {
-		m.forget(id)
+	if len(m.listOf)*shrinkFactor < m.mostKeys {
+		m.room.take(int64(len(m.listOf)-m.mostKeys) * keyBytes)
+		m.listOf, m.mostKeys = maps.Collect(maps.All(m.listOf)), len(m.listOf)
+		m.buildFilter()
 	}
 }
 
-// makeRoom reports whether a set may have one more mark.
-func (m *Marks) makeRoom(s *set) bool {
-	if len(s.marks) == s.taken && !m.closed && m.room.take() {
-		s.taken++
-	}
-	return len(s.marks) < s.taken
-}
-
-// forget frees a rollback's marks. If they were most of open, that is built again, so that it shrinks too.
-func (m *Marks) forget(id string) {
-	gone := m.byRollback[id]
-	delete(m.byRollback, id)
-	m.room.giveBack(gone.taken)
-	if gone.taken <= len(m.open.listOf)/2 {
-		m.toggleOpen(id, gone)
+func (m *Marks) move(hash keyHash, from, to uint32) {
+	if m.lists.move(from, to); to == 0 {
+		delete(m.listOf, hash)
 		return
 	}
-	m.open = openKeys{}
-	for id, s := range m.byRollback {
-		m.toggleOpen(id, s)
+	if m.listOf[hash] = to; from != 0 {
+		return
+	}
+	if len(m.listOf) > m.mostKeys {
+		m.mostKeys++
+		m.room.take(keyBytes)
+	}
+	if m.filtered++; m.filtered > m.filter.Room() {
+		m.buildFilter()
+	} else {
+		m.filter.Add(hash.whole())
 	}
 }
 
-func (m *Marks) toggleOpen(id string, s *set) {
-	for hash, mark := range s.marks {
-		if mark.kind == FiledOpen {
-			m.open.toggle(hash, id)
-		}
+// buildFilter leaves it at most half full.
+func (m *Marks) buildFilter() {
+	m.filter, m.filtered = bloom.New(2*len(m.listOf)), len(m.listOf)
+	for hash := range m.listOf {
+		m.filter.Add(hash.whole())
 	}
 }
 
-// Close gives back all room. Every rollback is then spilled, so a read that is under way misses no mark.
+func everyKey() bloom.Filter { return bloom.Filter{^uint64(0)} }
+
+func (m *Marks) spill(id string, hash keyHash) {
+	if m.spilled[id] == nil {
+		const mostBytesPerKey, leastKeys = 4, 1 << 10
+		keys := min(max(spillFactor*m.mostKeys, leastKeys), int(m.filterRoom.of.Load()/2/mostBytesPerKey))
+		m.spilled[id] = bloom.New(keys)
+		m.filterRoom.take(int64(8 * len(m.spilled[id])))
+	}
+	m.spilled[id].Add(hash.whole())
+}
+
+// Close gives back all room. Every key is then spilled, so a read that is under way misses no mark.
 func (m *Marks) Close() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for id, s := range m.byRollback {
-		m.spilled = append(m.spilled, id)
-		m.room.giveBack(s.taken)
+	for id := range m.spilled {
+		m.spilled[id] = everyKey()
 	}
-	clear(m.byRollback)
-	m.open, m.closed = openKeys{}, true
+	for _, l := range m.lists.byNumber {
+		for _, id := range l.open {
+			m.spilled[id] = everyKey()
+		}
+	}
+	m.room.take(-m.room.held)
+	m.filterRoom.take(-m.filterRoom.held)
+	m.listOf, m.lists, m.filter, m.closed = nil, lists{}, nil, true
 }
 
 // Any reports whether Annotate could mark a record, or have it looked up.
 func (m *Marks) Any() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return len(m.open.listOf)+len(m.spilled) > 0
+	return m.lists.open+len(m.spilled) > 0
 }
 
-// Annotate fills in OpenConflicts, but for the rollbacks that it returns. The caller must look those up.
-func (m *Marks) Annotate(records []*recantpb.Record) (spilled []string) {
+// Annotate fills in OpenConflicts. It returns, by rollback, the records that the caller must still look up.
+func (m *Marks) Annotate(records []*recantpb.Record) (spilled map[string][]*recantpb.Record) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if len(m.open.listOf) > 0 {
+	if m.lists.open > 0 {
 		for _, r := range records {
-			r.OpenConflicts = m.open.rollbacksOf(xxhash.Sum64String(r.GetKey()))
+			if hash := xxhash.Sum64String(r.GetKey()); m.filter.MayHave(hash) {
+				r.OpenConflicts = m.lists.byNumber[m.listOf[halves(hash)]].open
+			}
 		}
 	}
-	return slices.Clip(m.spilled)
+	if len(m.spilled) == 0 {
+		return nil
+	}
+	spilled = map[string][]*recantpb.Record{}
+	for id, keys := range m.spilled {
+		for _, r := range records {
+			if keys.MayHave(xxhash.Sum64String(r.GetKey())) && !slices.Contains(r.GetOpenConflicts(), id) {
+				spilled[id] = append(spilled[id], r)
+			}
+		}
+	}
+	return spilled
 }

@@ -30,8 +30,8 @@ func TestMarksIgnoreOlderNews(t *testing.T) {
 			t.Errorf("after step %d the records are %v", i, records)
 		}
 	}
-	if len(m.byRollback) != 0 || len(m.open.listOf) != 0 {
-		t.Errorf("with nothing open, reads still look in %v", m.byRollback)
+	if len(m.listOf) != 0 || m.room.held != 0 {
+		t.Errorf("with nothing open, reads still look in %v", m.listOf)
 	}
 }
 

@@ -2,25 +2,36 @@ package marks
 
 import "sync/atomic"
 
-// markBytes is what a mark takes just after its two maps and the filter have grown.
-const markBytes = 104
+// keyBytes is what a marked key takes just after its map and the filter have grown.
+const keyBytes = 36
 
 // Room bounds the marks of all the groups that a node leads.
-type Room struct{ left atomic.Int64 }
+type Room struct {
+	// filters is for those of the keys that marks has no room for.
+	marks, filters allowance
+}
 
-// NewRoom returns room for as many marks as fit in bytes.
+// NewRoom returns room of that many bytes.
 func NewRoom(bytes int64) *Room {
 	r := new(Room)
-	r.left.Store(bytes / markBytes)
+	r.marks.Store(bytes - bytes/4)
+	r.filters.Store(bytes / 4)
 	return r
 }
 
-func (r *Room) take() bool {
-	if r.left.Add(-1) >= 0 {
-		return true
-	}
-	r.left.Add(1)
-	return false
+// allowance is the bytes that are left.
+type allowance struct{ atomic.Int64 }
+
+// share is what one group holds of an allowance.
+type share struct {
+	of   *allowance
+	held int64
 }
 
-func (r *Room) giveBack(marks int) { r.left.Add(int64(marks)) }
+func (s *share) has(bytes int64) bool { return s.of.Load() >= bytes }
+
+// take gives back if bytes is negative.
+func (s *share) take(bytes int64) {
+	s.of.Add(-bytes)
+	s.held += bytes
+}

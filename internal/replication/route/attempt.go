@@ -22,6 +22,7 @@ import (
 
 var (
 	errStalled = fmt.Errorf("%w: its disk does not answer", ErrWithheld)
+	errNoBody  = errors.New("the first part of a call has no request")
 	errStuck   = fmt.Errorf("%w: replication stands still on its node", ErrWithheld)
 )
 
@@ -35,8 +36,10 @@ func (m *Method[Req, Resp]) attempt(ctx context.Context, to hop, tasks []*task[R
 	}
 	var size load
 	if m.room != nil {
-		for _, t := range tasks {
-			size = size.plus(t.req.SizeVT())
+		for i, t := range tasks {
+			if !repeats(tasks, i, m.shared) {
+				size = size.plus(t.req.SizeVT())
+			}
 		}
 	}
 	held, err := m.room.toServe(ctx, size, false, 0)
@@ -105,11 +108,15 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply
 	held, noRoom := m.room.toServe(ctx, size, call.Relay, size.encoded)
 	defer held.Release()
 	var sound []*task[Req, Resp]
+	req, malformed := *new(Req), errNoBody
 	for i, part := range call.Parts {
+		if noRoom == nil && !part.SameBody {
+			req, malformed = decode[Req](part.Body)
+		}
 		tasks[i] = &task[Req, Resp]{group: cluster.GroupID(part.Group)}
 		if tasks[i].err = cmp.Or(noRoom, checkRange(m.router.Layout(), part)); tasks[i].err != nil {
 			tasks[i].elsewhere = true
-		} else if tasks[i].req, tasks[i].err = decode[Req](part.Body); tasks[i].err == nil {
+		} else if tasks[i].req, tasks[i].err = req, malformed; malformed == nil {
 			sound = append(sound, tasks[i])
 		}
 	}
@@ -182,13 +189,15 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req
 
 func (m *Method[Req, Resp]) exchange(ctx context.Context, to hop, tasks []*task[Req, Resp]) (reply *wire.Bundle, err error) {
 	call := &wire.Bundle{Method: m.name, Relay: to.relay, Clock: uint64(m.router.Clock().Latest())}
-	for _, t := range tasks {
-		body, err := t.req.MarshalVT()
-		if err != nil {
+	for i, t := range tasks {
+		r := m.router.Layout().RangeOf(t.group)
+		part := &wire.Part{Group: uint32(t.group), FirstShard: r.First, LastShard: r.Last, Epoch: r.Epoch, SameBody: repeats(tasks, i, m.shared)}
+		if call.Parts = append(call.Parts, part); part.SameBody {
+			continue
+		}
+		if part.Body, err = t.req.MarshalVT(); err != nil {
 			return nil, err
 		}
-		r := m.router.Layout().RangeOf(t.group)
-		call.Parts = append(call.Parts, &wire.Part{Group: uint32(t.group), FirstShard: r.First, LastShard: r.Last, Epoch: r.Epoch, Body: body})
 	}
 	if m.mode&(AnyReplica|once) == 0 && !to.relay {
 		var cancel context.CancelFunc

@@ -59,6 +59,7 @@ type Method[Req, Resp Message] struct {
 	start  func(context.Context, *replica.Replica, Req) Rest[Resp]
 	brief  func(Req) bool
 	need   func(Req) Need
+	shared func(Req) bool
 	keys   func(Req) []string
 	// A call through a relay takes longer, so each kind has its own pace.
 	directPace, relayedPace pace

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -36,6 +37,18 @@ func (m *Method[Req, Resp]) Divided() *Method[Req, Resp] {
 	return m
 }
 
+// Shared says which requests all of a node's handlers unpack together. One that is for several of its groups travels, and
+// takes room, only once. It returns m.
+func (m *Method[Req, Resp]) Shared(shared func(Req) bool) *Method[Req, Resp] {
+	m.shared = func(req Req) bool { return shared(req) && m.router.Layout().ActiveFormat() >= cluster.Format3 }
+	return m
+}
+
+// repeats reports whether a task shares the request of the one before.
+func repeats[Req Message, Resp any](tasks []*task[Req, Resp], i int, shared func(Req) bool) bool {
+	return shared != nil && i > 0 && Message(tasks[i].req) == Message(tasks[i-1].req) && shared(tasks[i].req)
+}
+
 // load is the size of some large requests, as they are sent and as their handlers hold them.
 type load struct{ encoded, unpacked int64 }
 
@@ -50,9 +63,12 @@ func (l load) plus(requestBytes int) load {
 func unpackedBytes(size int64) int64 { return min(32*size, 4*size+1<<20) }
 
 // inWaves returns runs of tasks that are to be sent one after another, and the most large requests' bytes that any has.
-func inWaves[Req Message, Resp any](tasks []*task[Req, Resp]) (waves [][]*task[Req, Resp], largestBytes int64) {
+func inWaves[Req Message, Resp any](tasks []*task[Req, Resp], shared func(Req) bool) (waves [][]*task[Req, Resp], largestBytes int64) {
 	first, wave := 0, load{}
 	for i, t := range tasks {
+		if repeats(tasks, i, shared) {
+			continue
+		}
 		size := t.req.SizeVT()
 		if wave.unpacked > 0 && wave.plus(size).unpacked > maxWaveBytes {
 			waves, first, wave = append(waves, tasks[first:i]), i, load{}
@@ -70,7 +86,7 @@ func (m *Method[Req, Resp]) attemptInWaves(ctx context.Context, to hop, tasks []
 		m.attemptAsModeSays(ctx, to, tasks)
 		return 0
 	}
-	waves, largestBytes := inWaves(tasks)
+	waves, largestBytes := inWaves(tasks, m.shared)
 	began := time.Now()
 	held, err := m.roomToSend(ctx, tasks[0].req, largestBytes)
 	waited := time.Since(began)

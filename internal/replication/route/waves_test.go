@@ -21,7 +21,7 @@ func TestLargeRequestsToManyGroupsGoInWaves(t *testing.T) {
 		for g := range tasks {
 			tasks[g] = &task[*wire.Part, *wire.Part]{group: cluster.GroupID(g), req: req}
 		}
-		waves, _ := inWaves(tasks)
+		waves, _ := inWaves(tasks, nil)
 		if !slices.EqualFunc(waves, slices.Collect(slices.Chunk(tasks, most)), slices.Equal) {
 			t.Errorf("with %d bytes each, there are %d waves, and the first has %d calls; want %d in each", bytes, len(waves), len(waves[0]), most)
 		}

@@ -126,6 +126,8 @@ type Part struct {
 	FirstShard uint32 `protobuf:"varint,10,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	LastShard  uint32 `protobuf:"varint,11,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`
 	Epoch      uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In a call, since format 3: the request is that of the part before.
+	SameBody bool `protobuf:"varint,13,opt,name=same_body,json=sameBody,proto3" json:"same_body,omitempty"`
 	// The rest is for replies.
 	Error *recantpb.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Nothing was done, and another replica or a later attempt may do better.
@@ -198,6 +200,13 @@ func (x *Part) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Part) GetSameBody() bool {
+	if x != nil {
+		return x.SameBody
+	}
+	return false
 }
 
 func (x *Part) GetError() *recantpb.Error {
@@ -469,7 +478,7 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\x0elayout_version\x18\x04 \x01(\x04R\rlayoutVersion\x12\x14\n" +
 	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x0e\n" +
 	"\x02id\x18\x14 \x01(\x04R\x02id\x12\x1b\n" +
-	"\task_alone\x18\x15 \x01(\bR\baskAlone\"\xe4\x01\n" +
+	"\task_alone\x18\x15 \x01(\bR\baskAlone\"\x81\x02\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
@@ -478,7 +487,8 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"firstShard\x12\x1d\n" +
 	"\n" +
 	"last_shard\x18\v \x01(\rR\tlastShard\x12\x14\n" +
-	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12&\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tsame_body\x18\r \x01(\bR\bsameBody\x12&\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\"\x17\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -61,17 +62,22 @@ func DecisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[D
 // through its key's history that would show it to be the first. Being wrong costs only that walk.
 type keyFilter struct {
 	cursor uint64 // the tally's, when the filter was put aside
-	keys   bloom.Filter
+	// keys grow in steps, since most of a large cluster's groups meet only a few. added counts those in the last.
+	keys  []bloom.Filter
+	added int
 }
 
-// filteredKeys take 512 KiB.
-const filteredKeys = 1 << 18
+// The first filter takes 8 KiB, and the last 512.
+const firstFilteredKeys, lastFilteredKeys, filterGrowth = 1 << 12, 1 << 18, 64
 
 // add reports whether the key may have been added before.
 func (f *keyFilter) add(key string) bool {
-	hash := xxhash.Sum64String(key)
-	had := f.keys.MayHave(hash)
-	f.keys.Add(hash)
+	hash, last := xxhash.Sum64String(key), f.keys[len(f.keys)-1]
+	had := slices.ContainsFunc(f.keys, func(keys bloom.Filter) bool { return keys.MayHave(hash) })
+	last.Add(hash)
+	if f.added++; 4*f.added > last.Room() && last.Room() < lastFilteredKeys { // a full one would be wrong too often
+		f.keys, f.added = append(f.keys, bloom.New(filterGrowth*last.Room())), 0
+	}
 	return had
 }
 
@@ -80,7 +86,7 @@ func (g *Group) takeFilter(ctx context.Context, job *budget.Job, rows *store.Gro
 	if kept, ok := g.filters.LoadAndDelete(table.PassRows(p)); ok && kept.(*keyFilter).cursor == tally.GetCursor() {
 		return kept.(*keyFilter), nil
 	}
-	f := &keyFilter{keys: bloom.New(filteredKeys)}
+	f := &keyFilter{keys: []bloom.Filter{bloom.New(firstFilteredKeys)}}
 	for d, err := range DecisionsAfter(rows, p, 0) {
 		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return nil, err

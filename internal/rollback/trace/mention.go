@@ -1,12 +1,15 @@
 package trace
 
 import (
+	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/radix"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -77,6 +80,15 @@ func scatter(version hlc.Timestamp) uint64 {
 	const golden = 0x9e3779b97f4a7c15
 	mixed := uint64(version) * golden
 	return (mixed ^ mixed>>32) * golden
+}
+
+// soughtIn decodes a round's news once for all the node's groups that get it together.
+func (p *Part) soughtIn(ctx context.Context, req *pb.StepRequest) (*sought, error) {
+	p.Pacer.Pause()
+	s, err, _ := p.Memory.decoding.Do(fmt.Sprint(req.GetStep(), req.GetTurn()), func() (any, error) {
+		return decodeSought(req.GetTainted(), p.pace(ctx))
+	})
+	return s.(*sought), err
 }
 
 func decodeSought(encoded []byte, pace func()) (*sought, error) {

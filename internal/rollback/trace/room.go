@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 )
 
 // Memory bounds what all of a node's traces hold together.
@@ -22,6 +23,7 @@ type Memory struct {
 	keys, backlogs    atomic.Int64
 	searches, windows held
 	sharing           *semaphore.Weighted
+	decoding          singleflight.Group
 	makeSharing       sync.Once
 }
 

@@ -87,7 +87,7 @@ func (s *step) blame(number uint32, c cause) {
 // round takes the other groups' news.
 func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
 	if len(req.GetTainted()) > 0 {
-		of, err := decodeSought(req.GetTainted(), s.part.pace(ctx))
+		of, err := s.part.soughtIn(ctx, req)
 		if err != nil {
 			return nil, err
 		}

@@ -246,10 +246,8 @@ func TestMoreFinishedRollbacksAddLittleTraffic(t *testing.T) {
 	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
 		a := &aftermath{scenario: s}
 		sent := func() (bytes int) {
-			for _, from := range s.machines {
-				for _, to := range s.except(from) {
-					bytes += s.network.Sent(from.host, to.host)
-				}
+			for _, ofOne := range s.sentToPeers() {
+				bytes += ofOne
 			}
 			return bytes
 		}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
+
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 )
 
 // maxHeldBytes is as much as gRPC writes at once.
@@ -30,7 +32,7 @@ type socket struct {
 }
 
 // Under returns the connection on which to start TLS.
-func Under(raw net.Conn) net.Conn { return &socket{Conn: raw} }
+func Under(raw net.Conn) net.Conn { return &socket{Conn: rawio.Conn(raw)} }
 
 func (s *socket) Write(record []byte) (int, error) {
 	if outbox := s.outbox.Load(); outbox != nil {

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 )
 
 // keptBytes is the largest buffer that an outbox keeps for reuse.
@@ -34,7 +36,8 @@ func Divert(under net.Conn) *Outbox {
 		o.raw, _ = conn.SyscallConn() // it fails only once the connection is closed, as Send then will
 	}
 	o.tryOnce = func(fd uintptr) bool {
-		o.sent += writeNow(fd, o.taken[o.sent:])
+		n, _ := rawio.Write(fd, o.taken[o.sent:]) // Send meets any lasting error again
+		o.sent += n
 		return true
 	}
 	s.outbox.Store(o)

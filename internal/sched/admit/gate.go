@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 )
 
 const (
@@ -70,7 +72,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	g := l.gate
-	c := &Conn{Conn: raw, gate: g}
+	c := &Conn{Conn: rawio.Conn(raw), gate: g}
 	g.mu.Lock()
 	g.accepted++
 	c.number, g.conns[c] = g.accepted, struct{}{}

@@ -31,14 +31,13 @@ type Call struct {
 	conn   *conn
 	id     uint32
 	fields []hpack.HeaderField
-	ctx    context.Context
-	cancel context.CancelFunc
+	lazyContext
 	// refusal, if set, is the answer to a request that is not a proper call.
 	refusal *refusal
 
 	// The connection's lock guards the rest. changed is signalled for all that the call can wait for.
 	changed sync.Cond
-	// watched says that the end of ctx will signal changed.
+	// watched says that the end of the context will signal changed.
 	watched bool
 	// finished says that the handler has returned result. closed says that nothing more will be sent.
 	finished, closed bool
@@ -66,33 +65,19 @@ type Call struct {
 	firstQueue  [1]message
 }
 
-func newCall(conn *conn, f *http2.MetaHeadersFrame, length int64) *Call {
-	c := &Call{conn: conn, id: f.StreamID, fields: f.Fields, credit: callWindowBytes, inputEnded: f.StreamEnded(), undelivered: length}
+func newCall(conn *conn, f *request, length int64) *Call {
+	c := &Call{conn: conn, id: f.StreamID, fields: f.fields, credit: callWindowBytes, inputEnded: f.StreamEnded(), undelivered: length}
 	conn.hold(c.fieldBytes())
 	c.changed.L, c.header, c.queue = &conn.mu, c.firstHeader[:0], c.firstQueue[:0]
 	var timeout time.Duration
-	if timeout, c.refusal = c.checkHeaders(); timeout == noTimeout {
-		c.ctx, c.cancel = context.WithCancel(context.Background())
-	} else {
-		c.ctx, c.cancel = context.WithTimeout(context.Background(), timeout)
+	if timeout, c.refusal = c.checkHeaders(); timeout != noTimeout {
+		c.deadline = time.Now().Add(timeout)
 	}
 	return c
 }
 
 // Context returns the call itself.
 func (c *Call) Context() context.Context { return c }
-
-// Deadline implements context.Context.
-func (c *Call) Deadline() (time.Time, bool) { return c.ctx.Deadline() }
-
-// Done implements context.Context.
-func (c *Call) Done() <-chan struct{} { return c.ctx.Done() }
-
-// Err implements context.Context.
-func (c *Call) Err() error { return c.ctx.Err() }
-
-// Value implements context.Context.
-func (c *Call) Value(key any) any { return c.ctx.Value(key) }
 
 // Conn returns the connection as the listener gave it.
 func (c *Call) Conn() net.Conn { return c.conn.raw }
@@ -151,7 +136,7 @@ func (c *Call) ended() error {
 	if c.finished {
 		return status.Error(codes.Canceled, "the call is over")
 	}
-	if err := c.ctx.Err(); err != nil {
+	if err := c.Err(); err != nil {
 		return status.FromContextError(err).Err()
 	}
 	return nil
@@ -159,9 +144,9 @@ func (c *Call) ended() error {
 
 // wait returns once something about the call may have changed.
 func (c *Call) wait() {
-	if _, timed := c.ctx.Deadline(); timed && !c.watched {
+	if _, timed := c.Deadline(); timed && !c.watched {
 		c.watched = true
-		context.AfterFunc(c.ctx, func() {
+		context.AfterFunc(c, func() {
 			c.conn.mu.Lock()
 			defer c.conn.mu.Unlock()
 			c.changed.Broadcast()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -48,7 +47,7 @@ type conn struct {
 func newConn(s *Server, raw net.Conn) *conn {
 	c := &conn{server: s, raw: raw, handlers: make(chan struct{}, maxCallsPerConn), calls: map[uint32]*Call{}}
 	c.window, c.callWindow = firstWindowBytes, firstWindowBytes
-	c.controlFramer, c.encoder = http2.NewFramer(&c.control, nil), hpack.NewEncoder(&c.block)
+	c.controlFramer = http2.NewFramer(&c.control, nil)
 	return c
 }
 
@@ -56,10 +55,10 @@ func newConn(s *Server, raw net.Conn) *conn {
 func (c *conn) serve() {
 	defer c.running.Wait()
 	defer c.close()
-	framer, err := c.greet()
+	frames, err := c.greet()
 	for err == nil {
 		var frame http2.Frame
-		if frame, err = framer.ReadFrame(); err == nil {
+		if frame, err = frames.next(); err == nil {
 			err = c.take(frame)
 		}
 		if failure, ok := errors.AsType[http2.StreamError](err); ok {
@@ -74,7 +73,7 @@ func (c *conn) serve() {
 }
 
 // greet exchanges the prefaces.
-func (c *conn) greet() (_ *http2.Framer, err error) {
+func (c *conn) greet() (_ *frameReader, err error) {
 	socket := c.raw
 	_ = c.raw.SetDeadline(time.Now().Add(handshakeTimeout)) // it fails only once closed, as the reads then do
 	if credentials := c.server.config.Credentials; credentials != nil {
@@ -99,11 +98,7 @@ func (c *conn) greet() (_ *http2.Framer, err error) {
 		return nil, errors.Join(errors.New("the client does not speak HTTP/2"), err)
 	}
 	_ = c.raw.SetDeadline(time.Time{})
-	framer := http2.NewFramer(nil, in)
-	framer.SetMaxReadFrameSize(frameBytes)
-	framer.SetReuseFrames()
-	framer.MaxHeaderListSize, framer.ReadMetaHeaders = maxHeaderBytes, hpack.NewDecoder(headerTableBytes, nil)
-	return framer, nil
+	return newFrameReader(in), nil
 }
 
 // take acts on a frame. An error that is not a StreamError ends the connection.
@@ -129,8 +124,8 @@ func (c *conn) dispatch(frame http2.Frame) (opened *Call, err error) {
 		return nil, err
 	}
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		if call := c.calls[f.StreamID]; call != nil && f.StreamEnded() && len(f.PseudoFields()) == 0 { // trailers, which gRPC does not use
+	case *request:
+		if call := c.calls[f.StreamID]; call != nil && f.StreamEnded() && (len(f.fields) == 0 || !f.fields[0].IsPseudo()) { // trailers, which gRPC does not use
 			return nil, call.takeInput(nil, 0, true)
 		}
 		return c.open(f)
@@ -157,18 +152,18 @@ func (c *conn) dispatch(frame http2.Frame) (opened *Call, err error) {
 }
 
 // open returns a new call, or nil if its client has been told that it will not start.
-func (c *conn) open(f *http2.MetaHeadersFrame) (*Call, error) {
+func (c *conn) open(f *request) (*Call, error) {
 	id := f.StreamID
 	if id%2 == 0 || id <= c.lastID {
 		return nil, errProtocol
 	}
-	length, ok := wellFormed(f.Fields)
+	length, ok := wellFormed(f.fields)
 	switch c.lastID = id; {
 	case c.closed:
 		return nil, net.ErrClosed
 	case c.stage >= goneAway:
 		return nil, nil
-	case f.Truncated:
+	case f.room < 0:
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeFrameSize}
 	case !ok || f.Priority.StreamDep == id:
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
@@ -223,7 +218,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 		case http2.SettingInitialWindowSize:
 			c.callWindow = int64(s.Val)
 		case http2.SettingHeaderTableSize:
-			c.encoder.SetMaxDynamicTableSize(s.Val)
+			c.owesTableSize = true
 		}
 		return s.Valid()
 	})
@@ -236,7 +231,7 @@ func (c *conn) refuse(failure http2.StreamError) error {
 	if call := c.calls[failure.StreamID]; call != nil {
 		call.abandon()
 	}
-	c.lastID = max(c.lastID, failure.StreamID) // the framer refuses some headers before open sees them
+	c.lastID = max(c.lastID, failure.StreamID) // the reader refuses some headers before open sees them
 	c.reset(failure.StreamID, failure.Code)
 	return c.flushSoon()
 }

@@ -116,14 +116,14 @@ func (c *Call) Metadata(name string) (values []string) {
 func (c *Call) AddHeader(name, value string) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.header = append(c.header, hpack.HeaderField{Name: name, Value: value, Sensitive: true})
+	c.header = append(c.header, hpack.HeaderField{Name: name, Value: value})
 }
 
 // SetHeader implements grpc.ServerStream.
 func (c *Call) SetHeader(md metadata.MD) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.header = appendFields(c.header, md)
+	c.header = appendMetadata(c.header, md)
 	return c.ended()
 }
 
@@ -141,59 +141,64 @@ func (c *Call) SendHeader(md metadata.MD) error {
 func (c *Call) SetTrailer(md metadata.MD) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.trailer = appendFields(c.trailer, md)
+	c.trailer = appendMetadata(c.trailer, md)
 }
 
-// appendFields marks each as sensitive, which keeps values that never repeat out of HPACK's table.
-func appendFields(fields []hpack.HeaderField, md metadata.MD) []hpack.HeaderField {
+func appendMetadata(fields []hpack.HeaderField, md metadata.MD) []hpack.HeaderField {
 	for name, values := range md {
 		for _, value := range values {
 			if strings.HasSuffix(name, binarySuffix) {
 				value = base64.RawStdEncoding.EncodeToString([]byte(value))
 			}
-			fields = append(fields, hpack.HeaderField{Name: name, Value: value, Sensitive: true})
+			fields = append(fields, hpack.HeaderField{Name: name, Value: value})
 		}
 	}
 	return fields
 }
 
-func (c *Call) encode(fields ...hpack.HeaderField) {
-	for _, f := range fields {
-		_ = c.conn.encoder.WriteField(f)
+func (c *conn) beginBlock(block []byte) []byte {
+	const noTable = 0x20
+	if c.owesTableSize {
+		c.owesTableSize, block = false, append(block, noTable)
 	}
+	return block
 }
 
-// encodeHeader returns a block that lasts until the connection's next.
-func (c *Call) encodeHeader() []byte {
-	httpStatus := "200"
-	if c.refusal != nil {
-		httpStatus = strconv.Itoa(c.refusal.httpStatus)
+func (c *Call) appendHeader(block []byte) []byte {
+	const statusOK, contentType = "\x88", "\x0f\x10" // from HPACK's fixed table
+	if c.refusal == nil {
+		block = append(block, statusOK...)
+	} else {
+		block = appendField(block, ":status", strconv.Itoa(c.refusal.httpStatus))
 	}
-	c.conn.block.Reset()
-	c.encode(hpack.HeaderField{Name: ":status", Value: httpStatus}, hpack.HeaderField{Name: "content-type", Value: "application/grpc"})
-	c.encode(c.header...)
-	return c.conn.block.Bytes()
+	block = appendText(append(block, contentType...), "application/grpc")
+	for _, f := range c.header {
+		block = appendField(block, f.Name, f.Value)
+	}
+	return block
 }
 
-// encodeTrailer begins with the header, if none has been sent.
-func (c *Call) encodeTrailer() []byte {
-	if c.conn.block.Reset(); !c.headerSent {
-		c.encodeHeader()
+// appendTrailer begins with the header, if none has been sent.
+func (c *Call) appendTrailer(block []byte) []byte {
+	if !c.headerSent {
+		block = c.appendHeader(block)
 	}
 	result, isStatus := status.FromError(c.result)
 	if !isStatus {
 		result = status.FromContextError(c.result)
 	}
-	c.encode(hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(result.Code()))})
+	block = appendField(block, "grpc-status", strconv.Itoa(int(result.Code())))
 	if c.result != nil {
 		md := metadata.Pairs("grpc-message", percentEncoded(result.Message()))
 		if details, err := proto.Marshal(result.Proto()); err == nil && len(result.Details()) > 0 {
 			md.Set("grpc-status-details-bin", string(details))
 		}
-		c.trailer = appendFields(c.trailer, md)
+		c.trailer = appendMetadata(c.trailer, md)
 	}
-	c.encode(c.trailer...)
-	return c.conn.block.Bytes()
+	for _, f := range c.trailer {
+		block = appendField(block, f.Name, f.Value)
+	}
+	return block
 }
 
 func percentEncoded(text string) string {

@@ -8,14 +8,13 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
 	// One system call moves up to about batchBytes, and one call gets that much before the next has a turn.
 	batchBytes = 256 << 10
-	// A piece under leastPieceBytes is quicker to copy than to list.
-	leastPieceBytes = 512
+	// A piece under leastPieceBytes is quicker to copy than to list, and so is a whole batch of up to copiedBytes.
+	leastPieceBytes, copiedBytes = 512, 16 << 10
 	// maxControlBytes of answers to pings and the like may wait for a client that does not read.
 	maxControlBytes = 256 << 10
 )
@@ -36,9 +35,8 @@ type output struct {
 	window, callWindow int64
 	// starved says that a call waits for window. largeLately says that a reply has been large since the last ping.
 	starved, largeLately bool
-	// Header blocks must be sent in the order in which they are encoded.
-	encoder *hpack.Encoder
-	block   bytes.Buffer
+	// owesTableSize says that the next block of headers must answer the client's limit on their table.
+	owesTableSize bool
 }
 
 // A vectored socket writes many buffers in one system call.
@@ -124,6 +122,8 @@ type batch struct {
 	pieces, unwritten net.Buffers
 	text              []byte
 	cut, pieceBytes   int
+	// block is where headers are encoded.
+	block []byte
 	// releases are for the messages whose memory is free once the batch has been written.
 	releases []func()
 }
@@ -137,7 +137,7 @@ func (b *batch) addFrameHeader(size int, kind http2.FrameType, flags http2.Flags
 }
 
 func (b *batch) add(piece []byte) {
-	if b.socket == nil || len(piece) < leastPieceBytes {
+	if b.socket == nil || len(piece) < leastPieceBytes || b.size()+len(piece) <= copiedBytes {
 		b.text = append(b.text, piece...)
 		return
 	}
@@ -149,6 +149,7 @@ func (b *batch) add(piece []byte) {
 
 // addHeaders adds a block of headers, in as many frames as it takes.
 func (b *batch) addHeaders(block []byte, flags http2.Flags, id uint32) {
+	b.block = block[:0]
 	for kind := http2.FrameHeaders; len(block) > 0; kind, flags = http2.FrameContinuation, 0 {
 		size := min(len(block), frameBytes)
 		if size == len(block) {
@@ -175,7 +176,7 @@ func (b *batch) recycle() {
 	}
 	clear(b.pieces)
 	clear(b.releases)
-	*b = batch{pieces: b.pieces[:0], text: b.text[:0], releases: b.releases[:0]}
+	*b = batch{pieces: b.pieces[:0], text: b.text[:0], block: b.block, releases: b.releases[:0]}
 	batches.Put(b)
 }
 
@@ -219,7 +220,7 @@ func (c *Call) emit(b *batch) {
 	}
 	if c.headerDue {
 		c.headerDue, c.headerSent = false, true
-		b.addHeaders(c.encodeHeader(), 0, c.id)
+		b.addHeaders(c.appendHeader(conn.beginBlock(b.block)), 0, c.id)
 	}
 	defer c.changed.Broadcast()
 	for len(c.queue) > 0 {
@@ -244,7 +245,7 @@ func (c *Call) emit(b *batch) {
 	}
 	c.queue = c.firstQueue[:0]
 	if c.finished {
-		b.addHeaders(c.encodeTrailer(), http2.FlagHeadersEndStream, c.id)
+		b.addHeaders(c.appendTrailer(conn.beginBlock(b.block)), http2.FlagHeadersEndStream, c.id)
 		if !c.inputEnded { // so that the client stops sending
 			conn.reset(c.id, http2.ErrCodeNo)
 		}

@@ -82,6 +82,14 @@ func TestBreachesOfTheProtocolAreNamed(t *testing.T) {
 		"too short a content-length": {with("content-length", "4"), malformed},
 		"too long a content-length":  {with("content-length", "6"), malformed},
 		"a true content-length":      {with("content-length", "5", "te", "trailers"), answered},
+		"a line break in a token":    {with("authorization", "good", "authorization", "ba\nd"), malformed},
+		"a late pseudo-header":       {with(":authority", "host"), malformed},
+		"a path twice":               {[]step{open(1, append([]string{":path", ""}, callHeaders()...)...), message(1)}, malformed},
+		"a reply's pseudo-header":    {[]step{open(1, append([]string{":status", "200"}, callHeaders()...)...), message(1)}, malformed},
+		"too many headers":           {append(with(slices.Repeat([]string{"x", "y"}, 1000)...), open(3, callHeaders("x", "y")...), message(3)), "reset FRAME_SIZE_ERROR, " + answered},
+		"headers that stop short":    {[]step{raw(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, 0x40, 5, 'x')}, "goaway COMPRESSION_ERROR"},
+		"headers without end":        {append([]step{raw(http2.FrameHeaders, 0, 1, 0x83)}, slices.Repeat([]step{raw(http2.FrameContinuation, 0, 1, slices.Repeat([]byte{0x90}, 16<<10)...)}, 4)...), fatal},
+		"a client with no table":     {append([]step{raw(http2.FrameSettings, 0, 0, 0, 1, 0, 0, 0, 0)}, with()...), answered},
 		"a call after a bad one":     {append(with("Upper", "case"), open(3, callHeaders()...), message(3)), malformed + ", " + answered},
 	} {
 		got := endings(t, echo, frames(func(f *http2.Framer, headers func(uint32, ...string)) {

@@ -33,7 +33,7 @@ func wellFormed(fields []hpack.HeaderField) (length int64, ok bool) {
 	length, required := noLength, 0
 	for _, f := range fields {
 		switch f.Name {
-		case ":method", ":scheme", ":path": // the framer allows each once
+		case ":method", ":scheme", ":path": // the reader allows each once
 			if f.Value != "" {
 				required++
 			}

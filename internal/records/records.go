@@ -66,6 +66,8 @@ type Records struct {
 	// shared has a *sharedReads for each node that single reads have been passed on to.
 	shared sync.Map
 	marker Marker
+	// judged has the races that this node has decided, and told those that its callers have lost.
+	judged, told races
 }
 
 // New registers the record methods with a router.

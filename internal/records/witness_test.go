@@ -14,7 +14,11 @@ func TestANodeIsBusyOnlyWithManyReadsAndFullCores(t *testing.T) {
 			readsPerS int
 			cores     float64
 			want      bool
-		}{{5000, 1.9, true}, {5000, 1, false}, {200, 2, false}, {2000, 1.6, true}} {
+		}{
+			{5000, 1, false}, {5000, 1.9, true}, {5000, 0.7, false}, {200, 2, false}, {2000, 1.6, true},
+			{2000, 1, true},                                         // beats have only made the reads cheaper
+			{1250, 1, false}, {5000, 1.9, false}, {5000, 1.9, true}, // they have slowed the callers
+		} {
 			var busy bool
 			for gap := time.Second / time.Duration(c.readsPerS); c.readsPerS > 0; c.readsPerS-- {
 				time.Sleep(gap)

@@ -53,6 +53,9 @@ func (s *Records) write(ctx context.Context, batch writeBatch) []*recantpb.Write
 	} else {
 		s.writeParts(ctx, &batch, todo)
 	}
+	if len(writes) == 1 && lostRace(batch.results[0]) {
+		s.told.noteLoss(writes[0].Key)
+	}
 	return batch.results
 }
 
@@ -287,6 +290,9 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 	}
 	if err != nil {
 		return route.Failed[*recantpb.WriteResponse](err)
+	}
+	if !req.Bulk {
+		s.judged.noteProposal(proposal, req.Writes, resp.Results)
 	}
 	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}
 }

@@ -10,12 +10,12 @@ import (
 // Replica returns this node's replica of a group, or nil.
 func (rt *Router) Replica(g cluster.GroupID) *replica.Replica { return rt.host.Replica(g) }
 
-// OtherLeader returns the node that probably leads a group, or zero if that is this one, is silent or is not known.
-func (rt *Router) OtherLeader(g cluster.GroupID) cluster.NodeID {
-	if leader := rt.leaderOf(g); leader != 0 && leader != rt.host.Self && !rt.host.Peers.Silent(leader) {
-		return leader
+// LikelyLeader returns the node that probably leads a group, or zero if that is silent or is not known.
+func (rt *Router) LikelyLeader(g cluster.GroupID) (_ cluster.NodeID, here bool) {
+	if leader := rt.leaderOf(g); leader == rt.host.Self || leader != 0 && !rt.host.Peers.Silent(leader) {
+		return leader, leader == rt.host.Self
 	}
-	return 0
+	return 0, false
 }
 
 // RunOn is Run with one attempt, on one node.

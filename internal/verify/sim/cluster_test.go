@@ -49,6 +49,8 @@ type shape struct {
 	settleTime time.Duration
 	// deployed has the first start be an operator's, at which nothing tells the nodes that their cluster is new.
 	deployed bool
+	// fullCores has nodes find all their cores in use.
+	fullCores bool
 }
 
 // oneGroup is a cluster in which every node is a replica of the same group.

@@ -77,6 +77,9 @@ func (m *machine) launch(excused bool) {
 		SearchAllowance: []int64{0, 1 << 40, 12_000}[w.seed%3],
 	}
 	options.Store.RecentSegments = w.recentSegments
+	if w.fullCores {
+		options.CPUTime = func() time.Duration { return 1000 * time.Since(w.began) }
+	}
 	options.OpenShelf = func(string) (shelf.Shelf, error) { return m.vault.Load(), nil }
 	options.FS, options.MarkFS = m.disk.Mount()
 	m.process.Store(p)

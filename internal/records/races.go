@@ -1,0 +1,92 @@
+package records
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Callers who race for a key, with plain reads and conditional saves, get one save through for each read and commit
+// on end. So whatever those wait for, to share it with other calls, bounds the key's rate. They are spared those
+// waits. No promise rests on any of this. See journal/single-calls.md.
+const (
+	// A key is contested while its saves lose races within contestedFor of each other.
+	contestedFor = 50 * time.Millisecond
+	// A read that comes within rereadWithin of a refusal is taken to be the loser's.
+	rereadWithin = 5 * time.Millisecond
+	// commitPatience keeps a slow disk from holding up reads.
+	commitPatience = 10 * time.Millisecond
+)
+
+// races remembers the last race that was lost on some keys. Those that share a slot displace each other.
+type races [512]atomic.Pointer[race]
+
+type race struct {
+	hash   uint64
+	lostAt time.Time
+	// again says that another was lost shortly before.
+	again bool
+	// saved is closed once the key's last save is settled. It may be nil.
+	saved <-chan struct{}
+}
+
+func lostRace(result *recantpb.WriteResult) bool {
+	return result.GetError().GetCode() == recantpb.Code_CODE_VERSION_MISMATCH
+}
+
+// last returns a key's slot, and its race if that was lost within some time.
+func (rs *races) last(key string, within time.Duration) (*atomic.Pointer[race], race, bool) {
+	hash := xxhash.Sum64String(key)
+	slot := &rs[hash>>32%uint64(len(rs))] // the low bits choose the shard
+	if r := slot.Load(); r != nil && r.hash == hash && time.Since(r.lostAt) < within {
+		return slot, *r, true
+	}
+	return slot, race{hash: hash}, false
+}
+
+// noteProposal hurries one that has judged a race for a contested key.
+func (rs *races) noteProposal(p *replica.Proposal, writes []*recantpb.Write, results []*recantpb.WriteResult) {
+	for i, result := range results {
+		if key := writes[i].Key; result.Version != 0 && rs.noteSave(key, p.Settled()) || lostRace(result) && rs.noteLoss(key) {
+			p.Hurry()
+		}
+	}
+}
+
+// noteLoss reports whether the key is contested.
+func (rs *races) noteLoss(key string) bool {
+	slot, r, recent := rs.last(key, contestedFor)
+	slot.Store(&race{r.hash, time.Now(), recent, r.saved})
+	return recent
+}
+
+// noteSave reports whether the key is contested.
+func (rs *races) noteSave(key string, saved <-chan struct{}) bool {
+	slot, r, _ := rs.last(key, contestedFor)
+	if r.again {
+		slot.Store(&race{r.hash, r.lostAt, true, saved})
+	}
+	return r.again
+}
+
+// isReread reports whether a read of a contested key is likely to be followed by a save.
+func (rs *races) isReread(key string) bool {
+	_, r, _ := rs.last(key, rereadWithin)
+	return r.again
+}
+
+// awaitSave lets a contested key's save commit, as one that is built on the version before it would be lost.
+func (rs *races) awaitSave(ctx context.Context, key string) {
+	if _, r, _ := rs.last(key, contestedFor); r.saved != nil {
+		select {
+		case <-r.saved:
+		case <-time.After(commitPatience):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// stockCaller keeps counters through gRPC's stubs, on one connection to one node.
+type stockCaller struct {
+	*grpc.ClientConn
+	ctx context.Context
+}
+
+func (s *scenario) stockCaller(via *machine) stockCaller {
+	conn, err := grpc.NewClient("passthrough:///"+via.address(), grpc.WithContextDialer(s.callers.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return stockCaller{conn, metadata.AppendToOutgoingContext(s.t.Context(), "authorization", "Bearer "+s.token)}
+}
+
+func (c stockCaller) read(key string) (count int64, version uint64, ok bool) {
+	reply, err := recantpb.NewRecantClient(c).Get(c.ctx, &recantpb.GetRequest{Keys: []string{key}})
+	if err != nil || reply.Records[0].Error != nil {
+		return 0, 0, false
+	}
+	count, _ = strconv.ParseInt(string(reply.Records[0].Value), 10, 64) // an absent counter is zero
+	return count, reply.Records[0].Version, true
+}
+
+// add makes one attempt, and returns the new count, or zero.
+func (c stockCaller) add(key string) int64 {
+	count, version, ok := c.read(key)
+	if !ok {
+		return 0
+	}
+	write := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, Value: fmt.Append(nil, count+1), IfVersion: version}
+	if reply, err := recantpb.NewRecantClient(c).Write(c.ctx, &recantpb.WriteRequest{Writes: []*recantpb.Write{write}}); err != nil || reply.Results[0].Error != nil {
+		return 0
+	}
+	return count + 1
+}
+
+// The nodes are so busy that all reads share calls, while one of them is cut off, loses its groups and returns.
+func TestReadsThatLeaveOnTheBeatAreNeverStale(t *testing.T) {
+	slow.Test(t)
+	sh := oneGroup(3)
+	sh.groups, sh.fullCores = 3, true
+	runScenario(t, sh, func(s *scenario) {
+		time.Sleep(2 * time.Second) // the preferred leaders take their groups
+		var saved [8]atomic.Int64
+		var reads atomic.Int64
+		var stop atomic.Bool
+		var callers sync.WaitGroup
+		repeat := func(via *machine, step func(c stockCaller, n int)) {
+			c := s.stockCaller(via)
+			callers.Go(func() {
+				defer c.Close()
+				for n := 0; !stop.Load(); n++ {
+					step(c, n)
+				}
+			})
+		}
+		for k := range saved {
+			repeat(s.machines[1], func(c stockCaller, _ int) {
+				saved[k].Store(max(saved[k].Load(), c.add(fmt.Sprint("counter/", k))))
+				time.Sleep(20 * time.Millisecond)
+			})
+		}
+		for i := range 30 {
+			repeat(s.machines[i%2], func(c stockCaller, n int) {
+				k := (i + n) % len(saved)
+				least := saved[k].Load()
+				if count, _, ok := c.read(fmt.Sprint("counter/", k)); ok && count < least {
+					t.Errorf("counter %d was read as %d, after %d was saved", k, count, least)
+					stop.Store(true)
+				} else if ok {
+					reads.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if reads.Load() < 2*1200 {
+			t.Errorf("%d reads in a second do not make two nodes busy", reads.Load())
+		}
+		rejoin := s.isolate(s.machines[0])
+		time.Sleep(1500 * time.Millisecond)
+		rejoin()
+		time.Sleep(time.Second)
+		stop.Store(true)
+		callers.Wait()
+	})
+}
+
+// A racer who read while a save was on its way through the log would be sure to lose.
+func TestAReadOfAContestedKeyWaitsForTheSaveInFlight(t *testing.T) {
+	const key = "contested"
+	sh := oneGroup(3)
+	sh.latency = 10 * time.Microsecond
+	runScenario(t, sh, func(s *scenario) {
+		time.Sleep(2 * time.Second)
+		for _, via := range s.machines {
+			c := s.stockCaller(via)
+			defer c.Close()
+			before := c.add(key)
+			var racers sync.WaitGroup
+			for range 3 {
+				racers.Go(func() { c.add(key) })
+			}
+			racers.Wait()
+			racers.Go(func() { c.add(key) })
+			time.Sleep(30 * sh.latency)
+			if count, _, _ := c.read(key); count != before+2 {
+				t.Errorf("through %s, the read gave %d, and not %d", via, count, before+2)
+			}
+			racers.Wait()
+		}
+	})
+}

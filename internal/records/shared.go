@@ -32,7 +32,7 @@ func (s *Records) sharedLeader(ctx context.Context, req *recantpb.GetRequest) cl
 	if !plain || req.Fields != nil || req.NoValues || len(req.Keys) != 1 || isBulk(ctx, 1) || s.told.isReread(req.Keys[0]) {
 		return 0
 	}
-	if leader, here := s.router.LikelyLeader(s.router.Layout().GroupOf(req.Keys[0])); !here || s.readLoad.busy.Load() {
+	if leader, here := s.router.LikelyLeader(s.router.Layout().GroupOf(req.Keys[0])); !here || s.readLoad.busy() {
 		return leader
 	}
 	return 0
@@ -55,7 +55,7 @@ func (s *Records) lineTo(node cluster.NodeID) *sharedReads {
 }
 
 func (s *Records) sharedWindow() int {
-	if s.readLoad.busy.Load() {
+	if s.readLoad.busy() {
 		return 0
 	}
 	return sharedWindow
@@ -63,7 +63,8 @@ func (s *Records) sharedWindow() int {
 
 // sharedHold ends on the agreed time, as beats do, so that they share their wake-ups.
 func (s *Records) sharedHold() time.Duration {
-	return sharedHold - time.Duration(s.router.Clock().Now())%sharedHold
+	every := sharedHold * time.Duration(max(s.readLoad.beats(), 1))
+	return every - time.Duration(s.router.Clock().Now())%every
 }
 
 // readTogether makes one attempt, and returns nil for each key that it did not get.

@@ -2,8 +2,6 @@ package records
 
 import (
 	"context"
-	"sync/atomic"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -42,7 +40,7 @@ func (s *Records) askToConfirm(r *replica.Replica, req *wire.Reads) (confirmatio
 			return confirmation{c, s, req}, lacks, err
 		}
 	}
-	if s.readLoad.busy.Load() {
+	if s.readLoad.busy() {
 		r.AskForBeats(min(len(req.Keys), sharedKeys))
 	}
 	c, err := r.AskToConfirm()
@@ -58,67 +56,4 @@ func (c confirmation) Wait(ctx context.Context) error {
 		s.judged.awaitSave(ctx, req.Keys[0])
 	}
 	return c.Confirmation.Wait(ctx)
-}
-
-// A client's witness costs a request for each read, and one probe or call serves all the reads of a beat. So a node
-// that has many reads, and whose cores are mostly in use, has them wait for beats, and asks clients for no witnesses.
-//
-// That frees its cores, which is no reason to stop unless the reads have become fewer. Its callers may then be waiting
-// for each reply before they ask again, so it leaves them alone for a while.
-const (
-	busyPeriod, restAfterBusy = 250 * time.Millisecond, 2 * time.Second
-	busyReadsPerS             = 1000
-	busyCores, idleCores      = 0.75, 0.4
-	fewerReads                = 0.8
-)
-
-// readLoad says whether a node is that busy.
-type readLoad struct {
-	cores   int
-	cpuTime func() time.Duration
-	busy    atomic.Bool
-	reads   atomic.Int64
-	since   atomic.Pointer[loadSample]
-}
-
-type loadSample struct {
-	at  time.Time
-	cpu time.Duration
-	// fullRate is the reads a second with which the cores were last mostly in use. It is zero unless the node is busy.
-	fullRate  float64
-	restUntil time.Time
-}
-
-// next judges the period that has just ended.
-func (s loadSample) next(at time.Time, cpu time.Duration, cores int, reads int64) *loadSample {
-	took := at.Sub(s.at).Seconds()
-	switch rate, used := float64(reads)/took, (cpu-s.cpu).Seconds()/took/float64(cores); {
-	case rate <= busyReadsPerS || used < idleCores || at.Before(s.restUntil):
-		s.fullRate = 0
-	case used > busyCores:
-		s.fullRate = rate
-	case rate < fewerReads*s.fullRate:
-		s.fullRate, s.restUntil = 0, at.Add(restAfterBusy)
-	}
-	s.at, s.cpu = at, cpu
-	return &s
-}
-
-// JudgeLoadBy gives the node's cores, and the CPU time that it has used so far. It must be called before the node runs.
-func (s *Records) JudgeLoadBy(cores int, cpuTime func() time.Duration) {
-	s.readLoad.cores, s.readLoad.cpuTime = cores, cpuTime
-}
-
-// note counts people's reads, and reports whether the node is busy.
-func (l *readLoad) note(reads int) bool {
-	l.reads.Add(int64(reads))
-	if since := l.since.Load(); since == nil {
-		l.since.CompareAndSwap(nil, &loadSample{at: time.Now(), cpu: l.cpuTime()})
-	} else if time.Since(since.at) >= busyPeriod {
-		if now := since.next(time.Now(), l.cpuTime(), l.cores, l.reads.Load()); l.since.CompareAndSwap(since, now) {
-			l.reads.Store(0)
-			l.busy.Store(now.fullRate > 0)
-		}
-	}
-	return l.busy.Load()
 }

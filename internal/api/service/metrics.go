@@ -1,6 +1,7 @@
 package service
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,7 +14,28 @@ import (
 type metrics struct {
 	requests, items, refusals *prometheus.CounterVec
 	latency                   *prometheus.HistogramVec
+	// byCall has a *series for each call that has been made.
+	byCall sync.Map
 }
+
+// series are those that a call's success updates. To find each by its labels would cost more than the update.
+type series struct {
+	requests, items func() prometheus.Counter
+	latency         prometheus.Observer
+}
+
+func (m *metrics) of(call string) *series {
+	s, ok := m.byCall.Load(call)
+	if !ok {
+		succeeded := func(all *prometheus.CounterVec) func() prometheus.Counter {
+			return sync.OnceValue(func() prometheus.Counter { return all.WithLabelValues(call, codeLabels[noFailure]) })
+		}
+		s, _ = m.byCall.LoadOrStore(call, &series{succeeded(m.requests), succeeded(m.items), m.latency.WithLabelValues(call)})
+	}
+	return s.(*series)
+}
+
+const noFailure = recantpb.Code_CODE_UNSPECIFIED
 
 func newMetrics(registry prometheus.Registerer) *metrics {
 	factory := promauto.With(registry)
@@ -49,13 +71,17 @@ var codeLabels = func() map[recantpb.Code]string {
 	for number := range recantpb.Code_name {
 		labels[recantpb.Code(number)] = recantpb.Code(number).Name()
 	}
-	labels[recantpb.Code_CODE_UNSPECIFIED] = "ok"
+	labels[noFailure] = "ok"
 	return labels
 }()
 
 func (m *metrics) observe(call string, code recantpb.Code, took time.Duration) {
-	m.requests.WithLabelValues(call, codeLabels[code]).Inc()
-	m.latency.WithLabelValues(call).Observe(took.Seconds())
+	s := m.of(call)
+	if s.latency.Observe(took.Seconds()); code == noFailure {
+		s.requests().Inc()
+	} else {
+		m.requests.WithLabelValues(call, codeLabels[code]).Inc()
+	}
 }
 
 // countItems makes one update for each run of items with the same result.
@@ -63,7 +89,11 @@ func countItems[Item interface{ GetError() *recantpb.Error }](m *metrics, call s
 	start := 0
 	for i, item := range items {
 		if code := item.GetError().GetCode(); i == len(items)-1 || items[i+1].GetError().GetCode() != code {
-			m.items.WithLabelValues(call, codeLabels[code]).Add(float64(i + 1 - start))
+			if count := float64(i + 1 - start); code == noFailure {
+				m.of(call).items().Add(count)
+			} else {
+				m.items.WithLabelValues(call, codeLabels[code]).Add(count)
+			}
 			start = i + 1
 		}
 	}

@@ -17,8 +17,12 @@ const (
 	linger = time.Second
 	// A stock client pings after each reply, to size its windows, but only once its last ping is answered.
 	// To answer at once doubles a small call's system calls. So unless a window is in the way, the answer waits.
-	pingDelay = 100 * time.Millisecond
+	// It can wait longer if the ping is known to be no keepalive.
+	pingDelay, sizingPingDelay = 100 * time.Millisecond, 5 * time.Second
 )
+
+// sizingPing is what grpc-go sends for that purpose alone.
+var sizingPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
 
@@ -87,14 +91,18 @@ func (c *conn) takePing(f *http2.PingFrame) {
 	}
 	c.answerPing()
 	c.unanswered, c.owesPing = f.Data, true
+	delay := pingDelay
+	if f.Data == sizingPing {
+		delay = sizingPingDelay
+	}
 	switch {
 	case c.largeLately:
 		c.largeLately = false
 		c.answerPing()
 	case c.pingTimer == nil:
-		c.pingTimer = c.after(pingDelay, c.answerPing)
+		c.pingTimer = c.after(delay, c.answerPing)
 	default:
-		c.pingTimer.Reset(pingDelay)
+		c.pingTimer.Reset(delay)
 	}
 }
 

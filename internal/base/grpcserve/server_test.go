@@ -280,6 +280,11 @@ func TestACleanStopAnswersAllThatStarted(t *testing.T) {
 }
 
 func TestAStockClientsCallTakesOneWrite(t *testing.T) {
+	countWrites(t, 2*time.Millisecond)
+	countWrites(t, 200*time.Millisecond)
+}
+
+func countWrites(t *testing.T, between time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := bufconn.Listen(64 << 10)
 		l, conn := counting(memory), dial(t, memory)
@@ -287,7 +292,7 @@ func TestAStockClientsCallTakesOneWrite(t *testing.T) {
 		const calls = 200
 		for range calls {
 			check(t, conn.Invoke(t.Context(), unaryPath, &payload{Value: make([]byte, 2000)}, new(payload)))
-			time.Sleep(2 * time.Millisecond)
+			time.Sleep(between)
 		}
 		if writes := l.writes.Load(); writes > calls*11/10 {
 			t.Errorf("%d calls took %d writes", calls, writes)

@@ -30,6 +30,8 @@ type parsed struct {
 	header  http.Header
 	values  []string
 	body    body
+	// token is the last one that was found valid.
+	token string
 }
 
 type body struct{ bytes.Reader }
@@ -78,13 +80,15 @@ func (p *parsed) parseFields(fields string) bool {
 	p.values, p.request.ContentLength = p.values[:0], 0
 	for field := range strings.SplitSeq(fields, "\r\n") {
 		name, value, ok := strings.Cut(field, ":")
-		if value = strings.Trim(value, " \t"); !ok || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		if value = strings.Trim(value, " \t"); !ok || !httpguts.ValidHeaderFieldName(name) || value != p.token && !httpguts.ValidHeaderFieldValue(value) {
 			return false
 		}
 		switch name = textproto.CanonicalMIMEHeaderKey(name); name {
 		case "Content-Length":
 			length, err := strconv.ParseUint(value, 10, 16)
 			p.request.ContentLength, ok = int64(length), err == nil
+		case "Authorization":
+			p.token = value
 		case "Host":
 			p.request.Host, ok = value, httpguts.ValidHostHeader(value)
 		case "Connection":

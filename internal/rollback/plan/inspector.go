@@ -287,15 +287,10 @@ func (in inspector) revertOf(key string, decided, floor hlc.Timestamp, readOld t
 
 // broughtBack counts, for each of the other rollbacks, the keys on which one of its targets is restored.
 func (in inspector) broughtBack() error {
-	others := map[string]*target.Set{}
-	for id, targets := range in.req.GetOthers() {
-		others[id] = target.SetOf(targets)
-	}
+	others := target.ManyOf(in.req.GetOthers())
 	return in.eachRevert(0, func(_, restored []*change.Change) {
-		for id, other := range others {
-			if slices.ContainsFunc(restored, other.Contains) {
-				in.count(id)
-			}
+		for _, id := range others.Targeting(restored) {
+			in.count(id)
 		}
 	})
 }

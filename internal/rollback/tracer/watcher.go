@@ -174,11 +174,13 @@ func (s *Tracer) rangeFor(ctx context.Context, after []uint64, mostChanges int64
 
 // handleUnread asks for no barrier. What a lagging replica leaves out is read in a later round.
 func handleUnread(_ context.Context, r *replica.Replica, req *pb.Stamp) (*pb.Unread, error) {
-	after := hlc.Timestamp(req.GetStamp())
+	after, applied := hlc.Timestamp(req.GetStamp()), r.Store().Applied().Stamp
+	if after < r.Store().EvictedUpTo() { // one rollback must not make the others wait for the archive
+		return &pb.Unread{AboutChanges: maxUnreadChanges + 1, Applied: uint64(applied)}, nil
+	}
 	if next, err := lookup.NextChangeIn(r.Store(), after); err != nil || next == hlc.Max {
 		return &pb.Unread{}, err
 	}
-	applied := r.Store().Applied().Stamp
 	changes, err := r.Store().AboutChanges(store.Range{After: after, UpTo: applied})
 	return &pb.Unread{AboutChanges: changes, Applied: uint64(applied)}, err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -267,5 +268,31 @@ func TestMoreFinishedRollbacksAddLittleTraffic(t *testing.T) {
 		if few, many := sentWith(5), sentWith(60); many > few*11/10 {
 			t.Errorf("the nodes sent each other %d bytes with 5 finished rollbacks, and %d with 60", few, many)
 		}
+	})
+}
+
+// After the restart, the old rollbacks' stored places are in the archive.
+func TestRollbacksThatNeedTheArchiveHoldUpNoOthersMarks(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, archiveShape(), func(s *scenario) {
+		via := s.machines[0]
+		via.overwrite("old job", "home")
+		for range 10 {
+			s.awaitRollback(s.undo("old job"))
+		}
+		s.write(via, 1)
+		time.Sleep(3 * time.Second) // they store their places at the first reading, and then not for a while
+		vault := s.age(5 * time.Second)
+		vault.Set(archivetest.Down)
+		killSettled(s.machines...)
+		startAll(s.machines...)
+		s.awaitHealth()
+		bad := via.overwrite("job", "policy")
+		id := via.undoJob()
+		for _, key := range []string{"invoice", "letter"} {
+			time.Sleep(markedWithin)
+			via.awaitMark(via.overwrite("billing", key, bad).Key, id)
+		}
+		vault.Set(archivetest.Sound)
 	})
 }

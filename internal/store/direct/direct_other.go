@@ -9,6 +9,12 @@ func Open(vfs.FS, string) vfs.File { return nil }
 
 func bypassCache(vfs.File) bool { return false }
 
+func overwritesInPlace(vfs.File) bool { return false }
+
+func useCache(vfs.File) error { return nil }
+
+func writeDurably(vfs.File, []byte, int64) error { return errNotDirect }
+
 func readCached(vfs.File, []byte, int64) bool { return false }
 
 func writeDirectly(file vfs.File, data []byte, offset int64) (int, error) {

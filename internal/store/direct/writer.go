@@ -25,9 +25,13 @@ func Create(fs vfs.FS, path string, bypass bool) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	memory := make([]byte, MaxBytes+sectorBytes)
-	start := -uintptr(unsafe.Pointer(&memory[0])) % sectorBytes
-	return &Writer{file: file, buf: memory[start:][:0:MaxBytes], direct: bypass && bypassCache(file)}, nil
+	return &Writer{file: file, buf: aligned(MaxBytes)[:0], direct: bypass && bypassCache(file)}, nil
+}
+
+// aligned returns memory that starts on a sector.
+func aligned(bytes int) []byte {
+	memory := make([]byte, bytes+sectorBytes)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%sectorBytes:][:bytes:bytes]
 }
 
 // Write appends data.

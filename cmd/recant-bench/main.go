@@ -1,6 +1,7 @@
 // Recant-bench times a throwaway cluster of three real processes, with syncs and tokens on, and
 // checks every answer. docs/interfaces-speed.md has its results.
 //
+//	recant-bench audits        first pages of many kinds over keys with long histories, beside jobs
 //	recant-bench edits       single read-then-save edits on skewed keys
 //	recant-bench interfaces  each kind of call through HTTP, gRPC, the Go client and the command line
 //	recant-bench transactions  the same writes as plain batches and as transactions of four
@@ -22,7 +23,7 @@ import (
 // A benchmark declares its flags, and returns the function that runs it.
 type benchmark func(*flag.FlagSet) func(context.Context, *cluster, io.Writer) error
 
-var benchmarks = map[string]benchmark{"edits": editsBenchmark, "interfaces": interfacesBenchmark, "mixes": mixesBenchmark, "transactions": transactionsBenchmark}
+var benchmarks = map[string]benchmark{"audits": auditsBenchmark, "edits": editsBenchmark, "interfaces": interfacesBenchmark, "mixes": mixesBenchmark, "transactions": transactionsBenchmark}
 
 func main() {
 	debug.SetGCPercent(400) // so that the callers' garbage is not what is timed
@@ -37,7 +38,7 @@ func main() {
 
 func run(ctx context.Context, args []string, out io.Writer) (err error) {
 	if len(args) == 0 || benchmarks[args[0]] == nil {
-		return errors.New("name a benchmark, edits, transactions, interfaces or mixes; -help after it lists its flags")
+		return errors.New("name a benchmark, audits, edits, transactions, interfaces or mixes; -help after it lists its flags")
 	}
 	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
 	binary := flags.String("recant", "recant", "the `program` to time")

@@ -63,16 +63,40 @@ func (m *Matcher) changesOfNamedKeys(ctx context.Context, job *budget.Job, g *st
 	}
 }
 
+// To see whether the index is shorter than the keys' histories may cost about what following them has. That is
+// blocksPerKey entries of the index at the start, and one for each version passed in vain, once those are firstInVain.
+const blocksPerKey, firstInVain = 32, 256
+
 // changesOfKeys yields the keys' changes, oldest first. If its actor rules one out, its record is not read.
+// From where the filter's index is shorter, it yields that one's changes in their place.
 func (m *Matcher) changesOfKeys(ctx context.Context, job *budget.Job, g *store.Group, keys []string, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
+		terms, rest, inVain, lookAt := m.terms(), span, 0, firstInVain
+		tookIndex := func(mostBlocks int) bool {
+			shorter := g.IndexIsShorter(rest, terms, keys, mostBlocks, func() error { return job.Step(ctx) })
+			if shorter {
+				g.Changes(rest, terms...)(yield)
+			}
+			return shorter
+		}
+		if len(keys) == 0 || tookIndex(blocksPerKey*len(keys)) {
+			return
+		}
 		for found, err := range versionsOfKeys(ctx, job, g, keys, span) {
 			c := &change.Change{Key: found.key, Version: found.Version, Actor: found.Actor}
 			if err == nil && m.matchesActor(found.Actor) {
 				c, err = g.Change(found.Version)
 			}
-			if !yield(c, err) {
+			if !yield(c, err) || err != nil {
 				return
+			}
+			if rest.After = found.Version; m.Matches(c) {
+				continue
+			}
+			if inVain++; inVain == lookAt {
+				if lookAt *= 2; tookIndex(inVain) {
+					return
+				}
 			}
 		}
 	}

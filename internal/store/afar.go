@@ -18,12 +18,8 @@ func (g *Group) ArchiveLacks(span Range, anyOf []Term) (upTo hlc.Timestamp, lack
 	if err != nil {
 		return 0, false
 	}
-	var prefixes []string
-	for _, term := range anyOf {
-		prefixes = append(prefixes, string(term.appendPrefix(nil)))
-	}
 	lacks = true
-	err = g.eachListedBlock(prefixes, segment.First, upTo, func(hlc.Timestamp) bool {
+	err = g.eachListedBlock(prefixesOf(anyOf), segment.First, upTo, func(hlc.Timestamp) bool {
 		lacks = false
 		return false
 	})

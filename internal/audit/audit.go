@@ -29,6 +29,7 @@ type Audits struct {
 	read     [pageSizes]*route.Method[*wire.AuditWants, *wire.AuditRows]
 	findMany *route.Method[*wire.AuditPart, *wire.AuditMatches]
 	count    *route.Method[*wire.SummaryPart, *recantpb.Summary]
+	lineage  *route.Method[*wire.Stamp, *wire.Lineage]
 	followed followedPrefixes
 	waiting  waitingFeeds
 }
@@ -45,6 +46,7 @@ func New(rt *route.Router, b *budget.Budget) *Audits {
 	}
 	a.findMany = route.Register(rt, "audit.FindMany", route.AnyReplica, a.searchGroup).Metered(needOfSearch).ByKeys(keysOf)
 	a.count = route.Register(rt, "audit.Count", route.AnyReplica, a.countGroup).Metered(needOfCount).ByKeys(keysOf)
+	a.lineage = route.Register(rt, "audit.Lineage", route.AnyReplica, a.serveLineage)
 	return a
 }
 

@@ -111,6 +111,13 @@ func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Grou
 		default:
 			parts = append(parts, g.Changes(rest, terms...))
 		}
+		paced(ctx, job, parts...)(yield)
+	}
+}
+
+// paced yields some runs of changes, one after another, and steps the job for each change. It ends at an error.
+func paced(ctx context.Context, job *budget.Job, parts ...iter.Seq2[*change.Change, error]) iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
 		for _, changes := range parts {
 			for c, err := range changes {
 				if err = cmp.Or(err, job.Step(ctx)); !yield(c, err) || err != nil {

@@ -59,14 +59,20 @@ func (a *Audits) summarize(ctx context.Context, by records.Author, req *recantpb
 	if err != nil {
 		return nil, err
 	}
-	cut, total := uint64(position.AsOf), newCounter(wanted)
+	stretches, err := q.stretches(ctx, position.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	queries, total := q.queriesByGroup(), newCounter(wanted)
 	var mu sync.Mutex
 	counting, ctx := errgroup.WithContext(ctx)
 	counting.SetLimit(parallelCounts)
-	for g, query := range q.queriesByGroup() {
+	for _, s := range stretches {
 		counting.Go(func() error {
-			for covered := max(req.Audit.From, 1) - 1; covered < cut; {
-				part, err := a.count.Call(ctx, g, &wire.SummaryPart{Caller: by.Caller(), Query: query, By: wanted, After: covered, UpTo: cut})
+			for covered, end := max(req.Audit.From, s.after+1)-1, min(s.upTo, uint64(position.AsOf)); covered < end; {
+				part, err := a.count.Call(ctx, s.group, &wire.SummaryPart{
+					Caller: by.Caller(), Query: queries[s.group], By: wanted, After: covered, UpTo: end, Shards: s.shards,
+				})
 				if err != nil {
 					return err
 				}
@@ -119,7 +125,7 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	batch := countBatch{
-		counter: newCounter(req.By), matcher: filterOf(req.Query).Compile(), job: job, group: r.Store(), rest: span, began: time.Now(),
+		counter: newCounter(req.By), matcher: filterOf(req.Query).Compile(), job: job, group: r.Store(), shards: req.Shards, rest: span, began: time.Now(),
 	}
 	batch.buffers.Meter = admit.MeterOf(ctx)
 	if err := batch.run(ctx); err != nil {
@@ -148,6 +154,8 @@ type countBatch struct {
 	matcher *Matcher
 	job     *budget.Job
 	group   *store.Group
+	// shards are nil for the group's own.
+	shards *wire.Shards
 	// rest is what has not been counted.
 	rest  store.Range
 	began time.Time
@@ -157,6 +165,12 @@ type countBatch struct {
 
 func (b *countBatch) run(ctx context.Context) error {
 	if b.matcher.byKey() || b.matcher.Txn.Commit != 0 || b.tallies[ByField] != nil { // the stored counts know of none of these
+		return b.readChanges(ctx, math.MaxUint64)
+	}
+	if upTo, err := b.uncountedUpTo(); err != nil {
+		return err
+	} else if upTo != 0 {
+		b.rest.UpTo = min(b.rest.UpTo, upTo)
 		return b.readChanges(ctx, math.MaxUint64)
 	}
 	if len(b.matcher.terms()) > 0 {
@@ -169,8 +183,11 @@ func (b *countBatch) run(ctx context.Context) error {
 
 // readChanges counts matches one by one, up to a limit.
 func (b *countBatch) readChanges(ctx context.Context, limit uint64) error {
-	past := b.group.Past()
-	for c, err := range b.matcher.Candidates(ctx, b.job, b.group, b.rest) {
+	past, candidates := b.group.Past(), b.matcher.Candidates(ctx, b.job, b.group, b.rest)
+	if b.shards != nil {
+		candidates = paced(ctx, b.job, b.group.ChangesOf(spanOf(b.shards), b.rest, b.matcher.terms()...))
+	}
+	for c, err := range candidates {
 		if err == nil && b.matcher.Matches(c) {
 			err = cmp.Or(b.add(b.job, past, c), b.meter())
 		}

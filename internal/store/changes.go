@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
@@ -42,13 +43,15 @@ func indexedNames(record []byte) (names [fieldCount]string) {
 // of them, and reads only the blocks that hold one. The Change and its Reads are reused from step
 // to step, but its strings stay valid.
 func (g *Group) Changes(span Range, anyOf ...Term) iter.Seq2[*change.Change, error] {
-	return g.changes(span, anyOf, true)
+	return g.changes(span, anyOf, true, ownShards)
 }
 
 // Skim is Changes for a caller that keeps nothing: the strings too last for only one step.
-func (g *Group) Skim(span Range) iter.Seq2[*change.Change, error] { return g.changes(span, nil, false) }
+func (g *Group) Skim(span Range) iter.Seq2[*change.Change, error] {
+	return g.changes(span, nil, false, ownShards)
+}
 
-func (g *Group) changes(span Range, anyOf []Term, lasting bool) iter.Seq2[*change.Change, error] {
+func (g *Group) changes(span Range, anyOf []Term, lasting bool, shown func(share) cluster.Span) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		scan := changeScan{span: span, yield: yield, lasting: lasting, lenders: lenders{from: g}}
 		scan.span.UpTo = min(span.UpTo, g.Applied().Stamp)
@@ -61,6 +64,7 @@ func (g *Group) changes(span Range, anyOf []Term, lasting bool) iter.Seq2[*chang
 			yield(nil, err)
 			return
 		}
+		scan.share.own = shown(scan.share)
 		if len(anyOf) == 0 {
 			for scan.nextBlock() {
 				if next := scan.meta.Following(); next > scan.span.UpTo {

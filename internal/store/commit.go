@@ -42,7 +42,7 @@ func (g *Group) Through(moment hlc.Timestamp) (hlc.Timestamp, error) {
 	if moment == 0 {
 		return 0, nil
 	}
-	for c, err := range g.Skim(Range{After: moment, UpTo: moment + g.CommitLag()}) {
+	for c, err := range g.skimIndexed(Range{After: moment, UpTo: moment + g.CommitLag()}) {
 		if err != nil || c.Commit() > moment {
 			return through, err
 		}

@@ -132,8 +132,12 @@ func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	}
 	defer rows.Close()
 	state.position.Index, state.position.Term, state.members = d.Index, d.Term, d.Members
+	ancestors, err := g.ancestorsOfHeirs(d.Heirs, &state)
 	for _, u := range heirs.due {
-		u.tables.Set(shareKey, (&share{shards: d.Shards, own: u.own, upTo: state.position.Stamp}).encode())
+		if len(ancestors) > 0 {
+			g.index.Share(s.indexDir(u.id))
+		}
+		u.tables.Set(shareKey, (&share{shards: d.Shards, own: u.own, upTo: state.position.Stamp, ancestors: ancestors}).encode())
 		err = cmp.Or(err, u.set(stateKey, string(state.encode())))
 	}
 	if err = cmp.Or(err, heirs.take(ctx, rows, filter)); err == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/index"
 )
@@ -72,6 +73,7 @@ func (g *Group) skimBlocks(ranges iter.Seq2[index.Range, error], pace func() err
 
 // Counts yields the numbers of changes in a range by actor, via, run, rollback and hour, a piece at a
 // time. A piece lasts for one step. Apart from the range's ends, it mostly reads no change.
+// Up to the End of one of its Ancestors, the counts are of all that one's shards.
 func (g *Group) Counts(span Range, detail index.Detail, pace func() error) iter.Seq2[index.Counted, error] {
 	return g.index.Counts(index.Range(span), detail, pace)
 }
@@ -82,9 +84,11 @@ func (g *Group) MaintainIndex(pace func() error) (worked bool, err error) {
 	return g.index.Maintain(pace)
 }
 
-func (g *Group) indexDir() string {
-	return g.store.fs.PathJoin(g.store.dir, indexDir, fmt.Sprint(g.id))
+func (s *Store) indexDir(id cluster.GroupID) string {
+	return s.fs.PathJoin(s.dir, indexDir, fmt.Sprint(id))
 }
+
+func (g *Group) indexDir() string { return g.store.indexDir(g.id) }
 
 func (g *Group) newIndex() *index.Index {
 	opts := g.store.opts
@@ -104,7 +108,7 @@ func (h indexedHistory) Stamps() (applied, durable hlc.Timestamp) {
 func (h indexedHistory) LocalAfter() hlc.Timestamp { return max(h.group.LocalFrom(), 1) - 1 }
 
 func (h indexedHistory) Skim(span index.Range) iter.Seq2[*change.Change, error] {
-	return h.group.Skim(Range(span))
+	return h.group.skimIndexed(Range(span))
 }
 
 func (h indexedHistory) BlockEnds(span index.Range, limit int) ([]hlc.Timestamp, error) {

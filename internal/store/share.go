@@ -18,13 +18,14 @@ const shareKey = "s"
 // share says which changes in an heir's history are its own. Up to a stamp that history is its parent's, whole, so
 // the hash chain goes on unbroken. The rest of those changes are its siblings'.
 //
-// Invariant: the group has no head for a sibling's key, and no changeScan yields a sibling's change. Only walk sees them,
+// Invariant: the group has no head for a sibling's key, and Changes yields no sibling's change. Only walk and lineage.go see them,
 // and a read by version, whose caller must check the key anyway, as two groups can give the same version.
 // The zero share has every change.
 type share struct {
-	shards uint32
-	own    cluster.Span
-	upTo   hlc.Timestamp
+	shards    uint32
+	own       cluster.Span
+	upTo      hlc.Timestamp
+	ancestors []Ancestor
 	// partitions are not in the row.
 	partitions recantpb.Partitions
 }
@@ -46,7 +47,11 @@ func (s *share) hides(version hlc.Timestamp, record []byte) bool {
 }
 
 func (s *share) encode() string {
-	return string(codec.AppendUvarints(nil, uint64(s.shards), uint64(s.own.First), uint64(s.own.Last), uint64(s.upTo)))
+	row := codec.AppendUvarints(nil, uint64(s.shards), uint64(s.own.First), uint64(s.own.Last), uint64(s.upTo))
+	for _, a := range s.ancestors {
+		row = a.append(row)
+	}
+	return string(row)
 }
 
 func (g *Group) share() (s share, err error) {
@@ -68,6 +73,9 @@ func (g *Group) storedShare() (s share, _ error) {
 	}
 	r := codec.NewReader([]byte(row))
 	s = share{shards: uint32(r.Uvarint()), own: cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, upTo: hlc.Timestamp(r.Uvarint())}
+	for r.More() {
+		s.ancestors = append(s.ancestors, readAncestor(&r))
+	}
 	if !r.Done() || s.shards == 0 {
 		return share{}, codec.Damaged("the share of group %d is malformed", g.id)
 	}
@@ -94,7 +102,7 @@ func (g *Group) Narrow(own cluster.Span, shards uint32) (err error) {
 	if err != nil {
 		return err
 	}
-	s, added := share{shards, own, state.position.Stamp, g.Partitions()}, kv.NewLayer()
+	s, added := share{shards: shards, own: own, upTo: state.position.Stamp, partitions: g.Partitions()}, kv.NewLayer()
 	added.Set(shareKey, s.encode())
 	rows, err := g.cursor(added)
 	if err != nil {

@@ -101,7 +101,7 @@ func (s *Store) abandonAll(ids []cluster.GroupID) (err error) {
 // abandon deletes what there is of an heir that was not finished. If a crash has left the folder under both names, it was.
 func (s *Store) abandon(id cluster.GroupID) error {
 	if _, err := s.fs.Stat(s.groupDir(id)); errors.Is(err, fs.ErrNotExist) {
-		if err := s.db.Clear(kv.Space(id)); err != nil {
+		if err := errors.Join(s.db.Clear(kv.Space(id)), s.fs.RemoveAll(s.indexDir(id))); err != nil {
 			return err
 		}
 	}

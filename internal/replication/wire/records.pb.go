@@ -816,12 +816,14 @@ func (x *AuditRows) GetNextBytes() uint32 {
 
 // SummaryPart asks a group to count its changes in (after, up_to] that match a query.
 type SummaryPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Query         *recantpb.AuditRequest `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
-	By            []string               `protobuf:"bytes,3,rep,name=by,proto3" json:"by,omitempty"`
-	After         uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Caller string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Query  *recantpb.AuditRequest `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	By     []string               `protobuf:"bytes,3,rep,name=by,proto3" json:"by,omitempty"`
+	After  uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo   uint64                 `protobuf:"fixed64,5,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// If set, it counts these and not its own. One of its ancestors had them throughout the range.
+	Shards        *Shards `protobuf:"bytes,6,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,171 @@ func (x *SummaryPart) GetUpTo() uint64 {
 		return x.UpTo
 	}
 	return 0
+}
+
+func (x *SummaryPart) GetShards() *Shards {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type Shards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shards) Reset() {
+	*x = Shards{}
+	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shards) ProtoMessage() {}
+
+func (x *Shards) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shards.ProtoReflect.Descriptor instead.
+func (*Shards) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Shards) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Shards) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Lineage has the groups that one comes of, the oldest first.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ancestors     []*Ancestor            `protobuf:"bytes,1,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lineage) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+type Ancestor struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards *Shards                `protobuf:"bytes,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Its last stamp, and its hash chain there.
+	End           uint64 `protobuf:"fixed64,2,opt,name=end,proto3" json:"end,omitempty"`
+	Chain         []byte `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Ancestor) GetShards() *Shards {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Ancestor) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Ancestor) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
 }
 
 var File_internal_replication_wire_records_proto protoreflect.FileDescriptor
@@ -972,13 +1139,23 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\tAuditRows\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\x02 \x01(\rR\tnextBytes\"\x8f\x01\n" +
+	"next_bytes\x18\x02 \x01(\rR\tnextBytes\"\xbc\x01\n" +
 	"\vSummaryPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x17.recant.v1.AuditRequestR\x05query\x12\x0e\n" +
 	"\x02by\x18\x03 \x03(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x13\n" +
-	"\x05up_to\x18\x05 \x01(\x06R\x04upToB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\x05up_to\x18\x05 \x01(\x06R\x04upTo\x12+\n" +
+	"\x06shards\x18\x06 \x01(\v2\x13.recant.wire.ShardsR\x06shards\"2\n" +
+	"\x06Shards\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\">\n" +
+	"\aLineage\x123\n" +
+	"\tancestors\x18\x01 \x03(\v2\x15.recant.wire.AncestorR\tancestors\"_\n" +
+	"\bAncestor\x12+\n" +
+	"\x06shards\x18\x01 \x01(\v2\x13.recant.wire.ShardsR\x06shards\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chainB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_records_proto_rawDescOnce sync.Once
@@ -992,7 +1169,7 @@ func file_internal_replication_wire_records_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_records_proto_rawDescData
 }
 
-var file_internal_replication_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_replication_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_replication_wire_records_proto_goTypes = []any{
 	(*Writes)(nil),                   // 0: recant.wire.Writes
 	(*Reads)(nil),                    // 1: recant.wire.Reads
@@ -1003,27 +1180,33 @@ var file_internal_replication_wire_records_proto_goTypes = []any{
 	(*AuditWants)(nil),               // 6: recant.wire.AuditWants
 	(*AuditRows)(nil),                // 7: recant.wire.AuditRows
 	(*SummaryPart)(nil),              // 8: recant.wire.SummaryPart
-	(*recantpb.Write)(nil),           // 9: recant.v1.Write
-	(*recantpb.Error)(nil),           // 10: recant.v1.Error
-	(*recantpb.TransactRequest)(nil), // 11: recant.v1.TransactRequest
-	(*recantpb.Record)(nil),          // 12: recant.v1.Record
-	(*recantpb.AuditRequest)(nil),    // 13: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),          // 14: recant.v1.Change
+	(*Shards)(nil),                   // 9: recant.wire.Shards
+	(*Lineage)(nil),                  // 10: recant.wire.Lineage
+	(*Ancestor)(nil),                 // 11: recant.wire.Ancestor
+	(*recantpb.Write)(nil),           // 12: recant.v1.Write
+	(*recantpb.Error)(nil),           // 13: recant.v1.Error
+	(*recantpb.TransactRequest)(nil), // 14: recant.v1.TransactRequest
+	(*recantpb.Record)(nil),          // 15: recant.v1.Record
+	(*recantpb.AuditRequest)(nil),    // 16: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),          // 17: recant.v1.Change
 }
 var file_internal_replication_wire_records_proto_depIdxs = []int32{
-	9,  // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
-	10, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
-	11, // 2: recant.wire.Writes.transactions:type_name -> recant.v1.TransactRequest
-	12, // 3: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	13, // 4: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	14, // 5: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
-	14, // 6: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	13, // 7: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
+	13, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
+	14, // 2: recant.wire.Writes.transactions:type_name -> recant.v1.TransactRequest
+	15, // 3: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	16, // 4: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	17, // 5: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
+	17, // 6: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	16, // 7: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	9,  // 8: recant.wire.SummaryPart.shards:type_name -> recant.wire.Shards
+	11, // 9: recant.wire.Lineage.ancestors:type_name -> recant.wire.Ancestor
+	9,  // 10: recant.wire.Ancestor.shards:type_name -> recant.wire.Shards
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_records_proto_init() }
@@ -1037,7 +1220,7 @@ func file_internal_replication_wire_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_records_proto_rawDesc), len(file_internal_replication_wire_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,8 +17,9 @@ import (
 
 const (
 	// partName has the range for people, and a serial number so that no name ever means two files.
-	partName  = "%d-%d-%d.idx"
-	draftName = "%d.draft"
+	partName   = "%d-%d-%d" + partSuffix
+	partSuffix = ".idx"
+	draftName  = "%d.draft"
 	// maxInMemory bounds the parts in memory, which Maintain replaces long before there are so many.
 	maxInMemory = 64
 	// A file goes to the disk a little at a time, as one large sync would hold up the log's.
@@ -254,6 +256,20 @@ func (x *Index) replace(gone func(*part) bool, added ...*part) (err error) {
 		}
 	}
 	return err
+}
+
+// Share links the files into the folder of an index that is not yet open, and whose history begins with this one's. That
+// one checks them as it would its own, and builds whatever is missing, so a failure or a crash costs only time.
+func (x *Index) Share(dir string) {
+	disk := x.opts.FS
+	if names, _ := disk.List(x.opts.Dir); len(names) > 0 && disk.MkdirAll(dir, 0o700) == nil {
+		slices.Sort(names)
+		for _, name := range names {
+			if strings.HasSuffix(name, partSuffix) {
+				_ = disk.Link(disk.PathJoin(x.opts.Dir, name), disk.PathJoin(dir, name))
+			}
+		}
+	}
 }
 
 // Close makes later calls fail. Those under way add no more files.

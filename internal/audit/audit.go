@@ -76,6 +76,8 @@ type inquiry struct {
 	req     *recantpb.AuditRequest
 	layout  *cluster.Layout
 	groups  []cluster.GroupID
+	// cut is set while the page's own cut awaits its witnesses.
+	cut *route.TentativeCut
 }
 
 func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry {
@@ -125,12 +127,12 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 		return nil, err
 	}
 	q := a.inquire(by, req)
-	position, ends, err := q.start(ctx, by.After, queryBytes)
+	position, ends, err := q.start(ctx, by.After, queryBytes, q.tentativeNow)
 	if err != nil {
 		return nil, err
 	}
 	q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf))
-	changes, more, err := q.page(ctx, position, ends)
+	changes, more, err := q.confirmedPage(ctx, &position, ends)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +177,7 @@ func (q inquiry) page(ctx context.Context, position cursor.Cursor, ends pageEnds
 }
 
 // start returns the cursor's position or, for a first page, fixes the cut.
-func (q inquiry) start(ctx context.Context, after hlc.Timestamp, query []byte) (cursor.Cursor, pageEnds, error) {
+func (q inquiry) start(ctx context.Context, after hlc.Timestamp, query []byte, cutter cutter) (cursor.Cursor, pageEnds, error) {
 	clock := q.router.Clock()
 	if q.req.Cursor != "" {
 		text, known, err := cutBearings(q.req.Cursor, q.layout)
@@ -191,11 +193,11 @@ func (q inquiry) start(ctx context.Context, after hlc.Timestamp, query []byte) (
 		}
 		return position, ends, clock.Admit(ctx, position.AsOf)
 	}
-	end := max(hlc.Timestamp(q.req.To)-1, 1) // with no `to`, the highest of all
+	end := q.lastVersion()
 	if end < clock.Now() {
 		return cursor.Cursor{AsOf: end}, nil, nil
 	}
-	now, err := q.router.Now(ctx, q.groups, after)
+	now, err := cutter(ctx, q.groups, after)
 	return cursor.Cursor{AsOf: min(now, end)}, nil, err
 }
 

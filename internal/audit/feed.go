@@ -16,7 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Each look costs a quiet group one empty entry, so a waiting feed looks less and less often.
+// Each look asks every group, so a waiting feed looks less and less often.
 const firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
 
 // feed is one call of a series of audits, each up to a new cut. No group can gain a change at or below
@@ -134,13 +134,17 @@ func (f *feed) look(ctx context.Context, skip bool) (_ []*recantpb.Change, err e
 	for {
 		q, position := f.inquire(f.by, f.query), f.position
 		q.listing = budget.ListingOf(string(f.name), 0) // its pages have a cut each, but are one listing
-		if position.AsOf, err = f.router.Now(ctx, q.groups, max(f.by.After, position.AsOf)); err != nil {
+		now := q.tentativeNow
+		if skip { // nothing may lie between its start and its cut
+			now = f.router.Now
+		}
+		if position.AsOf, err = now(ctx, q.groups, max(f.by.After, position.AsOf)); err != nil {
 			return nil, err
 		}
 		if skip {
 			position.Version = position.AsOf + 1
 		}
-		changes, more, err := q.page(ctx, position, nil)
+		changes, more, err := q.confirmedPage(ctx, &position, nil)
 		switch {
 		case errors.Is(err, route.ErrDivided):
 			continue

@@ -60,7 +60,7 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 	}
 	ask := func(source *route.Source[match]) *wire.AuditPart {
 		part := &wire.AuditPart{
-			Caller: q.caller, Listing: uint64(q.listing), Query: queries[source.Group], DenseOnly: s.denseOnly,
+			Caller: q.caller, Listing: uint64(q.listing), Query: queries[source.Group], DenseOnly: s.denseOnly, Testify: q.cut.Lacks(source.Group),
 			After: max(start, covered[source.Group]), UpTo: end, Limit: uint32(source.WantRows),
 		}
 		switch {
@@ -83,7 +83,8 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 				reqs[source.Group] = ask(source)
 			}
 			parts, err := q.finder(s).CallAll(ctx, reqs)
-			for _, part := range parts {
+			for g, part := range parts {
+				q.cut.Hear(g, part.Testimony)
 				if part.GaveUp {
 					end = min(end, part.Covered)
 				}
@@ -138,6 +139,9 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 	matcher := filterOf(req.Query).Compile()
 	matcher.followed = &a.followed
 	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
+	if req.Testify {
+		found.Testimony = r.Testify()
+	}
 	meter, bareBytes := admit.MeterOf(ctx), 0
 	// The span and Covered are of commit times, and the rest of a transaction may lie just past either.
 	lag, stopped := r.Store().CommitLag(), false

@@ -55,7 +55,7 @@ func (a *Audits) summarize(ctx context.Context, by records.Author, req *recantpb
 		return nil, err
 	}
 	q := a.inquire(by, req.Audit)
-	position, _, err := q.start(ctx, by.After, nil)
+	position, _, err := q.start(ctx, by.After, nil, a.router.Now)
 	if err != nil {
 		return nil, err
 	}

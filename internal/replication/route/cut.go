@@ -19,16 +19,28 @@ var errBehind = errors.New("the replica is behind")
 // Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
 // the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
 func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
-	cut, _, err := Cut(ctx, rt, rt.stamp, after, func() map[cluster.GroupID]*wire.Stamp {
-		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.Stamp, len(groups))
+	cut, _, err := rt.askLeaders(ctx, groups, after, false)
+	return cut, err
+}
+
+func (rt *Router) askLeaders(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp, findsWitnesses bool) (hlc.Timestamp, map[cluster.GroupID]*wire.LeaderStamp, error) {
+	return Cut(ctx, rt, rt.stamp, after, func() map[cluster.GroupID]*wire.StampRequest {
+		layout, reqs := rt.Layout(), make(map[cluster.GroupID]*wire.StampRequest, len(groups))
 		for _, g := range groups {
 			for _, present := range layout.HeirsOf(g) {
-				reqs[present.Group] = &wire.Stamp{}
+				req := &wire.StampRequest{}
+				switch r := rt.Replica(present.Group); {
+				case layout.ActiveFormat() < cluster.Format3:
+				case r == nil:
+					req.FindsWitness = findsWitnesses
+				case r.LeadTerm() == 0:
+					req.Testimony = r.Testify()
+				}
+				reqs[present.Group] = req
 			}
 		}
 		return reqs
 	})
-	return cut, err
 }
 
 // Stamped is a leader's reply that has its confirmed stamp.
@@ -79,9 +91,28 @@ func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp
 	}
 }
 
-func confirmStamp(ctx context.Context, r *replica.Replica, _ *wire.Stamp) (*wire.Stamp, error) {
-	stamp, err := r.Confirm(ctx)
-	return &wire.Stamp{At: uint64(stamp)}, err
+func always[Req any](Req) bool { return true }
+
+func startStamp(ctx context.Context, r *replica.Replica, req *wire.StampRequest) Rest[*wire.LeaderStamp] {
+	confirmation, lacks, err := askToConfirm(r, req)
+	if err != nil {
+		return Failed[*wire.LeaderStamp](err)
+	}
+	return Rest[*wire.LeaderStamp]{Run: func() (*wire.LeaderStamp, error) {
+		err := confirmation.Wait(ctx)
+		return &wire.LeaderStamp{At: uint64(r.Store().Applied().Stamp), Testimonies: lacks.Testimonies}, err
+	}}
+}
+
+// askToConfirm sends a probe only if the asking node has no other way to its witnesses.
+func askToConfirm(r *replica.Replica, req *wire.StampRequest) (replica.Confirmation, replica.Witnesses, error) {
+	if (req.Testimony != 0 || req.FindsWitness) && !r.AwaitsRepair() {
+		if c, lacks, err := r.AskWitnesses(req.Testimony); lacks.Needed == 0 || lacks.Needed == 1 && req.FindsWitness {
+			return c, lacks, err
+		}
+	}
+	c, err := r.AskToConfirm()
+	return c, replica.Witnesses{}, err
 }
 
 func putBarrier(ctx context.Context, r *replica.Replica, req *wire.Stamp) (*wire.Stamp, error) {

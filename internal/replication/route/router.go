@@ -40,8 +40,9 @@ type Router struct {
 	directUpTo int
 	withheld   func(r *replica.Replica, method string) error
 
-	stamp, barrier *Method[*wire.Stamp, *wire.Stamp]
-	lost           *Method[*wire.Loss, *wire.Loss]
+	stamp   *Method[*wire.StampRequest, *wire.LeaderStamp]
+	barrier *Method[*wire.Stamp, *wire.Stamp]
+	lost    *Method[*wire.Loss, *wire.Loss]
 }
 
 // New returns a router and offers its methods to peers. All methods are registered before the node runs.
@@ -51,8 +52,8 @@ func New(host *replica.Host, directUpTo int) *Router {
 		methods:  map[string]func(context.Context, *wire.Bundle) *reply{},
 		withheld: func(*replica.Replica, string) error { return nil },
 	}
-	rt.stamp = Register(rt, "route.Stamp", Leader, confirmStamp)
-	rt.barrier = Register(rt, "route.Barrier", Leader, putBarrier)
+	rt.stamp = RegisterInSteps(rt, "route.Stamp", Leader, startStamp).Brief(always)
+	rt.barrier = Register(rt, "route.Barrier", Leader, putBarrier).Brief(always)
 	rt.lost = Register(rt, "route.Lost", AnyReplica, rt.serveLoss)
 	host.Peers.Services().RegisterService(rt.describe(), nil)
 	return rt

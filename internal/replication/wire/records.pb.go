@@ -488,7 +488,9 @@ type AuditPart struct {
 	// The first matches come with their rows, as many as fit in this.
 	RowBytes uint32 `protobuf:"varint,7,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	// Asks the group to give up where matches are far apart.
-	DenseOnly     bool `protobuf:"varint,8,opt,name=dense_only,json=denseOnly,proto3" json:"dense_only,omitempty"`
+	DenseOnly bool `protobuf:"varint,8,opt,name=dense_only,json=denseOnly,proto3" json:"dense_only,omitempty"`
+	// Asks for the replica's testimony.
+	Testify       bool `protobuf:"varint,20,opt,name=testify,proto3" json:"testify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,15 +581,23 @@ func (x *AuditPart) GetDenseOnly() bool {
 	return false
 }
 
+func (x *AuditPart) GetTestify() bool {
+	if x != nil {
+		return x.Testify
+	}
+	return false
+}
+
 // AuditMatches has a key for each version, in ascending order.
 type AuditMatches struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The group has no other match up to this version.
-	Covered uint64             `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
-	Rows    []*recantpb.Change `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	GaveUp  bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	Covered   uint64             `protobuf:"fixed64,3,opt,name=covered,proto3" json:"covered,omitempty"`
+	Rows      []*recantpb.Change `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	GaveUp    bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	Testimony uint64             `protobuf:"fixed64,21,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	// The transaction of each version, up to the last that has one. Since format 3.
 	Txns          []string `protobuf:"bytes,20,rep,name=txns,proto3" json:"txns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -657,6 +667,13 @@ func (x *AuditMatches) GetGaveUp() bool {
 		return x.GaveUp
 	}
 	return false
+}
+
+func (x *AuditMatches) GetTestimony() uint64 {
+	if x != nil {
+		return x.Testimony
+	}
+	return 0
 }
 
 func (x *AuditMatches) GetTxns() []string {
@@ -1109,7 +1126,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\x03 \x01(\rR\tnextBytes\"\xe9\x01\n" +
+	"next_bytes\x18\x03 \x01(\rR\tnextBytes\"\x83\x02\n" +
 	"\tAuditPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
 	"\alisting\x18\x02 \x01(\x06R\alisting\x12-\n" +
@@ -1119,13 +1136,15 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
 	"\trow_bytes\x18\a \x01(\rR\browBytes\x12\x1d\n" +
 	"\n" +
-	"dense_only\x18\b \x01(\bR\tdenseOnly\"\xac\x01\n" +
+	"dense_only\x18\b \x01(\bR\tdenseOnly\x12\x18\n" +
+	"\atestify\x18\x14 \x01(\bR\atestify\"\xca\x01\n" +
 	"\fAuditMatches\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x06R\acovered\x12%\n" +
 	"\x04rows\x18\x04 \x03(\v2\x11.recant.v1.ChangeR\x04rows\x12\x17\n" +
-	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\x12\x12\n" +
+	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\x12\x1c\n" +
+	"\ttestimony\x18\x15 \x01(\x06R\ttestimony\x12\x12\n" +
 	"\x04txns\x18\x14 \x03(\tR\x04txns\"\xbb\x01\n" +
 	"\n" +
 	"AuditWants\x12\x16\n" +

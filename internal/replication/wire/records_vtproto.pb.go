@@ -526,6 +526,18 @@ func (m *AuditPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Testify {
+		i--
+		if m.Testify {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.DenseOnly {
 		i--
 		if m.DenseOnly {
@@ -625,6 +637,14 @@ func (m *AuditMatches) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Testimony != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Testimony))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.Txns) > 0 {
 		for iNdEx := len(m.Txns) - 1; iNdEx >= 0; iNdEx-- {
@@ -1317,6 +1337,9 @@ func (m *AuditPart) SizeVT() (n int) {
 	if m.DenseOnly {
 		n += 2
 	}
+	if m.Testify {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1359,6 +1382,9 @@ func (m *AuditMatches) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Testimony != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2848,6 +2874,26 @@ func (m *AuditPart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DenseOnly = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Testify", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Testify = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3087,6 +3133,16 @@ func (m *AuditMatches) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Txns = append(m.Txns, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+			}
+			m.Testimony = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Testimony = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,7 @@ func (c *conn) Write(data []byte) (int, error) {
 	case c.err != nil:
 		return 0, c.err
 	case c.peer.err == nil:
+		n.writes++
 		n.sent[c.route] += len(data)
 		c.send(packet{data: bytes.Clone(data)})
 	case n.answers(c.route.from, c.route.to):

@@ -29,6 +29,7 @@ type Network struct {
 	delays    map[route]time.Duration
 	lengths   map[route]time.Duration
 	sent      map[route]int
+	writes    int
 	off       map[Host]bool
 	listeners map[string]*listener
 	conns     []*conn
@@ -41,6 +42,13 @@ func New(seed uint64, latency time.Duration) *Network {
 		cuts: map[route]int{}, delays: map[route]time.Duration{}, lengths: map[route]time.Duration{},
 		sent: map[route]int{}, off: map[Host]bool{}, listeners: map[string]*listener{},
 	}
+}
+
+// Writes returns how many times any host has written to a connection, which is about the packets that a real network would carry.
+func (n *Network) Writes() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.writes
 }
 
 // Sent returns how many bytes one host has sent to another.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/store/packed"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -21,7 +22,27 @@ const (
 
 // AuditPage returns one page of changes, in history's order.
 func (c *Client) AuditPage(ctx context.Context, q *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
-	return c.service.Audit(ctx, q)
+	if err := checkLists(q); err != nil { // a copy has no empty lists
+		return nil, err
+	}
+	if c.routes.Load().packsValues && q != nil && !q.Packed {
+		q = proto.CloneOf(q)
+		q.Packed = true
+	}
+	page, err := c.service.Audit(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	var unpacker packed.Unpacker
+	for _, row := range page.Changes {
+		if len(row.PackedValue) > 0 {
+			if row.Value, err = unpacker.Unpack(row.PackedValue); err != nil {
+				return nil, recantpb.Errorf(CodeUnavailable, "the value of %q at %v came damaged: %v", row.Key, Version(row.Version), err)
+			}
+			row.PackedValue = nil
+		}
+	}
+	return page, nil
 }
 
 // Audit yields every matching change up to one cut, in history's order. q.Limit is the page size.

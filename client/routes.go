@@ -21,10 +21,11 @@ const (
 
 // routes is one answer to "who leads what". It can be wrong: any node forwards to the leader.
 type routes struct {
-	all        *ring   // every known node
-	groups     []*ring // each group's replicas
-	byShard    []*ring
-	partitions recantpb.Partitions
+	all         *ring   // every known node
+	groups      []*ring // each group's replicas
+	byShard     []*ring
+	partitions  recantpb.Partitions
+	packsValues bool
 }
 
 // ring is a list of nodes that can take a call, the best first.
@@ -187,7 +188,7 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions}
+	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions, packsValues: reply.PacksValues}
 	next.all.shunned.Store(old.all.shunned.Load())
 	identified := slices.Contains(next.all.nodes[:len(reply.Nodes)], source) // a load balancer is not
 	for i, route := range reply.Groups {

@@ -85,6 +85,11 @@ func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry 
 	return inquiry{Audits: a, caller: by.Caller(), ticket: by.Ticket, req: req, layout: layout, groups: filterOf(req).Compile().Groups(layout)}
 }
 
+// packs reports whether values may stay packed. To compare their fields, a group must build them anyway.
+func (q inquiry) packs() bool {
+	return q.req.Packed && !q.req.Fields && q.layout.ActiveFormat() >= cluster.Format3
+}
+
 // pageSize says about how long a page's calls take. It has no say in their class.
 type pageSize uint8
 
@@ -130,6 +135,9 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 	position, ends, err := q.start(ctx, by.After, queryBytes, q.tentativeNow)
 	if err != nil {
 		return nil, err
+	}
+	if req.Cursor != "" && q.size() == largePage {
+		ctx = route.Patiently(ctx)
 	}
 	q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf))
 	changes, more, err := q.confirmedPage(ctx, &position, ends)
@@ -206,7 +214,7 @@ func (q inquiry) queriesByGroup() map[cluster.GroupID]*recantpb.AuditRequest {
 	queries := make(map[cluster.GroupID]*recantpb.AuditRequest, len(q.groups))
 	for _, g := range q.groups {
 		query := queryOf(q.req)
-		query.Keys, query.Before, query.Fields = nil, q.req.Before, q.req.Fields
+		query.Keys, query.Before, query.Fields, query.Packed = nil, q.req.Before, q.req.Fields, q.packs()
 		queries[g] = query
 	}
 	for _, key := range q.req.Keys {

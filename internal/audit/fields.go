@@ -24,6 +24,12 @@ func addValues(past *store.Past, room store.Room, row *recantpb.Change, query *w
 	} else if query.Fields {
 		before, err = past.Value(hlc.Timestamp(row.Prev))
 	}
+	if err == nil && query.Packed {
+		if row.PackedValue, err = past.Packed(room, hlc.Timestamp(row.Version)); row.PackedValue != nil {
+			row.Before = before
+			return nil
+		}
+	}
 	after, errAfter := past.ValueInRoom(room, hlc.Timestamp(row.Version))
 	if err := cmp.Or(err, errAfter); err != nil {
 		return err

@@ -13,10 +13,16 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/packed"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 var errNoRow = errors.New("a group gave no row for a change that it had found")
+
+// sizeOfRow counts a packed value as whole, so that a page takes no more of its reader's memory.
+func sizeOfRow(row *recantpb.Change) int {
+	return row.SizeVT() + max(packed.Value(row.PackedValue).Len()-len(row.PackedValue), 0)
+}
 
 // draft is a page whose rows are being read.
 type draft struct {
@@ -82,7 +88,7 @@ func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change,
 	d := &draft{matches: matches, sizes: make([]int, len(matches))}
 	for at, m := range matches {
 		if m.row != nil {
-			d.learn(at, m.row.SizeVT())
+			d.learn(at, sizeOfRow(m.row))
 		}
 	}
 	for room := q.ticket.Room(route.MostPageBytes); ; {
@@ -115,7 +121,7 @@ func (q inquiry) fillGaps(ctx context.Context, d *draft, gaps map[cluster.GroupI
 	reqs := make(map[cluster.GroupID]*wire.AuditWants, len(gaps))
 	for g, gap := range gaps {
 		reqs[g] = &wire.AuditWants{
-			Caller: q.caller, Listing: uint64(q.listing), Before: q.req.Before, Fields: q.req.Fields,
+			Caller: q.caller, Listing: uint64(q.listing), Before: q.req.Before, Fields: q.req.Fields, Packed: q.packs(),
 			MaxBytes: uint32(2 * gap.bytes), Room: uint32(gap.bytes + slack/len(gaps)),
 		}
 		for _, at := range gap.places {
@@ -133,7 +139,7 @@ func (q inquiry) fillGaps(ctx context.Context, d *draft, gaps map[cluster.GroupI
 		}
 		for i, row := range part.Changes {
 			d.matches[places[i]].row = row
-			d.learn(places[i], row.SizeVT())
+			d.learn(places[i], sizeOfRow(row))
 		}
 		if part.NextBytes > 0 {
 			d.learn(places[sized-1], int(part.NextBytes))
@@ -163,14 +169,18 @@ func (a *Audits) readRows(ctx context.Context, r *replica.Replica, page pageSize
 
 // prefetch has an export wait for a scarce disk outside its turn. A small page on cold data may be classed as an export
 // too, and must wait neither for that disk nor for those turns.
-func prefetch(ctx context.Context, job *budget.Job, g *store.Group, size pageSize, versions []hlc.Timestamp, befores bool) error {
-	if size == smallPage || job.Class() != budget.Export || !g.DiskScarce(versions[0]) {
+// It returns the bytes that past now holds.
+func prefetch(ctx context.Context, job *budget.Job, g *store.Group, past *store.Past, size pageSize, versions []hlc.Timestamp, befores bool) (held int, _ error) {
+	switch {
+	case size == smallPage || job.Class() != budget.Export:
 		g.PrefetchChanges(versions, befores)
-		return nil
+		return 0, nil
+	case !g.DiskScarce(versions[0]):
+		return past.Gather(versions, befores), nil
 	}
 	job.Pause()
 	g.PrefetchSpare(versions)
-	return job.Step(ctx)
+	return 0, job.Step(ctx)
 }
 
 // firstArchivedRows are fetched before any row's size is known. What does not fit would cross the archive's link for nothing.
@@ -194,6 +204,7 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 	past, buffers, size := g.Past(), admit.Buffers{Meter: admit.MeterOf(ctx)}, 0
 	var spill store.Spill
 	defer spill.Release()
+	defer past.Release()
 	for i, prefetched := 0, 0; i < len(req.Versions) && size <= int(req.MaxBytes); i++ {
 		if err := job.Step(ctx); err != nil {
 			return nil, err
@@ -208,7 +219,8 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 			for j := range versions {
 				versions[j] = hlc.Timestamp(req.Versions[i+j])
 			}
-			if err := prefetch(ctx, job, g, page, versions, req.Before || req.Fields); err != nil {
+			held, err := prefetch(ctx, job, g, past, page, versions, req.Before || req.Fields)
+			if err := cmp.Or(err, buffers.Fit(held/admit.ValueBuffers)); err != nil {
 				return nil, err
 			}
 		}
@@ -226,14 +238,14 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 		if err != nil {
 			return nil, err
 		}
-		rowBytes := row.SizeVT()
+		rowBytes := sizeOfRow(row)
 		job.Handled(rowBytes)
 		job.Count()
 		if size += rowBytes; size > int(req.Room) {
 			rows.NextBytes = uint32(rowBytes)
 			break
 		}
-		if err := cmp.Or(buffers.Fit(len(row.Value)), buffers.Meter.Take(rowBytes)); err != nil {
+		if err := cmp.Or(buffers.Fit(len(row.Value)+len(row.PackedValue)), buffers.Meter.Take(rowBytes)); err != nil {
 			return nil, err
 		}
 		rows.Changes = append(rows.Changes, row)

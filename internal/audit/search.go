@@ -182,7 +182,8 @@ func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.
 		return found, nil
 	}
 	wants := &wire.AuditWants{
-		Versions: found.Versions[:len(found.Rows)], Before: req.Query.Before, Fields: req.Query.Fields, MaxBytes: req.RowBytes, Room: req.RowBytes,
+		Versions: found.Versions[:len(found.Rows)], Before: req.Query.Before, Fields: req.Query.Fields, Packed: req.Query.Packed,
+		MaxBytes: req.RowBytes, Room: req.RowBytes,
 	}
 	rows, err := buildRows(ctx, job, r.Store(), sizeOf(req.Limit), wants, func(i int) (*recantpb.Change, error) { return found.Rows[i], nil })
 	found.Rows = rows.GetChanges()

@@ -1,8 +1,13 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/internal/store/packed"
 )
 
 // Past reads many of a group's values, for one goroutine and a short while. It keeps the last block
@@ -12,7 +17,8 @@ type Past struct {
 	reader *reader
 	copies *column.Cursor
 	// placed says that copies is at a record.
-	placed bool
+	placed   bool
+	gathered *gatheredRecords
 }
 
 // Past returns a new reader.
@@ -44,6 +50,36 @@ func (p *Past) ValueInRoom(room Room, version hlc.Timestamp) ([]byte, error) {
 	return append(room(len(value)), value...), nil
 }
 
+// Packed is ValueInRoom, but does not build the value. It returns nil if the value is absent, or is shorter whole.
+func (p *Past) Packed(room Room, version hlc.Timestamp) (_ packed.Value, err error) {
+	r := p.reader
+	if err := r.loadChain(version); err != nil {
+		return nil, p.group.notice(err)
+	}
+	whole := r.chain[len(r.chain)-1].copyVersion()
+	if whole == 0 {
+		return nil, nil
+	}
+	block := p.gathered.find(copyColumn, whole)
+	if block == nil {
+		if r.spare, err = r.fetch(r.spare[:0], copyColumn, whole, version); err != nil {
+			return nil, p.group.notice(dangling(err))
+		}
+		block = r.spare
+	}
+	deltas := make([]delta.Delta, 0, maxDepth)
+	for i := range slices.Backward(r.chain) {
+		if l := &r.chain[i]; l.isDelta() && len(l.payload) > 0 {
+			deltas = append(deltas, l.payload)
+		}
+	}
+	value, err := packed.Pack(room, block, deltas)
+	if err != nil {
+		return nil, p.group.notice(codec.Damaged("the value at %v: %w", version, err))
+	}
+	return value, nil
+}
+
 // Value is Group.Value.
 func (p *Past) Value(version hlc.Timestamp) ([]byte, error) { return p.ValueIn(nil, version) }
 
@@ -55,6 +91,9 @@ func (p *Past) ValueIn(buf []byte, version hlc.Timestamp) ([]byte, error) {
 func (p *Past) head(key string) (hlc.Timestamp, error) { return p.group.head(key) }
 
 func (p *Past) record(dst []byte, column int, version hlc.Timestamp) ([]byte, error) {
+	if record := p.gathered.find(column, version); record != nil {
+		return append(dst, record...), nil
+	}
 	if column != copyColumn {
 		return p.group.record(dst, column, version)
 	}

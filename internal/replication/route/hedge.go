@@ -15,6 +15,8 @@ const (
 	// A call is also sent elsewhere once it has taken hedgeFactor times the method's usual time, and at least minHedgeAfter.
 	minHedgeAfter = 25 * time.Millisecond
 	hedgeFactor   = 4
+	// patientHedgeAfter is the least for work that waits for its turns by design.
+	patientHedgeAfter = time.Second
 	// slowFor is how long a node that was clearly overtaken, or did not answer, is asked last.
 	slowFor = 5 * time.Second
 )
@@ -27,6 +29,14 @@ func (p *pace) note(took time.Duration) { p.usual.Add(took, 8) }
 
 func (p *pace) hedgeAfter() time.Duration {
 	return max(minHedgeAfter, hedgeFactor*p.usual.Get())
+}
+
+type patientKey struct{}
+
+// Patiently returns a context for reads in bulk. A busy node holds those back on purpose, so to ask another as well would only
+// double their cost.
+func Patiently(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, true)
 }
 
 type slowNodes struct{ until sync.Map }
@@ -49,6 +59,9 @@ func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*
 	}
 	var spares []*task[Req, Resp] // set if they all succeeded
 	began, after, done := time.Now(), pace.hedgeAfter(), make(chan struct{})
+	if ctx.Value(patientKey{}) != nil {
+		after = max(after, patientHedgeAfter)
+	}
 	hedge := time.AfterFunc(after, func() {
 		defer close(done)
 		if spares = m.attemptElsewhere(ctx, to, tasks); spares != nil {

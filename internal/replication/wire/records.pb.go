@@ -695,6 +695,7 @@ type AuditWants struct {
 	// The reply ends with the row that passes max_bytes, or before the one that would pass room.
 	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Room          uint32 `protobuf:"varint,7,opt,name=room,proto3" json:"room,omitempty"`
+	Packed        bool   `protobuf:"varint,8,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +777,13 @@ func (x *AuditWants) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *AuditWants) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 type AuditRows struct {
@@ -1145,7 +1153,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x11.recant.v1.ChangeR\x04rows\x12\x17\n" +
 	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\x12\x1c\n" +
 	"\ttestimony\x18\x15 \x01(\x06R\ttestimony\x12\x12\n" +
-	"\x04txns\x18\x14 \x03(\tR\x04txns\"\xbb\x01\n" +
+	"\x04txns\x18\x14 \x03(\tR\x04txns\"\xd3\x01\n" +
 	"\n" +
 	"AuditWants\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
@@ -1154,7 +1162,8 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x06before\x18\x04 \x01(\bR\x06before\x12\x16\n" +
 	"\x06fields\x18\x05 \x01(\bR\x06fields\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x12\n" +
-	"\x04room\x18\a \x01(\rR\x04room\"W\n" +
+	"\x04room\x18\a \x01(\rR\x04room\x12\x16\n" +
+	"\x06packed\x18\b \x01(\bR\x06packed\"W\n" +
 	"\tAuditRows\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.recant.v1.ChangeR\achanges\x12\x1d\n" +
 	"\n" +

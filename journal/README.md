@@ -50,7 +50,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [more-groups](more-groups.md) | Dividing groups in a restore |
 | **Audit and undo** | |
 | [audit-pages](audit-pages.md) | The cost of an exported row, the rounds for a page, and fetching pages ahead |
-| [audit-summaries](audit-summaries.md) | Counting in bounded memory, and the change feed |
+| [quiet-cuts](quiet-cuts.md) | A fresh cut with no sync, and where one cannot be avoided |
+| [audit-summaries](audit-summaries.md) | Counting in bounded memory and after splits, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [rollback-layout](rollback-layout.md) | Dividing the rollback code into packages |
 | [tracing](tracing.md) | Finding what was built on a bad value |

@@ -78,3 +78,25 @@ The client also let its pages in flight run out before each look. It now keeps e
 A row's CPU hardly moved, and the profile is flat. Of 27 µs on busy cores, decompressing the whole value took 3.4, reading its block 2.1, its links 1.8,
 copying it out 1.4, finding it twice 2.6, encoding 1.1, the socket 3.5, the client's decoding 2.8 and the collector 2. On six cores, 3 million
 rows in 10 s allows 20. Sending values still compressed would save perhaps a third, but changes the API, and was not built.
+
+## Values that stay packed
+
+An exported row cost the servers about 18 µs, and the export was a tenth of the main job's CPU. For the drill's rows, 3.3 KB whole and about a third of that stored, we
+put the floor at about 3 µs: reading and checking the stored copy, a share of three blocks' decompression, and one pass through the socket. That is arithmetic, not a measurement.
+
+The same 1.7 million edits were exported from three idle nodes, three times each way in turn, on shared cores. Every run's values had the same checksum. The nodes' idle work is included.
+
+| µs a row | Servers | Go client |
+| --- | --- | --- |
+| Before | 19.1; 17.8; 17.7 | 6.5; 6.0; 6.1 |
+| An export gathers its records in its own memory, and not in the caches. Every interface gets this | 16.7; 16.4; 17.4 | 6.1; 6.1; 6.7 |
+| And the Go client takes values as they are stored, and builds them itself | 11.0; 11.9; 12.7 | 9.4; 9.7; 11.6 |
+
+So two thirds of what packing saves the servers is paid by the client. We kept it because the servers' cores are the scarce ones, and the bytes on the network fall too.
+We had expected the client to come out even, as it copies less. Decompressing is a third of its time now.
+
+A profile of the loaded drill showed something that no idle benchmark had: the nodes spent as long decoding rows from their peers as encoding them for the client, though each held every group.
+A page that waited for its turn looked slow, so it was asked of another node as well, and the first was then avoided for 5 s. An export's later pages now wait a second before they ask another.
+
+What is left is flat: gathering 25%, finding the matches twice 16%, packing 14%, the collector 7%, and encoding, merging and the socket 5% each. Rows that are encoded straight from the
+blocks might halve it. At the export's gate that would save about half a microsecond a change, so it was not built.

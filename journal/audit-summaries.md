@@ -19,3 +19,25 @@ without the second read, but not which field those bytes are in; that was not tr
 A subscription on each group would be quicker to notice a change, but causal order needs a point that every group has passed, and a
 subscriber would be state to move at each failover. An audit's cut is already such a point. So the feed is repeated audits, and costs
 a delay of up to 250 ms and an empty entry in each quiet group for each look. The subscription was not built or measured.
+
+## After a split
+
+Each heir has its parent's whole history, and built its own index by reading all of it. After 6 groups became 512, that was 85 readings. With 5.5 million changes, the
+first summary took 29 s where it had taken 0.03, and the second 5.4 s. The first undo would have had to wait for the same work.
+
+| Option | Verdict |
+| --- | --- |
+| Siblings on one node share one reading | Only reasoned about. It still reads all history, and gains at most half when a cluster doubles, which is the usual case |
+| Counts for each shard | Only reasoned about. They would be nearly as many as the changes |
+| One heir is marked at the split as the owner of the parent's counts | Only reasoned about. A recovery can leave siblings with different histories, and the counts would then be wrong in silence |
+| Heirs link the parent's index and remember their ancestors. Each summary works out who counts what | Built |
+
+A summary first asks every group for its ancestors, each with its last stamp and hash chain. Neighbours that agree on one have the same changes up to there, so the first counts for them all.
+
+The costs:
+
+- One more round for each summary.
+- Where heirs disagree, no stored count fits, so each run of agreeing neighbours reads that ancestor's changes, at every summary.
+- An heir's index also lists its siblings' readers, so a trace may read blocks in which it has nothing.
+
+Splits made in format 2, and restores into more groups, leave no ancestors, and work as before. An audit with no filter still has each heir read all that it inherited.

@@ -1,7 +1,7 @@
 // Recant-bench times a throwaway cluster of three real processes, with syncs and tokens on, and
 // checks every answer. docs/interfaces-speed.md has its results.
 //
-//	recant-bench audits        first pages of many kinds over keys with long histories, beside jobs
+//	recant-bench audits      first pages of many kinds over keys with long histories, beside jobs
 //	recant-bench edits       single read-then-save edits on skewed keys
 //	recant-bench interfaces  each kind of call through HTTP, gRPC, the Go client and the command line
 //	recant-bench transactions  the same writes as plain batches and as transactions of four

@@ -249,8 +249,8 @@ func TestTheOrdersOnARemovedNodesDiskAreNotTaken(t *testing.T) {
 		s.change(remove, removed)
 		removed.start()
 		s.await(func() error {
-			if status, err := removed.status(); !strings.Contains(fmt.Sprint(status, err), "give them again") {
-				return fmt.Errorf("its status is %v (%v)", status, err) //nolint:errorlint // it is usually nil
+			if !strings.Contains(s.diary.String(), "give them again") { // a removed node gives its status to nobody
+				return fmt.Errorf("%s has not logged the orders", removed)
 			}
 			return nil
 		})

@@ -98,7 +98,7 @@ func newWorkbench(b *testing.B, s shape) *workbench {
 	w := &workbench{shape: s, b: b, Rand: rand.New(rand.NewPCG(1, 1)), now: 1_800_000_000e9}
 	for i := range w.stores {
 		var err error
-		w.stores[i], err = store.Open(vfs.Default, b.TempDir(), []cluster.GroupID{0}, store.Options{CacheBytes: 4 << 30, Unpaced: true})
+		w.stores[i], err = store.Open(vfs.Default, b.TempDir(), []cluster.GroupID{0}, store.Options{CacheBytes: 4 << 30, Unpaced: true, ActiveFormat: newestFormat})
 		w.check(err)
 		b.Cleanup(func() { w.check(w.stores[i].Close()) })
 		w.replicas[i] = w.stores[i].Group(0)
@@ -308,3 +308,5 @@ var (
 	// singleUseKey has writes judged as the Go client's are.
 	singleUseKey = append([]byte(recantpb.SingleUsePrefix), make([]byte, recantpb.SingleUseKeyBytes)...)[:recantpb.SingleUseKeyBytes]
 )
+
+func newestFormat() cluster.Format { return cluster.Supported.Newest }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
 // applier is the state that only Apply uses.
@@ -16,6 +17,8 @@ type applier struct {
 	lastNames [fieldCount]string
 
 	steps     []step
+	blocks    blockReader
+	records   []column.Record
 	hashes    []keyHash // of the steps that are changes
 	rowKey    []byte
 	chainRows []chainRow
@@ -42,7 +45,7 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	if err := g.checkNext(index); err != nil {
 		return err
 	}
-	steps, stamp, err := parseEntry(g.steps[:0], entry, g.applied.Stamp)
+	steps, stamp, err := g.blocks.parseEntry(g.steps[:0], entry, g.applied.Stamp)
 	var lent *lenders
 	if err == nil {
 		lent, err = lendersIn(steps)
@@ -51,15 +54,8 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
 	}
 	g.takePins(entry, steps, stamp)
-	g.hashes = g.hashes[:0]
-	for i := range steps {
-		if steps[i].kind != stepChange {
-			continue
-		}
-		g.hashes = append(g.hashes, g.headSeeds.hash(viewString(steps[i].key)))
-		if err := g.appendChange(&steps[i], lent); err != nil {
-			return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
-		}
+	if err := g.appendChanges(steps, lent); err != nil {
+		return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
 	}
 	g.publish(steps, Position{index, term, stamp}, formatOf(entry))
 	clear(steps)
@@ -89,21 +85,39 @@ func (g *Group) checkNext(index uint64) error {
 	return g.store.failed()
 }
 
-// appendChange adds a change to the columns and the hash chain, and derives its index rows.
-func (g *Group) appendChange(s *step, lent *lenders) error {
+// appendChanges adds an entry's changes to the columns and the hash chain.
+func (g *Group) appendChanges(steps []step, lent *lenders) error {
+	defer func() { clear(g.records) }()
+	// The meta column comes last, so whoever finds a record can find those that it implies.
+	for col := columnCount - 1; col >= 0; col-- {
+		g.records = g.records[:0]
+		for i := range steps {
+			if s := &steps[i]; s.kind == stepChange && (col != copyColumn || len(s.records[col]) > 0) {
+				g.records = append(g.records, column.Record{Version: s.version, Bytes: s.records[col], In: s.packed})
+			}
+		}
+		if err := g.columns[col].Append(g.records...); err != nil {
+			return err
+		}
+	}
+	g.hashes = g.hashes[:0]
+	for i := range steps {
+		if s := &steps[i]; s.kind == stepChange {
+			if err := g.chainChange(s, g.records[len(g.hashes)].Block, lent); err != nil {
+				return err
+			}
+			g.hashes = append(g.hashes, g.headSeeds.hash(viewString(s.key)))
+			g.store.heads.preload(g.hashes[len(g.hashes)-1:]) // it comes while the next change is hashed
+		}
+	}
+	return nil
+}
+
+// chainChange adds a change, which is in that block of the meta column, to the hash chain, and derives its index rows.
+func (g *Group) chainChange(s *step, block hlc.Timestamp, lent *lenders) error {
 	whole, err := lent.whole(s)
 	if err != nil {
 		return err
-	}
-	// The meta column comes last, so whoever finds a record can find those that it implies.
-	var block hlc.Timestamp
-	for i := columnCount - 1; i >= 0; i-- {
-		if i == copyColumn && len(s.records[i]) == 0 {
-			continue
-		}
-		if block, err = g.columns[i].Append(s.version, s.records[i]); err != nil {
-			return err
-		}
 	}
 	if block == s.version {
 		g.chainRows = append(g.chainRows, chainRow{block, g.chain.sum})
@@ -124,7 +138,6 @@ func (g *Group) appendChange(s *step, lent *lenders) error {
 // publish shows an entry to readers, all at once.
 func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 	hashes := g.hashes
-	g.store.heads.preload(hashes)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range steps {

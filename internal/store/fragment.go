@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
 // A fragment is the format version, its stamp, the length of its steps, and the steps.
@@ -20,6 +21,8 @@ const (
 	stepDropRows
 	// stepLender is never in a log. It says from which version the next change borrows its reads, where it is stored.
 	stepLender
+	// stepBlock, from format 3, has a packed block of the data column. The changes that follow take their revisions from it.
+	stepBlock
 )
 
 // step is one write in a fragment.
@@ -29,8 +32,9 @@ type step struct {
 	// A change has a version and a record for each column. The copy column's may be empty.
 	version hlc.Timestamp
 	records [columnCount][]byte
-	first   bool // of its key; not encoded
-	borrows bool // reads from another change; not encoded
+	first   bool           // of its key; not encoded
+	borrows bool           // reads from another change; not encoded
+	packed  *column.Packed // the block that its revision came in, if any; not encoded
 	// A stepLender has these, and parseEntry gives them to its change. lent is the lender's change record if that came in an
 	// earlier entry, as a backup's pieces may end among one fragment's changes.
 	lender hlc.Timestamp
@@ -43,9 +47,12 @@ type step struct {
 
 func (s *step) append(dst []byte) []byte {
 	dst = append(dst, s.kind)
-	if s.kind == stepLender {
+	switch s.kind {
+	case stepLender:
 		return codec.AppendBytes(binary.LittleEndian.AppendUint64(dst, uint64(s.lender)), s.lent)
-	} else if s.kind != stepChange {
+	case stepBlock:
+		return codec.AppendBytes(dst, s.value)
+	case stepSetRow, stepDropRows:
 		return codec.AppendBytes(codec.AppendBytes(append(dst, byte(s.table)), s.key), s.value)
 	}
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(s.version))
@@ -56,9 +63,16 @@ func (s *step) append(dst []byte) []byte {
 }
 
 // readStep returns a step that aliases the reader's buffer.
-func readStep(r *codec.Reader) step {
-	s := step{kind: r.Byte()}
-	switch s.kind {
+func readStep(r *codec.Reader) (s step) {
+	s.read(r)
+	return s
+}
+
+// read is readStep into a step that is zero.
+func (s *step) read(r *codec.Reader) {
+	switch s.kind = r.Byte(); s.kind {
+	case stepBlock:
+		s.value = r.Bytes()
 	case stepChange:
 		s.version = hlc.Timestamp(r.Uint64())
 		for i := range s.records {
@@ -74,7 +88,6 @@ func readStep(r *codec.Reader) step {
 	default:
 		r.Fail()
 	}
-	return s
 }
 
 // finishFragment fills in the header, for which the fragment has left room.
@@ -95,11 +108,18 @@ func formatOf(entry []byte) (format cluster.Format) {
 
 var errMalformedFragment = errors.New("a fragment is malformed")
 
-// parseEntry appends the steps of all an entry's fragments, and returns the last one's stamp. It
+// parseEntry returns the steps of all an entry's fragments, and the last one's stamp. It
 // checks that versions and stamps rise from after.
-func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error) {
+func parseEntry(entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error) {
+	return new(blockReader).parseEntry(nil, entry, after)
+}
+
+// parseEntry appends the steps, and reuses the memory of the last entry's blocks.
+func (b *blockReader) parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error) {
+	b.memory, b.last = b.memory[:0], nil
 	for r := codec.NewReader(entry); r.More(); {
-		if err := checkFormat("a fragment", r.Byte()); err != nil {
+		format := r.Byte()
+		if err := checkFormat("a fragment", format); err != nil {
 			return nil, 0, err
 		}
 		stamp := hlc.Timestamp(r.Uint64())
@@ -111,15 +131,23 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 			return nil, 0, fmt.Errorf("a fragment's stamp %v does not follow %v", stamp, after)
 		}
 		for body.More() {
-			s := readStep(&body)
+			steps = append(steps, step{})
+			s := &steps[len(steps)-1]
+			if s.read(&body); s.kind == stepBlock {
+				if cluster.Format(format) < cluster.Format3 || !b.open(s.value) {
+					return nil, 0, errMalformedFragment
+				}
+				steps = steps[:len(steps)-1]
+				continue
+			}
 			if lender, lent := s.lender, s.lent; s.kind == stepLender {
-				if s = readStep(&body); s.kind != stepChange {
+				if *s = readStep(&body); s.kind != stepChange {
 					return nil, 0, errMalformedFragment
 				}
 				s.lender, s.lent = lender, lent
 			}
 			if s.kind == stepChange {
-				if !s.describe() {
+				if !s.describe() || !b.fill(s) {
 					return nil, 0, errMalformedFragment
 				}
 				if s.version <= after || s.version > stamp {
@@ -127,9 +155,8 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 				}
 				after = s.version
 			}
-			steps = append(steps, s)
 		}
-		if body.Failed() {
+		if body.Failed() || b.last.More() {
 			return nil, 0, errMalformedFragment
 		}
 		after = stamp
@@ -139,7 +166,7 @@ func parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Ti
 
 // RowsSetBy returns the values that a log entry gives a row, in order. They alias the entry.
 func RowsSetBy(entry []byte, t Table, key string) (values [][]byte, _ error) {
-	steps, _, err := parseEntry(nil, entry, 0)
+	steps, _, err := parseEntry(entry, 0)
 	for i := range steps {
 		if s := &steps[i]; s.kind == stepSetRow && s.table == t && string(s.key) == key {
 			values = append(values, s.value)

@@ -59,7 +59,7 @@ func (w *Writer) Partitioning() *Partitioning {
 // AnyKey returns a key under a prefix that had ever existed at Begin, or "".
 func (w *Writer) AnyKey(prefix string) (string, error) {
 	for _, f := range w.pending {
-		steps, _, err := parseEntry(nil, f.bytes, 0)
+		steps, _, err := parseEntry(f.bytes, 0)
 		if err != nil {
 			return "", err
 		}

@@ -63,7 +63,7 @@ func (g *Group) viewWithin(entry []byte, steps []step, at hlc.Timestamp) (*kv.Cu
 			length = end
 		}
 	}
-	before, _, err := parseEntry(nil, entry[:length], g.applied.Stamp)
+	before, _, err := parseEntry(entry[:length], g.applied.Stamp)
 	if err != nil {
 		return nil, err
 	}

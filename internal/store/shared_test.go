@@ -163,7 +163,7 @@ func TestAChangeWithoutItsLenderIsRefused(t *testing.T) {
 	if _, _, err := Unpack(fragment, 0); err == nil {
 		t.Error("a backup may hold a record that is not whole")
 	}
-	steps, _, err := parseEntry(nil, fragment, 0)
+	steps, _, err := parseEntry(fragment, 0)
 	check(t, err)
 	orphans := steps[2].append(steps[1].append(bytes.Clone(fragment[:fragmentHeaderBytes])))
 	finishFragment(orphans, stamp)

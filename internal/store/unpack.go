@@ -23,7 +23,7 @@ func (c *Packed) Key() string { return viewString(c.key) }
 // Unpack returns the changes in fragments from History, which must all be above a stamp, and the
 // stamp that they reach.
 func Unpack(fragments []byte, after hlc.Timestamp) (changes []*Packed, reached hlc.Timestamp, err error) {
-	steps, reached, err := parseEntry(nil, fragments, after)
+	steps, reached, err := parseEntry(fragments, after)
 	changes = make([]*Packed, len(steps))
 	for i := range steps {
 		if steps[i].kind != stepChange {

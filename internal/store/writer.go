@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
@@ -37,6 +38,7 @@ type Writer struct {
 	fetched fetchedRecords
 
 	appender
+	packer fragmentPacker
 }
 
 // fragment is an encoded fragment, and what is needed to read it and to forget it.
@@ -182,9 +184,21 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 		w.Tick()
 	}
 	stamp = w.taken
-	finishFragment(w.open.bytes, stamp)
-	w.open.bytes[0] = byte(w.group.store.opts.ActiveFormat())
-	f := &fragment{stamp: stamp, bytes: slices.Clip(bytes.Clone(w.open.bytes)), changes: slices.Clone(w.open.changes)}
+	format := w.group.store.opts.ActiveFormat()
+	finished := func(fragment []byte) []byte {
+		finishFragment(fragment, stamp)
+		fragment[0] = byte(format)
+		return slices.Clip(bytes.Clone(fragment))
+	}
+	f := &fragment{stamp: stamp, bytes: finished(w.open.bytes), changes: slices.Clone(w.open.changes)}
+	if encoded = f.bytes; format >= cluster.Format3 {
+		if len(w.pending) == 0 {
+			w.packer.blocks.Follow(w.group.columns[dataColumn])
+		}
+		if packed := w.packer.pack(w.open.bytes); len(packed) < len(encoded) {
+			encoded = finished(packed)
+		}
+	}
 	if len(w.newRows) > 0 {
 		f.rows = slices.Collect(maps.Keys(w.newRows))
 		for id, value := range w.newRows {
@@ -193,7 +207,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 	}
 	w.pending, w.committed = append(w.pending, f), stamp
 	w.resetOpen()
-	return f.bytes, stamp
+	return encoded, stamp
 }
 
 // Discard forgets everything since Begin.

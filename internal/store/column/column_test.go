@@ -39,7 +39,7 @@ func recordOf(version hlc.Timestamp) []byte {
 // fill appends the even versions in (after, upTo], and returns the synced state.
 func fill(t testing.TB, c *Column, after, upTo hlc.Timestamp) State {
 	for version := after + 2; version <= upTo; version += 2 {
-		_, err := c.Append(version, recordOf(version))
+		err := c.Append(Record{Version: version, Bytes: recordOf(version)})
 		check(t, err)
 	}
 	state := c.State()
@@ -82,12 +82,12 @@ func TestOpenForgetsWhatFollowedItsState(t *testing.T) {
 	for last := hlc.Timestamp(0); last < 300; last += 14 {
 		c := open(t, fs, state)
 		check(t, verify(t, c, last))
-		if _, err := c.Append(last, nil); err == nil {
+		if err := c.Append(Record{Version: last}); err == nil {
 			t.Fatalf("version %d was accepted twice", last)
 		}
 		state = fill(t, c, last, last+14)
 		for version := last + 15; version < last+99; version++ {
-			_, err := c.Append(version, []byte("a record that a crash takes away"))
+			err := c.Append(Record{Version: version, Bytes: []byte("a record that a crash takes away")})
 			check(t, err)
 		}
 		check(t, errors.Join(c.Writeback(), c.Close()))

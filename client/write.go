@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -41,10 +42,29 @@ func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) 
 // Writes to one key are applied in the order given, though any may fail.
 func (c *Client) Write(ctx context.Context, writes []Write) []Result {
 	b := c.newBatch(laneFor(len(writes)), writes, actorOf(ctx))
-	for _, wave := range b.wavesOf(writes) {
+	waves := b.wavesOf(writes)
+	b.dateKeys(writes, waves[0])
+	for _, wave := range waves {
 		b.applyWave(ctx, wave)
 	}
 	return b.results
+}
+
+// A node must look through a record's history if that has changed since a key's date. So an old token makes no date.
+const maxDateAge = 5 * time.Second
+
+// dateKeys spares the nodes a row for each record's first write, if that has no condition.
+func (b *batch) dateKeys(writes []Write, firstWave []int) {
+	date := b.client.after.replied.Load()
+	if time.Since(Version(date).Time()) > maxDateAge {
+		return
+	}
+	for n, i := range firstWave {
+		w := &writes[i]
+		if (w.Overwrite || w.Unconditional) && w.IdempotencyKey == "" && (n == 0 || writes[firstWave[n-1]].Key != w.Key) {
+			recantpb.DateKey(b.items[i].message.IdempotencyKey, date)
+		}
+	}
 }
 
 // wavesOf returns the indexes of each key's first run of writes, then those of each key's second,

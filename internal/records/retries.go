@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -21,7 +22,7 @@ import (
 //
 // The exception is a write whose key is never sent with another (see recantpb.SingleUsePrefix). If that
 // names the version that it replaces, or is its record's first, history can tell its outcome: it is the next
-// version. Release 0.1.0 treated all keys so.
+// version. Release 0.1.0 treated all keys so. From format 3, a dated key does the same for a record that has not changed since its date.
 
 // requestIDs name a write. Both are zero if it has no idempotency key.
 type requestIDs struct {
@@ -122,10 +123,17 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 	case system && (code == recantpb.Code_CODE_EXISTS || code == recantpb.Code_CODE_VERSION_MISMATCH):
 	case singleUse && code == recantpb.Code_CODE_VERSION_MISMATCH: // a record never returns to a version
 	case singleUse && version != 0 && (write.IfVersion != 0 || head == 0 && createsOnly(write)):
+	case !system && isFirstSinceDate(write, head, version) && j.writer.Format() >= cluster.Format3:
 	default:
 		err = j.outcomes.Add(write.Key, ids.outcome, Outcome{Version: version, Refusal: rejection, Body: bodyOf(write, digest)})
 	}
 	return version, rejection, err
+}
+
+// isFirstSinceDate reports whether a write that replaced head made its record's first version after the date in its key.
+func isFirstSinceDate(write *recantpb.Write, head, version hlc.Timestamp) bool {
+	date, dated := recantpb.DateOf(write.IdempotencyKey)
+	return dated && uint64(head) <= date && date < uint64(version)
 }
 
 // isFirstAttempt reports whether a write can have had no other outcome than it gets now. That is so if its
@@ -195,14 +203,18 @@ func (j *judge) outcomeWithoutRow(write *recantpb.Write, digest change.Digest, h
 			return j.sameWrite(write, digest, version, true)
 		}
 	}
-	if head <= hlc.Timestamp(write.IfVersion) || write.IfVersion == 0 && !createsOnly(write) || recantpb.IsSystemKey(write.Key) {
+	after, dated := recantpb.DateOf(write.IdempotencyKey)
+	if !dated {
+		after = write.IfVersion
+	}
+	if uint64(head) <= after || !dated && write.IfVersion == 0 && !createsOnly(write) || recantpb.IsSystemKey(write.Key) {
 		return 0, nil, nil
 	}
-	version, err := j.writer.RecentNext(write.Key, hlc.Timestamp(write.IfVersion))
+	version, err := j.writer.RecentNext(write.Key, hlc.Timestamp(after))
 	if err != nil || version == 0 {
 		return 0, nil, err
 	}
-	if !recantpb.IsSingleUse(write.IdempotencyKey) {
+	if !dated && !recantpb.IsSingleUse(write.IdempotencyKey) {
 		if expired, err := j.outcomes.expired(version); expired || err != nil {
 			return 0, nil, err
 		}

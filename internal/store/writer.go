@@ -134,6 +134,9 @@ func (w *Writer) rehash(seeds headSeeds) {
 	}
 }
 
+// Format returns the format in which fragments are written now. It never falls.
+func (w *Writer) Format() cluster.Format { return w.group.store.opts.ActiveFormat() }
+
 // Raise puts the fragment's later stamps above a time.
 func (w *Writer) Raise(above hlc.Timestamp) { w.next = max(w.next, above+1) }
 
@@ -184,7 +187,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 		w.Tick()
 	}
 	stamp = w.taken
-	format := w.group.store.opts.ActiveFormat()
+	format := w.Format()
 	finished := func(fragment []byte) []byte {
 		finishFragment(fragment, stamp)
 		fragment[0] = byte(format)

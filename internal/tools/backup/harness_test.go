@@ -72,7 +72,8 @@ func (s *site) put(actor string, end int) {
 		var writes []client.Write
 		for i := first; i < min(end, first+5000); i++ {
 			value := fmt.Appendf(nil, `{"premium":%d,"by":%q}`, i, actor)
-			writes = append(writes, client.Write{Op: client.OpPut, Key: policy(i), Value: value, Overwrite: true, Actor: actor})
+			ownKey := fmt.Sprint(rand.Uint64()) // so that the write leaves a row
+			writes = append(writes, client.Write{Op: client.OpPut, Key: policy(i), Value: value, Overwrite: true, Actor: actor, IdempotencyKey: ownKey})
 		}
 		for _, result := range s.Write(s.t.Context(), writes) {
 			must(result.Version, result.Err)

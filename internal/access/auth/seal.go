@@ -31,17 +31,26 @@ func (s *Signer) Open(sealed string) (string, bool) {
 }
 
 func (s *Signer) sealTag(text []byte) []byte {
-	return mac(s.deriveKey("seal tag"), text)[:aes.BlockSize:aes.BlockSize]
+	return mac(s.sealing.tagKey, text)[:aes.BlockSize:aes.BlockSize]
 }
 
 // crypt encrypts or decrypts text in place.
 func (s *Signer) crypt(iv, text []byte) []byte {
+	cipher.NewCTR(s.sealing.block, iv).XORKeyStream(text, text)
+	return text
+}
+
+type sealingKeys struct {
+	tagKey []byte
+	block  cipher.Block
+}
+
+func (s *Signer) deriveSealingKeys() sealingKeys {
 	block, err := aes.NewCipher(s.deriveKey("seal cipher"))
 	if err != nil {
 		panic(err) // a derived key has 32 bytes
 	}
-	cipher.NewCTR(block, iv).XORKeyStream(text, text)
-	return text
+	return sealingKeys{s.deriveKey("seal tag"), block}
 }
 
 func (s *Signer) deriveKey(purpose string) []byte {

@@ -121,6 +121,7 @@ type Signer struct {
 
 	// key is generation 0's. It seals cursors even after it is retired.
 	key       ed25519.PrivateKey
+	sealing   sealingKeys
 	clusterID string
 	now       func() time.Time
 	verified  *cache
@@ -133,6 +134,7 @@ type Signer struct {
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
 	sure := func() error { return nil }
 	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, Stamp: now, key: key, clusterID: clusterID, now: now, verified: &cache{claims: map[string]*Claims{}}}
+	s.sealing = s.deriveSealingKeys()
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
 	return s

@@ -15,6 +15,8 @@ type Item struct {
 	Digits uint64
 	// Place is for the caller to find the thing by.
 	Place uint32
+	// Repeated is set by ByKeys if the next item has the same key.
+	Repeated bool
 }
 
 const (
@@ -24,6 +26,8 @@ const (
 	// keyDigits bytes of a key go in an item. The last digit is how many there were, or one more if the key goes on.
 	keyDigits = 7
 )
+
+func (i Item) goesOn() bool { return byte(i.Digits) > keyDigits }
 
 // ByDigits sorts items by their Digits.
 func ByDigits(items []Item, pace func()) {
@@ -49,15 +53,19 @@ func byKeys(items, spare []Item, depth int, keyAt func(uint32) []byte, pace func
 		var digits [keyDigits + 1]byte
 		copy(digits[:], rest)
 		digits[keyDigits] = byte(min(len(rest), keyDigits+1))
-		items[i].Digits = binary.BigEndian.Uint64(digits[:])
+		items[i].Digits, items[i].Repeated = binary.BigEndian.Uint64(digits[:]), false
 	}
 	if len(items) < countingFrom {
 		slices.SortStableFunc(items, func(a, b Item) int {
-			if a.Digits != b.Digits {
+			if a.Digits != b.Digits || !a.goesOn() {
 				return cmp.Compare(a.Digits, b.Digits)
 			}
 			return bytes.Compare(keyAt(a.Place)[depth:], keyAt(b.Place)[depth:])
 		})
+		for i := 1; i < len(items); i++ {
+			a, b := &items[i-1], &items[i]
+			a.Repeated = a.Digits == b.Digits && (!a.goesOn() || bytes.Equal(keyAt(a.Place)[depth:], keyAt(b.Place)[depth:]))
+		}
 		return
 	}
 	byDigits(items, spare, pace)
@@ -66,8 +74,12 @@ func byKeys(items, spare []Item, depth int, keyAt func(uint32) []byte, pace func
 		for n < len(items) && items[n].Digits == items[0].Digits {
 			n++
 		}
-		if goesOn := byte(items[0].Digits) > keyDigits; n > 1 && goesOn {
+		if n > 1 && items[0].goesOn() {
 			byKeys(items[:n], spare[:n], depth+keyDigits, keyAt, pace)
+		} else {
+			for i := range n - 1 {
+				items[i].Repeated = true
+			}
 		}
 		items = items[n:]
 	}

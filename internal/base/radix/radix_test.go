@@ -15,7 +15,7 @@ func TestSortsAreStableAndAgreeWithComparisons(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		items, keys := make([]Item, rng.IntN(1<<rng.IntN(13))), [][]byte{}
 		for i := range items {
-			items[i] = Item{rng.Uint64() >> rng.IntN(64) << (seed % 40), uint32(i)}
+			items[i] = Item{Digits: rng.Uint64() >> rng.IntN(64) << (seed % 40), Place: uint32(i)}
 			key := bytes.Repeat([]byte{0, 0xff, 0}, rng.IntN(7))
 			for range rng.IntN(5) {
 				key = append(key, []byte{0, 1, 8, 0xff}[rng.IntN(4)])

@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"io"
-	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
 )
-
-// sortedAtOnce postings take some tens of microseconds to sort. The merge that follows is paced by itself.
-const sortedAtOnce = 1024
 
 // ManyReads in one change are worth a call of pace. They are also likely to be its neighbours' reads, as a
 // block could not otherwise hold many such changes.
@@ -20,10 +17,10 @@ const ManyReads = 32
 func (x *Index) build(after hlc.Timestamp, ends []hlc.Timestamp, chain [32]byte, pace func() error) (*part, error) {
 	p := &part{Range: Range{after, ends[len(ends)-1]}, blocks: uint64(len(ends)), chain: chain}
 	var (
-		postings []posting
-		counts   counter
-		block    uint64
-		posted   = map[hlc.Timestamp]bool{} // in block, by changes with many reads
+		reads  []radix.Item // a version and a block
+		counts counter
+		block  uint64
+		posted = map[hlc.Timestamp]bool{} // in block, by changes with many reads
 	)
 	for c, err := range x.history.Skim(p.Range) {
 		for err == nil && c.Version > ends[block] {
@@ -44,24 +41,29 @@ func (x *Index) build(after hlc.Timestamp, ends []hlc.Timestamp, chain [32]byte,
 				}
 				posted[read.Version] = true
 			}
-			postings = append(postings, posting{read.Version, block})
+			reads = append(reads, radix.Item{Digits: uint64(read.Version), Place: uint32(block)})
 		}
 		if len(c.Scans) > 0 {
-			postings = append(postings, posting{AnyScan, block})
+			reads = append(reads, radix.Item{Digits: uint64(AnyScan), Place: uint32(block)})
 		}
 		counts.add(countOf(c))
 	}
-	var streams []postingStream
-	for some := range slices.Chunk(postings, sortedAtOnce) {
-		if err := pace(); err != nil {
-			return nil, err
+	var err error
+	radix.ByDigits(reads, func() { // it is stable, so each version's blocks stay in order
+		if err == nil {
+			err = pace()
 		}
-		slices.SortFunc(some, comparePostings)
-		streams = append(streams, postingStream{ready: some})
+	})
+	if err != nil {
+		return nil, err
+	}
+	postings := make([]posting, len(reads))
+	for i, read := range reads {
+		postings[i] = posting{hlc.Timestamp(read.Digits), uint64(read.Place)}
 	}
 	var data bytes.Buffer
 	out := &pageWriter{out: &data}
-	root, err := writePostings(out, streams, pace)
+	root, err := writePostings(out, []postingStream{{ready: postings}}, pace)
 	if err != nil {
 		return nil, err
 	}

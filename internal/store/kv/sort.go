@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 
@@ -27,9 +26,8 @@ func (l *Layer) sort(list refList, pace func()) iter.Seq[textRef] {
 	}
 	radix.ByKeys(items, keyAt, pace)
 	return func(yield func(textRef) bool) {
-		for i, item := range items {
-			replaced := i+1 < len(items) && bytes.Equal(keyAt(item.Place), keyAt(items[i+1].Place))
-			if !replaced && !yield(list.at(item.Place)) {
+		for _, item := range items {
+			if !item.Repeated && !yield(list.at(item.Place)) {
 				return
 			}
 		}

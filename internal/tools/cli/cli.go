@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -67,6 +68,7 @@ type app struct {
 
 // Main runs the program and returns its exit code.
 func Main() int {
+	runtime.MemProfileRate = 0 // sampling takes half a percent of a node's time, and only --pprof can show it
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once

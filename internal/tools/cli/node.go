@@ -106,6 +106,7 @@ func serveProfiles(addr string, log *slog.Logger) (*http.Server, error) {
 		return nil, fmt.Errorf("--pprof: %w", err)
 	}
 	mux := http.NewServeMux()
+	runtime.MemProfileRate = 512 << 10 // Go's default
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -10,6 +10,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [starting-point](starting-point.md) | The figures of release 0.1.0 and PostgreSQL that the redesign is judged against |
 | [main-job](main-job.md) | The speed of the main job: an undo amid live writes and audits |
 | [request-path](request-path.md) | The request path, step by step |
+| [fixed-cost](fixed-cost.md) | What a beat costs, the direct log, and why there are two syncs |
+| [lingering-parts](lingering-parts.md) | Fewer syncs for jobs on many nodes |
 | [transports](transports.md) | Our own servers for gRPC and plain HTTP calls |
 | [witnesses](witnesses.md) | A read in one round trip, with no lease |
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |

@@ -28,11 +28,11 @@ About a third of the first four rows goes with the bytes, not the beats: copying
 | Variant | A: the log's share | A: a sync, median and p99, ms | A: a save | B: a sync | B: a save |
 | --- | --- | --- | --- | --- | --- |
 | Write to the cache, and sync, twice | 7.4% | 1.1; 3.9 | 6.7; 23 | 3.5; 11.3 | 13; 34 |
-| **One direct, synced write each, by a helper** | | 1.0; 4.5 | 7.2; 24 | 2.5; 9.3 | 10; 30 |
+| **One direct, synced write each, by a helper** | 6.3% | 1.0; 4.5 | 7.2; 24 | 2.5; 9.3 | 10; 30 |
 | The same through `io_submit`, with no thread waiting | 3.9% | 3.2; 8.9 | 12; 35 | | |
 | Direct, and no stamp. A bound: it drops [a guard](bugs/stamps-miss-a-shortened-log.md) | | 0.6; 3.0 | 6.3; 22 | 1.4; 6.1 | 8.4; 25 |
 
-Direct writes took a change from 43.3 to 39.8 µs on A, and from 49.2 to 51.6 on B. Both are within the noise. On B, the other variants that also wrote directly had syncs of 2.7 to 3.3 ms, so 2.5 flatters it.
+The share of 6.3% is the first row less the saving in a later pair of profiles, 1.1. Direct writes took a change from 43.3 to 39.8 µs on A, and from 49.2 to 51.6 on B. Both are within the noise. On B, the other variants that also wrote directly had syncs of 2.7 to 3.3 ms, so 2.5 flatters it.
 
 - **Only overwrites on ext4 and XFS are direct.** A growing file, another file system and the simulation write through the cache as before. So does a file whose direct write is refused.
 - **It costs** a read from the disk, where the cache used to serve a restart's replay and a follower that lags past the leader's memory. In return the log's 1 GiB or more leaves the cache to records.

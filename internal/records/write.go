@@ -178,7 +178,7 @@ func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.
 	if req.Bulk || s.rewrites.greedy(req.Subject) {
 		ctx := budget.InLane(ctx, budget.Lane{Caller: budget.CallerFor(req.Subject, actor)})
 		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
-			return s.propose(ctx, r, req, batch, replica.Bulk, func() {
+			return s.propose(ctx, r, req, batch, bulkPriority(req, keys), func() {
 				if cold := batch.ColdToWrite(); cold != nil {
 					s.budget.Aside(cold)
 				}
@@ -229,6 +229,16 @@ func (s *Records) judgeItem(r *replica.Replica, j *judge, req *wire.Writes, i in
 	version, rejection, err := j.write(write, ids)
 	result.Version, result.Error, j.previous = uint64(version), rejection, uint64(version)
 	return err
+}
+
+// scatteredKeys cost less than the messages and syncs that would carry them alone.
+const scatteredKeys = 16
+
+func bulkPriority(req *wire.Writes, keys []string) replica.Priority {
+	if req.Bulk && len(keys) <= scatteredKeys {
+		return replica.Scattered
+	}
+	return replica.Bulk
 }
 
 func isCallersWrite(w *recantpb.Write) bool { return !strings.HasPrefix(w.Key, recantpb.SystemPrefix) }

@@ -65,15 +65,16 @@ type Host struct {
 	tasks *errgroup.Group
 	ctx   context.Context
 
-	inbox    mailbox[func()]
-	journal  *journal
-	probes   probes
-	beats    beats
-	watch    loopWatch
-	opened   time.Time
-	disk     diskSpace
-	stopping atomic.Bool
-	frozen   atomic.Bool
+	inbox     mailbox[func()]
+	journal   *journal
+	probes    probes
+	beats     beats
+	lingering lingering
+	watch     loopWatch
+	opened    time.Time
+	disk      diskSpace
+	stopping  atomic.Bool
+	frozen    atomic.Bool
 	// arranger is the lock that arranging takes.
 	arranger       chan struct{}
 	contradictions chan string
@@ -135,6 +136,7 @@ func Open(c Config) (*Host, error) {
 	h.frozen.Store(c.Frozen)
 	h.heardTick = map[cluster.NodeID]int{}
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
+	h.lingering.propose, h.lingering.sync = time.NewTimer(0), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

@@ -104,6 +104,8 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 		}
 	}})
 	switch {
+	case len(record.GetEntries()) > 0 && r.lingersAt(record.Entries[0].Index):
+		r.host.wantLingerSync()
 	case len(record.GetEntries()) > 0 && r.raft != nil:
 		r.host.holdSync(r.Leader())
 	case record != nil || r.host.journal.gathering.since.IsZero():

@@ -28,7 +28,7 @@ func (r *Replica) Repair(ctx context.Context, fn func(w *store.Writer) error) er
 	if l == nil {
 		return ErrNotLeader
 	}
-	p, err := l.transact(ctx, func(w *store.Writer) error {
+	p, err := l.transact(ctx, Foreground, func(w *store.Writer) error {
 		w.Raise(r.host.Layout().LastRecovery().At)
 		return fn(w)
 	})

@@ -149,7 +149,7 @@ func (l *leadership) checkSpace(priority Priority) error {
 		lacksRoom, peerLacksRoom = h.disk.exhausted(), func(id cluster.NodeID) bool { return roster.refusesOrders(h, id) }
 	case Derived:
 		lacksRoom, peerLacksRoom = !h.disk.leaves(0.75, 0), h.probes.diskSpent
-	case Foreground, Bulk:
+	case Foreground, Bulk, Scattered:
 	}
 	if lacksRoom {
 		return h.errDiskFull()

@@ -174,4 +174,11 @@ func rollbackOfMembers(c caller) {
 	same(c.T, "the value before", detail["before"], any(1.0))
 	steps := decode[object](c.call("GET", strings.TrimSuffix(path, "conflicts")+"path/"+c.name("total"), nil).ok())["steps"].([]any)
 	same(c.T, "the scan's cause", steps[len(steps)-1].(map[string]any)["version"], any(bad.Results[1].Version))
+
+	// Late readers are found by sending their reads to the group that has the key.
+	for i, key := range c.numbered("late/", 8) {
+		read := bad.Results[i%2]
+		c.put(key, object{"value": 1, "reads": []object{{"key": read.Key, "version": read.Version}}}).ok()
+	}
+	same(c.T, "conflicts with late ones", len(decode[object](c.call("GET", path, nil).ok())["conflicts"].([]any)), len(conflicts)+8)
 }

@@ -67,6 +67,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [resolving](resolving.md) | Counting, filtering and settling conflicts in bulk |
 | [gaps](gaps.md) | What a recovery's loss means to replies, feeds, rollbacks and tokens |
 | **Interfaces** | |
+| [transactions](transactions.md) | Several records in one fragment, and a commit time that hides the steps |
+| [partitions](partitions.md) | How a prefix comes to be placed by its braced part, and what jobs gain |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |
 | [memory-limits](memory-limits.md) | Reserving memory before a read uses it |

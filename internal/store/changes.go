@@ -92,6 +92,9 @@ type changeScan struct {
 	change  change.Change
 	lenders lenders
 	err     error
+	// lastNames are the last record's indexed fields, encoded.
+	lastNames   []byte
+	lastMatched bool
 }
 
 // nextBlock yields the matches in the cursor's next block, and reports whether to go on.
@@ -122,10 +125,14 @@ func (s *changeScan) matches(record []byte) bool {
 	if s.terms == nil {
 		return true
 	}
-	for field, name := range indexedNames(record) {
-		if s.fields[field] && s.terms[Term{Field(field), name}] {
-			return true
-		}
+	// Neighbours mostly come of one batch, and so have the same names.
+	if len(s.lastNames) > 0 && len(record) > 0 && bytes.HasPrefix(record[1:], s.lastNames) {
+		return s.lastMatched
 	}
-	return false
+	s.lastNames, s.lastMatched = s.lastNames[:0], false
+	for field, name := range indexedNames(record) {
+		s.lastNames = codec.AppendBytes(s.lastNames, name)
+		s.lastMatched = s.lastMatched || s.fields[field] && s.terms[Term{Field(field), name}]
+	}
+	return s.lastMatched
 }

@@ -72,6 +72,7 @@ type posting struct {
 // postings merges the index entries of several terms: the stored ones, through one cursor, and the recent.
 type postings struct {
 	rows   *kv.Cursor
+	at     posting // where rows stands, if that is known
 	upTo   hlc.Timestamp
 	queue  []posting       // by descending block
 	recent []hlc.Timestamp // ascending
@@ -79,12 +80,15 @@ type postings struct {
 
 // add queues a term's first block at or above from, if there is one in range.
 func (p *postings) add(prefix string, from hlc.Timestamp) {
-	if !p.rows.Seek(prefix+versionText(from)) || !strings.HasPrefix(p.rows.Key, prefix) {
+	follows := p.at == posting{prefix, from - 1} // as it does with one term
+	p.at = posting{}
+	if found := follows && p.rows.Next() || !follows && p.rows.Seek(prefix+versionText(from)); !found || !strings.HasPrefix(p.rows.Key, prefix) {
 		return
 	}
 	if block := versionOf(p.rows.Key[len(prefix):]); block >= from && block <= p.upTo {
 		i, _ := slices.BinarySearchFunc(p.queue, block, func(q posting, b hlc.Timestamp) int { return cmp.Compare(b, q.block) })
-		p.queue = slices.Insert(p.queue, i, posting{prefix, block})
+		p.at = posting{prefix, block}
+		p.queue = slices.Insert(p.queue, i, p.at)
 	}
 }
 

@@ -131,14 +131,17 @@ func needOfSearch(req *wire.AuditPart) route.Need {
 
 func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditMatches, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
+	// The page may end within what the replica has already, and then needs no barrier. If not, the next round asks for the rest.
+	if applied := r.Store().Applied().Stamp; applied > span.After {
+		span.UpTo = min(span.UpTo, applied)
+	} else if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
 	job := a.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
 	defer job.Pause()
 	matcher := filterOf(req.Query).Compile()
 	matcher.followed = &a.followed
-	found, seen, began := &wire.AuditMatches{Covered: req.UpTo}, 0, time.Now()
+	found, seen, began := &wire.AuditMatches{Covered: uint64(span.UpTo)}, 0, time.Now()
 	if req.Testify {
 		found.Testimony = r.Testify()
 	}

@@ -103,3 +103,22 @@ func TestQuietGroupsKeepACutThroughAPowerLossAndClocksSetBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAPageThatEndsInThePastNeedsNoBarrier(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
+		via := s.machines[0]
+		time.Sleep(2 * time.Second)
+		s.write(via, 20)
+		s.firstPage(via, &recantpb.AuditRequest{})
+		s.write(via, 1)
+		time.Sleep(time.Second)
+		var first *recantpb.AuditResponse
+		if syncs, _ := s.costOf(func() { first = s.firstPage(via, &recantpb.AuditRequest{Limit: 10}) }); syncs > 0 {
+			t.Errorf("it took %v syncs", syncs)
+		}
+		rows := append(first.Changes, s.firstPage(s.machines[1], &recantpb.AuditRequest{Cursor: first.Cursor}).Changes...)
+		if !slices.EqualFunc(rows, s.acked, func(c *recantpb.Change, ref *recantpb.Ref) bool { return c.Version == ref.Version }) {
+			t.Errorf("the pages have %d changes, which are not the %d written", len(rows), len(s.acked))
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/grpcserve"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -78,7 +79,8 @@ func unary[Req any, PReq interface {
 }, Resp any](a *api, name string, call func(context.Context, service.Caller, PReq) (*Resp, error)) grpc.MethodDesc {
 	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		wire := ctx.(*grpcserve.Call)
-		defer a.addReplyHeader(wire)
+		var after hlc.Timestamp
+		defer func() { a.addReplyHeader(wire, after) }()
 		caller, err := a.service.Authenticate(wire.Metadata)
 		if err != nil {
 			return nil, a.service.Refuse(err)
@@ -98,7 +100,7 @@ func unary[Req any, PReq interface {
 		caller.Ticket = &in.ticket
 		resp, err := call(ctx, caller, req)
 		if err == nil {
-			err = in.ticket.HoldReply(resp)
+			after, err = a.service.AfterReply(caller, resp), in.ticket.HoldReply(resp)
 		}
 		return resp, err
 	}
@@ -113,6 +115,10 @@ func connOf(call *grpcserve.Call) *admit.Conn {
 
 var afterHeader = strings.ToLower(service.HeaderAfter)
 
-func (a *api) addReplyHeader(call *grpcserve.Call) {
-	call.AddHeader(afterHeader, a.service.After().String())
+// addReplyHeader sends a causal token or, given none, the node's.
+func (a *api) addReplyHeader(call *grpcserve.Call, after hlc.Timestamp) {
+	if after == 0 {
+		after = a.service.After()
+	}
+	call.AddHeader(afterHeader, after.String())
 }

@@ -88,6 +88,7 @@ func bind[Req, Resp any](
 		if r.Method != http.MethodHead { // the reply stays in memory for as long as the client leaves it unread
 			conn.Owe(sizeOf(resp))
 		}
+		w.Header().Set(service.HeaderAfter, h.service.AfterReply(caller, resp).String())
 		h.respond(sending{w, &in.body.ticket}, forAllAttempts(r, resp))
 	}}
 }

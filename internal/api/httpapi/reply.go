@@ -119,8 +119,10 @@ func stream(w io.Writer, body any) (err error) {
 var contentType, noSniff, noStore = []string{"application/json"}, []string{"nosniff"}, []string{"no-store"}
 
 func (h *handler) begin(w http.ResponseWriter, status int) {
-	h.setAfter(w)
 	header := w.Header()
+	if len(header[service.HeaderAfter]) == 0 {
+		h.setAfter(w)
+	}
 	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = contentType, noSniff, noStore
 	w.WriteHeader(status)
 }

@@ -58,3 +58,14 @@ func (s *Service) judgedAt(failure *recantpb.Error) hlc.Timestamp {
 		return 0
 	}
 }
+
+// AfterReply is After for a call that has succeeded. An audit's page gets the lowest token that covers it. The
+// caller's next cut must reach that, so a later one would cost every quiet group a barrier.
+func (s *Service) AfterReply(c Caller, resp any) hlc.Timestamp {
+	if page, ok := resp.(*recantpb.AuditResponse); ok && page.GetAsOf() != 0 {
+		if token := max(c.After, hlc.Timestamp(page.GetAsOf())).Lettered(); token.CheckUnit() == nil {
+			return token
+		}
+	}
+	return s.After()
+}

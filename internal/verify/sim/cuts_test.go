@@ -43,13 +43,21 @@ func TestAFirstPageOnQuietGroupsSyncsNothing(t *testing.T) {
 	slow.Test(t)
 	const groups, pages = 24, 100
 	runScenario(t, withGroups(oneGroup(3), 12, groups), func(s *scenario) {
-		via, nobodys := s.machines[0], &recantpb.AuditRequest{Actors: []string{"nobody"}}
+		c := s.readyClient("policy/1") // which sends back each reply's causal token
+		defer c.Close()
+		audit := func() {
+			if _, err := c.AuditPage(s.t.Context(), &recantpb.AuditRequest{Actors: []string{"nobody"}}); err != nil {
+				s.t.Fatal(err)
+			}
+		}
 		time.Sleep(2 * time.Second) // the preferred leaders take their groups
-		s.firstPage(via, nobodys)   // which brings every group up to the last write
+		for range s.machines {      // they connect, and every group comes up to the token
+			audit()
+		}
 		time.Sleep(time.Second)
 		syncs, packets := s.costOf(func() {
 			for range pages {
-				s.firstPage(via, nobodys)
+				audit()
 			}
 		})
 		if t.Logf("%.2f syncs and %.2f packets for each group", syncs/pages/groups, packets/pages/groups); syncs > 0 || packets > 3*pages*groups {

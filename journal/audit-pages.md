@@ -100,3 +100,16 @@ A page that waited for its turn looked slow, so it was asked of another node as 
 
 What is left is flat: gathering 25%, finding the matches twice 16%, packing 14%, the collector 7%, and encoding, merging and the socket 5% each. Rows that are encoded straight from the
 blocks might halve it. At the export's gate that would save about half a microsecond a change, so it was not built.
+
+## First pages over long histories
+
+`recant-bench audits` asks thirteen kinds of question about keys with 2,000 versions each, through HTTP and the Go client, and checks every page. An audit that named keys always followed them.
+So a person's changes to 100 such keys cost 220 ms of CPU, to find a few rows that the index listed. At 300 pages a second beside 50,000 changes, on six cores, the nodes refused pages as `overloaded`.
+
+| Change | Gain |
+| --- | --- |
+| A group counts the index's blocks against the keys' versions, which their ordinals tell, and takes the shorter way. It looks again each time that the versions passed in vain have doubled | That page's CPU fell to 5 to 11 ms. The mix had a median of 13 ms, and a p99 of 69 and 85 ms. An earlier run, before other work on the log and the scheduler, had 178 |
+| A group reports what it has applied before it waits for a barrier. With it, one term's index entries are stepped through and not sought, and a batch's names are compared once | Median 10.5 ms and p99 52 ms, in one run just before the 85. A page with no filter went from 12.7 to 7.6 ms, and one with few matches takes a round and about 1 ms more |
+| [Bookmarks in each quarter of a cached block](audit-pages-bookmarks.patch), for the commit that added the patch | Lost. A look-up among 30-byte records took 22% less, and among 150-byte ones 9% more |
+
+Pages of 1,000 rows of one key now make the p99, at about 40 µs a row: each row's revisions lie in blocks of their own. Pages of 100 rows had a p99 of 19 to 42 ms by kind.

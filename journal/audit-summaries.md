@@ -34,6 +34,13 @@ first summary took 29 s where it had taken 0.03, and the second 5.4 s. The first
 
 A summary first asks every group for its ancestors, each with its last stamp and hash chain. Neighbours that agree on one have the same changes up to there, so the first counts for them all.
 
+| The first summary, in one run each | Before | After |
+| --- | --- | --- |
+| 440,000 changes on three nodes, after 6 groups became 512 | 4.0 s | 0.27 s |
+| 990,000 changes on one node, after 1 group became 64 | 3.4 s | 0.02 s |
+
+The run of 5.5 million was not repeated, as the split took its folders from 2.6 GB to 30. Each heir copies its parent's open segments.
+
 The costs:
 
 - One more round for each summary.

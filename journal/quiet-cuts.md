@@ -9,6 +9,9 @@ An audit's first page cost each quiet group 2.5 syncs and 13 packets, even if no
 A cut is the highest of the groups' stamps, and each group below it commits a barrier. That barrier was stamped with the present. So the next cut was the last of those barriers, and
 every other group was below it again. A barrier is now stamped with the cut itself. After one page, all quiet groups have the same stamp, and the next needs none.
 
+That passed in the simulation, and changed nothing on real processes: still 48 syncs a page. The simulated caller sent no causal token. A real client sends back the last reply's, which was
+the node's clock, and a cut must reach it. An audit's reply now has the lowest token that covers its cut and its request, and the test uses the Go client.
+
 ## Followers as witnesses
 
 Each leader confirmed its stamp with a probe to both followers: four packets. But the page goes on to ask a follower of each group for its matches. That reply now carries the follower's
@@ -18,15 +21,18 @@ A node that follows a group sends its own testimony with its question, for any k
 | For each group, in a simulation of 12 nodes and 24 groups | Syncs | Packets |
 | --- | --- | --- |
 | Witnesses alone | 1.22 | 8.5 |
-| With exact barriers | 0 | 2.5 |
+| With exact barriers, and the node's clock as the token | 1.23 | 8.9 |
+| With exact barriers and exact tokens | 0 | 2.1 |
 
 ```sh
 RECANT_SLOW=1 go test ./internal/verify/sim -run QuietGroups -v
 ```
 
+As 12 processes with 24 groups, a page with no match went from 45 syncs, 290 packets and 21 ms to none, 39 and 2 ms, in one run each.
+
 ## Where a sync cannot be avoided
 
-The first page after a write to any group still costs every quiet group a barrier. Something must be stored for that. The cut has to cover the write, and no group may ever stamp a change
+The first page after a write to any group, or with a newer token from another kind of call, still costs every quiet group a barrier, unless its rows end before that group's stamp. Something must be stored for that. The cut has to cover the write, and no group may ever stamp a change
 below it. Suppose that a quiet group's nodes have stored nothing, lose power, and come back with their clocks set back while the other group is down. Nothing tells them that the audit happened, so they
 may stamp below its cut. The only way out is to have stored a bound in advance, which a later leader must then pass.
 

@@ -124,7 +124,7 @@ func TestAPageThatEndsInThePastNeedsNoBarrier(t *testing.T) {
 		if syncs, _ := s.costOf(func() { first = s.firstPage(via, &recantpb.AuditRequest{Limit: 10}) }); syncs > 0 {
 			t.Errorf("it took %v syncs", syncs)
 		}
-		rows := append(first.Changes, s.firstPage(s.machines[1], &recantpb.AuditRequest{Cursor: first.Cursor}).Changes...)
+		rows := slices.Concat(first.Changes, s.firstPage(s.machines[1], &recantpb.AuditRequest{Cursor: first.Cursor}).Changes)
 		if !slices.EqualFunc(rows, s.acked, func(c *recantpb.Change, ref *recantpb.Ref) bool { return c.Version == ref.Version }) {
 			t.Errorf("the pages have %d changes, which are not the %d written", len(rows), len(s.acked))
 		}

@@ -4,6 +4,7 @@ package python_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func check(t *testing.T, err error) {
@@ -61,6 +63,23 @@ func TestTheClient(t *testing.T) {
 	ca := filepath.Join(t.TempDir(), "ca.pem")
 	check(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}), 0o600))
 	cmd.Env = append(cmd.Env, "RECANT_TLS_ADDR="+secure.URL, "RECANT_CA="+ca)
+	check(t, cmd.Run())
+}
+
+func TestRouting(t *testing.T) {
+	slow.Test(t)
+	const shards = 509
+	partitions, keys := recantpb.Partitions{"p/"}, map[string]uint32{}
+	for size := range 100 {
+		for _, form := range []string{"é%s", "p/{%s}/1", "q/{%s}/1", "p/}{%s", "p/{}{%s}", "p/{{%s}}"} {
+			key := fmt.Sprintf(form, strings.Repeat("policy7", 15)[:size])
+			keys[key] = partitions.ShardOf(key, shards)
+		}
+	}
+	text, err := json.Marshal(map[string]any{"shards": shards, "partitions": partitions, "keys": keys})
+	check(t, err)
+	_, cmd := unittest(t, "Routing")
+	cmd.Env = append(cmd.Env, "RECANT_SHARDS="+string(text))
 	check(t, cmd.Run())
 }
 

@@ -6,6 +6,7 @@ idempotency key, and, inside Client.edit, declares what was read on what is save
 
 from __future__ import annotations
 
+import bisect
 import contextlib
 import copy
 import copyreg
@@ -17,6 +18,7 @@ import random
 import re
 import selectors
 import ssl
+import struct
 import threading
 import time
 import urllib.parse
@@ -40,6 +42,10 @@ _LONGEST_RETRY_S = 300
 # How long after its deadline a retry may still go.
 _MOST_LATENESS_S = 60
 _CONNECT_TIMEOUT_S = 2
+# By then the others will have replaced a leader that has fallen silent, and any of them can pass the call on.
+_LEADER_TIMEOUT_S = 1
+# Routes are fetched after so many calls that could use them, and no sooner than this after the last fetch, or after a leader's failure.
+_ROUTES_CALLS, _ROUTES_S, _UNROUTED_S = 20, 5, 30
 # A node refuses a larger request without reading it, and the broken connection would leave the outcome in doubt.
 _MOST_PATH_BYTES, _MOST_BODY_BYTES = 32 << 10, 16 << 20
 _LARGER_BODY_BYTES = {"/v1/write": 64 << 20, "/v1/checkpoints": 56 << 20, "/v1/verify": 56 << 20}
@@ -221,25 +227,39 @@ class Scan(Iterator):
         self._records.close()
 
 
+_quote = json.encoder.encode_basestring
+
+
 def _encode(value: Any) -> str:
     """Do as json.dumps does, which has no way to write a Decimal as a number."""
+    if isinstance(value, str):
+        return _quote(value)
+    if isinstance(value, dict):
+        return "{" + ",".join([f"{_name(name)}:{_encode(item)}" for name, item in value.items()]) + "}"
+    if value is None or isinstance(value, bool):
+        return "null" if value is None else "true" if value else "false"
+    if isinstance(value, int):
+        return str(Decimal(value))  # str alone limits the digits
+    if isinstance(value, (list, tuple)):
+        return "[" + ",".join(map(_encode, value)) + "]"
     if isinstance(value, Decimal) and value.is_finite():
         return str(value)
     if isinstance(value, RawNumber):
         return value.text
-    if isinstance(value, int) and not isinstance(value, bool):
-        return str(Decimal(value))  # str alone limits the digits
-    if isinstance(value, dict):
-        return "{" + ",".join(f"{_encode(_name(name))}:{_encode(item)}" for name, item in value.items()) + "}"
-    if isinstance(value, (list, tuple)):
-        return "[" + ",".join(map(_encode, value)) + "]"
-    return json.dumps(value, ensure_ascii=False, allow_nan=False)
+    return json.dumps(value, allow_nan=False)
 
 
 def _name(name: Any) -> str:
     if not isinstance(name, str):
         raise TypeError(f"a JSON object's names are strings, not {name!r}")
-    return name
+    return _quote(name)
+
+
+def _decode(text: bytes) -> Any:
+    try:
+        return json.loads(text, parse_float=_decimal)
+    except ValueError:  # perhaps only for an integer's length
+        return json.loads(text, parse_float=_decimal, parse_int=_integer)
 
 
 def _fields(options: dict) -> dict:
@@ -285,6 +305,15 @@ def _asked_wait_s(path: str, body: dict | None) -> float:
     return float(wait_ms) / 1000 if isinstance(wait_ms, (int, float, Decimal)) and 0 < wait_ms <= _MOST_FEED_WAIT_MS else 0
 
 
+def _only_key(path: str, body: dict | None) -> str | None:
+    """Return the key of a call that one shard's leader should answer at once."""
+    if path.startswith("/v1/records/") and "turn_ms=" not in path and "as_of=" not in path:
+        return urllib.parse.unquote(path.removeprefix("/v1/records/").partition("?")[0])
+    writes = body.get("writes") if path == "/v1/write" and isinstance(body, dict) else None
+    key = writes[0].get("key") if isinstance(writes, list) and len(writes) == 1 and isinstance(writes[0], dict) else None
+    return key if isinstance(key, str) else None
+
+
 def _parse_url(url: str) -> urllib.parse.SplitResult:
     parts = urllib.parse.urlsplit(url)
     if parts.scheme not in ("http", "https") or not parts.hostname:
@@ -299,6 +328,59 @@ def _is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+_MASK = (1 << 64) - 1
+_P1, _P2, _P3, _P4, _P5 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9, 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5
+
+
+def _rotate(n: int, bits: int) -> int:
+    n &= _MASK
+    return (n << bits | n >> 64 - bits) & _MASK
+
+
+def _mix(lane: int, word: int) -> int:
+    return _rotate(lane + word * _P2, 31) * _P1
+
+
+def _xxh64(data: bytes) -> int:
+    """Return XXH64 with the seed 0, which the standard library lacks."""
+    size, h = len(data), _P5
+    if size >= 32:
+        lanes = [_P1 + _P2, _P2, 0, -_P1]
+        for stripe in struct.iter_unpack("<4Q", data[:size & ~31]):
+            lanes = list(map(_mix, lanes, stripe))
+        h = sum(map(_rotate, lanes, (1, 7, 12, 18)))
+        for lane in lanes:
+            h = (h ^ _mix(0, lane)) * _P1 + _P4
+    h += size
+    for (word,) in struct.iter_unpack("<Q", data[size & ~31:size & ~7]):
+        h = _rotate(h ^ _mix(0, word), 27) * _P1 + _P4
+    if size & 4:
+        h = _rotate(h ^ struct.unpack_from("<I", data, size & ~7)[0] * _P1, 23) * _P2 + _P3
+    for byte in data[size & ~3:]:
+        h = _rotate(h ^ byte * _P5, 11) * _P1
+    h &= _MASK
+    h = (h ^ h >> 33) * _P2 & _MASK
+    h = (h ^ h >> 29) * _P3 & _MASK
+    return h ^ h >> 32
+
+
+class _Routes:
+    """Which of a client's URLs leads each key's shard. Old routes cost only a hop, as any node passes a call on."""
+
+    def __init__(self, reply: dict, urls: list[urllib.parse.SplitResult]):
+        given = {f"{url.scheme}://{url.netloc}".lower(): node for node, url in enumerate(urls)}
+        self._shards, self._partitions = reply["shards"], tuple(reply.get("partitions", ()))
+        groups = sorted(reply["groups"], key=lambda group: group["first_shard"])
+        self._firsts = [group["first_shard"] for group in groups]
+        self._leaders = [given.get(reply["nodes"][group["replicas"][0]]["http"].lower()) for group in groups]
+
+    def leader(self, key: str) -> int | None:
+        if key.startswith(self._partitions):
+            name, closed, _ = key.partition("{")[2].partition("}")
+            key = name if name and closed else key
+        return self._leaders[bisect.bisect(self._firsts, _xxh64(key.encode()) % self._shards) - 1]
 
 
 class _Retry:
@@ -363,6 +445,8 @@ class Client:
         self._observed: list[str] = []  # ascending, and replaced, never changed
         self._busy: dict[str, float] = {}  # until when
         self._node = random.randrange(len(self._urls))
+        self._routes: _Routes | None = None
+        self._routes_due, self._routed_calls = 0.0, 0
 
     @property
     def _own(self) -> _Process:
@@ -607,19 +691,32 @@ class Client:
             path += "?" + urllib.parse.urlencode(parameters, doseq=True)
         return self._send(method, path, body, headers, changes=changes)
 
+    def _leader(self, key: str | None) -> int | None:
+        """Return the node that probably leads a key's shard, if it is worth a first attempt."""
+        if key is None or len(self._urls) == 1 or self._retry_for < 2 * _CONNECT_TIMEOUT_S:
+            return None
+        self._routed_calls += 1
+        if self._routed_calls > _ROUTES_CALLS and time.monotonic() >= self._routes_due:
+            self._routed_calls, self._routes_due = 0, time.monotonic() + _ROUTES_S
+            with contextlib.suppress(Error):
+                self._routes = _Routes(self._attempt("GET", "/v1/routes", None, {}, direct=self._node), self._urls)
+        routes = self._routes
+        return routes.leader(key) if routes else None
+
     def _send(self, method: str, path: str, body: dict | None, headers: dict, *, changes: bool) -> dict:
         data = None if body is None else _encode(body).encode()
         most = _LARGER_BODY_BYTES.get(path, _MOST_BODY_BYTES)
         if len(path) > _MOST_PATH_BYTES or len(data or b"") > most:
             raise Error("too_large", f"this call's path is limited to {_MOST_PATH_BYTES} bytes, and its body to {most}")
+        leader = self._leader(_only_key(path, body))
         retry, doubted = _Retry(self._retry_for), False
         while True:
             try:
-                node = self._node
-                reply = self._attempt(method, path, data, headers, _asked_wait_s(path, body))
+                node = self._node if leader is None else leader
+                reply = self._attempt(method, path, data, headers, _asked_wait_s(path, body), leader)
                 return self._settle_items(node, reply, data, headers, retry, doubted) if path == "/v1/write" else reply
             except Error as error:
-                doubted = doubted or error.code == "outcome_unknown"
+                leader, doubted = None, doubted or error.code == "outcome_unknown"
                 if error.code in _TRANSIENT and retry.wait(error.retry_after_s):
                     continue
                 if error.code == "outcome_unknown" and not changes:
@@ -655,11 +752,14 @@ class Client:
 
     def _leave(self, node: int) -> None:
         self._node = (node + 1) % len(self._urls)
+        self._routes, self._routes_due = None, time.monotonic() + _UNROUTED_S
 
-    def _attempt(self, method: str, path: str, body: bytes | None, headers: dict, wait_s: float = 0) -> dict:
-        node = self._node
+    def _attempt(self, method: str, path: str, body: bytes | None, headers: dict, wait_s: float = 0, direct: int | None = None) -> dict:
+        node, timeout = self._node, self._timeout and self._timeout + wait_s  # None is no limit
+        if direct is not None:
+            node, timeout = direct, min(timeout or _LEADER_TIMEOUT_S, _LEADER_TIMEOUT_S)
         try:
-            reply = self._exchange(node, method, path, body, wait_s, headers)
+            reply = self._exchange(node, method, path, body, timeout, headers)
             for gap in reply.get("gaps", ()):
                 warnings.warn(GapWarning(gap), stacklevel=2)
             if "error" in reply:
@@ -670,12 +770,12 @@ class Client:
                 self._leave(node)
             raise
 
-    def _exchange(self, node: int, method: str, path: str, body: bytes | None, wait_s: float, headers: dict) -> dict:
+    def _exchange(self, node: int, method: str, path: str, body: bytes | None, timeout: float | None, headers: dict) -> dict:
         connection, headers = self._connection(node), {**self._headers, **headers}
         if after := self.after:
             headers["Recant-After"] = after
         try:
-            connection.sock.settimeout(self._timeout and self._timeout + wait_s)  # None is no limit
+            connection.sock.settimeout(timeout)
             connection.request(method, path, body, headers)
             response = connection.getresponse()
             text = response.read()
@@ -684,7 +784,7 @@ class Client:
             self.close()  # the idle ones have most likely gone the same way
             raise Error("outcome_unknown", f"{self._urls[node].netloc} gave no reply: {error!r}") from error
         try:
-            reply = json.loads(text, parse_float=_decimal, parse_int=_integer)
+            reply = _decode(text)
         except (ValueError, RecursionError):
             reply = None
         if not _from_node(response, reply):
@@ -721,7 +821,7 @@ class Client:
 
 
 def _readable(connection: http.client.HTTPConnection) -> bool:
-    with selectors.DefaultSelector() as selector:
+    with getattr(selectors, "PollSelector", selectors.DefaultSelector)() as selector:  # one system call, where epoll takes four
         selector.register(connection.sock, selectors.EVENT_READ)
         return bool(selector.select(0))
 

@@ -491,6 +491,54 @@ class Calm(WithClient):
         self.assert_fails("unavailable", recant.Client(url, token, retry_for=0).get, "tls")
 
 
+class Routing(WithClient):
+    def setUp(self):
+        super().setUp()
+        self.asked, exchange = [], self.client._exchange
+        self.client._exchange = lambda *request: (self.asked.append(request), exchange(*request))[1]
+
+    def learn_routes(self, key):
+        while self.client._leader(key) is None:
+            self.client._routes_due = 0
+
+    def test_keys_go_to_the_leaders_of_the_shards_that_hold_them(self):
+        case = json.loads(os.environ["RECANT_SHARDS"])
+        routes = recant._Routes({
+            "shards": case["shards"], "partitions": case["partitions"],
+            "nodes": [{"http": f"https://DB{n}:7400"} for n in range(case["shards"])],
+            "groups": [{"first_shard": n, "replicas": [n, 0]} for n in range(case["shards"])],
+        }, [recant._parse_url(f"https://db{n}:7400") for n in range(case["shards"])])
+        self.assertEqual({key: routes.leader(key) for key in case["keys"]}, case["keys"])
+
+    def test_single_calls_go_to_the_leader(self):
+        for n in range(20):
+            key = f"led/é?{n}"
+            for call in (lambda: self.client.put(key, n), lambda: self.client.get(key)):
+                self.learn_routes(key)
+                self.client._routes_due, leader = float("inf"), self.client._routes.leader(key)
+                self.asked.clear()
+                call()
+                self.assertEqual(self.asked[0][0], leader)
+
+    def test_a_leader_that_was_not_given_is_not_called(self):
+        routes = recant._Routes(self.client.call("GET", "/v1/routes"), [recant._parse_url("https://balancer:7400")])
+        self.assertEqual({routes.leader(str(n)) for n in range(50)}, {None})
+
+    def test_a_call_goes_round_a_silent_leader(self):
+        self.learn_routes("silent")
+        self.client._routes_due, leader = float("inf"), self.client._routes.leader("silent")
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            self.client.close()
+            self.client._urls[leader] = recant._parse_url("http://127.0.0.1:%d" % silent.getsockname()[1])
+            self.asked.clear()
+            version = self.client.put("silent", 1)
+        (first, *_, patience, _), (second, *_) = self.asked[:2]
+        self.assertEqual((first, patience), (leader, 1))
+        self.assertNotEqual(second, leader)
+        self.assertIsNone(self.client._routes)
+        self.assertEqual([change["version"] for change in self.history("silent")], [version])
+
+
 class Recovering(WithClient):
     def test_a_plan_is_applied_once(self):
         self.client.put("before", 1)

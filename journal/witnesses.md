@@ -43,3 +43,4 @@ A reader can now get a record from a leader that has been cut off, until that st
 
 With no beat to wait for, a forwarded read is mostly the cost of its message. So single reads to one node share calls, with a window of two, as in the Go client. A shared call makes one attempt,
 with little room for values, and whatever it does not deliver is read again the usual way. Its gain was not measured apart from the rest: see [transports.md](transports.md).
+A busy node now [holds them until the beat](single-calls.md).

@@ -3,6 +3,8 @@ package records
 import (
 	"context"
 	"sync"
+
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
 const scratchChunkBytes = 64 << 10
@@ -17,6 +19,7 @@ type Scratch struct {
 	mu     sync.Mutex
 	chunks []*scratchChunk
 	free   []byte
+	loans  []*store.Loans
 }
 
 type scratchKey struct{}
@@ -47,10 +50,21 @@ func (s *Scratch) room(size int) []byte {
 	return room
 }
 
+// newLoans returns loans that last until Release. They are for one goroutine.
+func (s *Scratch) newLoans() *store.Loans {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.loans = append(s.loans, new(store.Loans))
+	return s.loans[len(s.loans)-1]
+}
+
 // Release gives the memory to other reads.
 func (s *Scratch) Release() {
 	for _, chunk := range s.chunks {
 		scratchChunks.Put(chunk)
 	}
-	s.chunks, s.free = nil, nil
+	for _, loans := range s.loans {
+		loans.Return()
+	}
+	s.chunks, s.free, s.loans = nil, nil, nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math/bits"
 	"runtime"
 	"sync"
@@ -93,6 +94,8 @@ func (e *valueEntry) centre(l *valueLabel, valueBytes int) int {
 
 func (e *valueEntry) isLent() bool { return atomic.LoadUint32(&e.lent) != 0 }
 
+func (e *valueEntry) giveBack() { atomic.AddUint32(&e.lent, ^uint32(0)) }
+
 const entryBytes = int(unsafe.Sizeof(valueEntry{}))
 
 func newValueCache(bytes int64) *valueCache {
@@ -171,6 +174,10 @@ func (c *valueCache) check(hash keyHash, version hlc.Timestamp, trusted writerID
 
 // get returns a version of a key, with what keep makes of the value. The entry is left with at least that many lives.
 func (c *valueCache) get(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
+	return c.take(hash, version, trusted, lives, func(_ *valueEntry, value []byte) []byte { return keep(value) })
+}
+
+func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8, keep func(*valueEntry, []byte) []byte) (Record, bool) {
 	r := c.ringOf(hash)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -181,7 +188,7 @@ func (c *valueCache) get(keep Keep, hash keyHash, version hlc.Timestamp, trusted
 	if e.lives < lives {
 		e.lives = lives
 	}
-	return Record{version, string(body[:e.actorBytes]), keep(e.value(body))}, true
+	return Record{version, string(body[:e.actorBytes]), keep(e, e.value(body))}, true
 }
 
 // lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.
@@ -196,7 +203,7 @@ func (c *valueCache) lend(hash keyHash, version hlc.Timestamp, trusted writerID,
 	atomic.AddUint32(&e.lent, 1)
 	r.mu.Unlock()
 	look(body[e.actorBytes:][:e.tipBytes], e.value(body))
-	atomic.AddUint32(&e.lent, ^uint32(0))
+	e.giveBack()
 	runtime.KeepAlive(c)
 	return true
 }
@@ -237,10 +244,10 @@ func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, body := r.find(hash)
-	if e != nil && (e.isLent() || e.version > label.version && (e.writer == 0 || e.writer == trusted)) {
+	if e != nil && e.version > label.version && (e.writer == 0 || e.writer == trusted) {
 		return
 	}
-	if e == nil || int(e.room) < size {
+	if e == nil || int(e.room) < size || e.isLent() {
 		// Edits change a value's length a little and add to its tip, so there is room for both to grow.
 		total := (entryBytes + size + min(size/4, 384) + size/32 + lineBytes - 1) &^ (lineBytes - 1)
 		if total > len(r.data)/4 || !r.makeRoom(uint64(total)) {
@@ -270,24 +277,44 @@ func (r *valueRing) gap(size uint64) uint64 {
 // take gives a key's slot the next free bytes, and returns their position.
 func (r *valueRing) take(slot *uint64, hash keyHash, size uint64) uint64 {
 	if gap := r.gap(size); gap > 0 {
-		filler, _ := r.at(r.head)
-		*filler = valueEntry{room: uint32(gap) - uint32(entryBytes)}
-		r.head += gap
+		r.fill(gap)
 	}
 	*slot = r.head/lineBytes<<slotTagBits | tagOf(hash)
 	r.head += size
 	return r.head - size
 }
 
-// makeRoom frees the oldest entries until one of that size fits. It fails if it meets one that is lent.
+// fill leaves the next bytes unused.
+func (r *valueRing) fill(size uint64) {
+	filler, _ := r.at(r.head)
+	*filler = valueEntry{room: uint32(size) - uint32(entryBytes)}
+	r.head += size
+}
+
+// stepOver makes the oldest entry the newest, where it lies.
+func (r *valueRing) stepOver(e *valueEntry) {
+	position := r.tail + uint64(len(r.data))
+	for r.head < position {
+		r.fill(cmp.Or(r.gap(position-r.head), position-r.head))
+	}
+	slot, current, _ := r.find(e.hash)
+	if current != e {
+		slot = new(uint64)
+	}
+	r.take(slot, e.hash, uint64(entryBytes)+uint64(e.room))
+}
+
+// makeRoom frees the oldest entries until one of that size fits. It fails if it meets many that are lent.
 func (r *valueRing) makeRoom(size uint64) bool {
-	for carried := 0; r.head+r.gap(size)+size-r.tail > uint64(len(r.data)); {
+	for carried, lent := 0, 0; r.head+r.gap(size)+size-r.tail > uint64(len(r.data)); {
 		e, _ := r.at(r.tail)
-		if e.isLent() {
-			return false
-		}
 		oldest := unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+int(e.room))
-		if e.lives > 0 && carried < maxCarried {
+		if e.isLent() {
+			if lent++; lent > maxCarried {
+				return false
+			}
+			r.stepOver(e)
+		} else if e.lives > 0 && carried < maxCarried {
 			// It moves down over free bytes and its own, so it harms no other.
 			if slot, current, _ := r.find(e.hash); current == e {
 				e.lives, carried = e.lives-1, carried+1

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+// A shorter value than leastLoanBytes is quicker to copy than to lend.
+const leastLoanBytes = 1 << 10
+
+// Loans are cached values that a reader holds where they lie, so that they go to its socket with no copy between.
+// They hold up nobody, however long they last. The zero value has none.
+type Loans struct {
+	cache   *valueCache
+	entries []*valueEntry
+}
+
+// Return ends the loans.
+func (l *Loans) Return() {
+	for _, e := range l.entries {
+		e.giveBack()
+	}
+	runtime.KeepAlive(l.cache)
+	*l = Loans{}
+}
+
+// Borrow is Newest for a whole value, which may be lent and not kept. Nobody may change it.
+func (b Batch) Borrow(loans *Loans, keep Keep, i int) (Record, error) {
+	values := b.group.store.values
+	b.fetchEntries(i)
+	b.fetchValueUnder(i+1, leastLoanBytes)
+	if version, trusted, known := b.head(i); known {
+		if record, e, ok := values.borrow(keep, b.hashes[i], version, trusted); ok {
+			if e != nil {
+				if loans.entries == nil {
+					*loans = Loans{values, make([]*valueEntry, 0, len(b.keys)-i)}
+				}
+				loans.entries = append(loans.entries, e)
+			}
+			return record, nil
+		}
+	}
+	return b.Newest(keep, i)
+}
+
+// borrow is get, but lends a long value, and then returns its entry too.
+func (c *valueCache) borrow(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID) (record Record, lent *valueEntry, ok bool) {
+	record, ok = c.take(hash, version, trusted, fullLives, func(e *valueEntry, value []byte) []byte {
+		if len(value) < leastLoanBytes {
+			return keep(value)
+		}
+		atomic.AddUint32(&e.lent, 1)
+		lent = e
+		return value
+	})
+	return record, lent, ok
+}

@@ -4,8 +4,15 @@ package main
 
 import (
 	"os"
+	"runtime"
 
 	"github.com/harbor-mutual/recant/internal/tools/cli"
 )
 
-func main() { os.Exit(cli.Main()) }
+// The first thread does no work, as a node may bind any other to a core (internal/sched/cpu), but never that one.
+func init() { runtime.LockOSThread() }
+
+func main() {
+	go func() { os.Exit(cli.Main()) }()
+	select {}
+}

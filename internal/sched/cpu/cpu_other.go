@@ -14,4 +14,9 @@ func AwaitIdle() { runtime.Gosched() }
 // Disk is the system's files.
 var Disk = vfs.Default
 
+// Settle does nothing here.
+func Settle() {}
+
 func shortenTimeSlices() {}
+
+func keepSeats(int) {}

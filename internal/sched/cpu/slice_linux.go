@@ -1,8 +1,6 @@
 package cpu
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,10 +11,8 @@ const timeSlice = 300 * time.Microsecond
 
 // shortenTimeSlices is for every thread, and new threads inherit it.
 func shortenTimeSlices() {
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		setSlice(id, timeSlice)
+	for _, thread := range (linux{}).threads() {
+		setSlice(thread, timeSlice)
 	}
 }
 

@@ -139,6 +139,7 @@ func (p *process) withStore(background *budget.Budget, use func(Options, *store.
 	o, view := p.Options, p.view
 	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
 	o.Store.Archive = newArchive(o, view, background)
+	o.Store.Rest = background.Rest
 	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().SeatsOn(p.identity.Self), o.Store)
 	if err != nil {
 		return err

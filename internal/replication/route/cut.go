@@ -71,6 +71,7 @@ func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp
 	if !r.Following() {
 		return errBehind
 	}
+	defer rt.host.Budget.Hurry()()
 	if _, err := rt.barrier.Call(ctx, r.ID(), &wire.Stamp{At: uint64(t)}); errors.Is(err, ErrDivided) {
 		return errBehind // the caller asks again until it has heard of the split
 	} else if err != nil {

@@ -55,6 +55,8 @@ func (l *load) update(now time.Time) {
 	l.queued, l.began = 0, now
 }
 
+func (l *load) jobsAreBehind() bool { return l.queuedPart > behindPart }
+
 // keepPace charges a class for the items of a turn. It needs the lock.
 func (b *Budget) keepPace(class Class, items int, now time.Time) {
 	p, kept := paces[class], &b.classes[class].pace
@@ -70,7 +72,7 @@ func (b *Budget) keepPace(class Class, items int, now time.Time) {
 func (b *Budget) paceWait(class Class, now time.Time) time.Duration {
 	ahead := b.classes[class].pace.debt(now)
 	switch {
-	case ahead <= 0 || b.load.queuedPart > behindPart:
+	case ahead <= 0 || b.load.jobsAreBehind():
 		return ahead
 	case class == Export: // it yields to people's calls too
 		return min(ahead, b.quotaWait(&b.classes[class], now))

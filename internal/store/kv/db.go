@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -42,7 +43,9 @@ func (s Space) span() pebble.KeyRange {
 type Options struct {
 	CacheBytes int64
 	Unpaced    bool
-	Log        *slog.Logger
+	// Rest, if set, replaces time.Sleep between the bursts in which tables are written. It may return early.
+	Rest func(time.Duration)
+	Log  *slog.Logger
 	// OnDamage is called when Pebble finds corruption, perhaps in the background. It must not block.
 	OnDamage func(error)
 }
@@ -56,6 +59,7 @@ type DB struct {
 	onDamage func(error)
 	tables   atomic.Uint64
 	behind   atomic.Bool
+	rest     func(time.Duration)
 	unpaced  atomic.Bool
 	hurried  atomic.Int32
 
@@ -107,6 +111,9 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 
 	db := &DB{fs: fs, incoming: fs.PathJoin(dir, "incoming"), opts: opts, onDamage: o.OnDamage, cacheBytes: o.CacheBytes}
 	db.unpaced.Store(o.Unpaced)
+	if db.rest = o.Rest; o.Rest == nil {
+		db.rest = time.Sleep
+	}
 	opts.FS = pacedFS{manifestFS{tablesFS{opts.FS}}, db}
 	err := removeOptionsFiles(fs, dir)
 	if err != nil {

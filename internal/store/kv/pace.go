@@ -11,6 +11,7 @@ import (
 const (
 	burstLength     = 500 * time.Microsecond
 	restPerBurst    = 4
+	longestRest     = 100 * time.Millisecond
 	behindSublevels = 2 * compactSublevels
 )
 
@@ -40,15 +41,18 @@ func (db *DB) Hurry() (done func()) {
 type pacer struct {
 	db    *DB
 	began time.Time
+	// owed is the rest that it has earned and not had. So rests that end early move its work, and never slow it.
+	owed time.Duration
 }
 
-func (db *DB) newPacer() *pacer { return &pacer{db, time.Now()} }
+func (db *DB) newPacer() *pacer { return &pacer{db: db, began: time.Now()} }
 
 // pace rests if a burst is over.
 func (p *pacer) pace() {
 	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced.Load() && !p.db.behind.Load() && p.db.hurried.Load() == 0 {
-		time.Sleep(restPerBurst * min(worked, 2*burstLength))
-		p.began = time.Now()
+		until := time.Now().Add(min(p.owed+restPerBurst*min(worked, 2*burstLength), longestRest))
+		p.db.rest(time.Until(until))
+		p.began, p.owed = time.Now(), max(time.Until(until), 0)
 	}
 }
 

@@ -20,7 +20,7 @@ type pace struct {
 
 // paces leave a margin over what is promised at the peak: an undo at a third of the rate of changes, with its trace and
 // its list, and an export at a tenth.
-var paces = [classCount]pace{Rollback: {0.5, 4000, time.Second / 2}, Export: {0.125, 1000, 5 * time.Second}}
+var paces = [classCount]pace{Rollback: {0.5, 2000, time.Second / 2}, Export: {0.125, 1000, 5 * time.Second}}
 
 const (
 	// loadPeriod is the half-life of the averages in load.

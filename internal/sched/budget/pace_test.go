@@ -47,7 +47,7 @@ func TestUndosAndExportsKeepPaceWithJobsThatAreBehind(t *testing.T) {
 		"an undo goes half as fast as the writes":    {Rollback, 3, 40, 500, 0, 19_200},
 		"and so on a node that is twice as quick":    {Rollback, 3, 80, 1000, 0, 38_400},
 		"an export goes an eighth as fast":           {Export, 3, 40, 250, 0, 4900},
-		"an undo goes on beside jobs that only read": {Rollback, 3, 0, 250, 0, 4000},
+		"an undo goes on beside jobs that only read": {Rollback, 3, 0, 125, 0, 2000},
 		"costly keys get the reserve, as ever":       {Rollback, 3, 40, 10, 0, 1000},
 		"with time to spare an undo has it all":      {Rollback, 1, 40, 500, 9 * itemLength, 450_000},
 		"and so has an export":                       {Export, 1, 40, 500, 9 * itemLength, 450_000},

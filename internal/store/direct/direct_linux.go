@@ -29,10 +29,26 @@ func Open(fs vfs.FS, path string) vfs.File {
 		return nil
 	}
 	if bypassCache(file) {
-		return file
+		return alignedFile{file, alignmentOf(file)}
 	}
 	_ = file.Close() // it was not used
 	return nil
+}
+
+// alignedFile is read in multiples of alignment.
+type alignedFile struct {
+	vfs.File
+	alignment int64
+}
+
+// alignmentOf is 512 on most disks. Linux tells it since 6.1.
+func alignmentOf(file vfs.File) int64 {
+	var stat unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat)
+	if err != nil || stat.Mask&unix.STATX_DIOALIGN == 0 || stat.Dio_offset_align == 0 {
+		return sectorBytes
+	}
+	return int64(min(max(stat.Dio_offset_align, stat.Dio_mem_align), sectorBytes))
 }
 
 // bypassCache makes a file's reads and writes direct, and reports whether it could.
@@ -133,7 +149,8 @@ func readDirectly(ranges []Range, visit Visitor) (rest []int) {
 		rest, wave, used = append(rest, q.read(ranges, wave, visit)...), wave[:0], 0
 	}
 	for i, r := range ranges {
-		suits := r.Direct != nil && r.End-r.Offset <= MaxBytes
+		file, suits := r.Direct.(alignedFile)
+		suits = suits && r.End-r.Offset <= MaxBytes
 		if suits && q == nil {
 			q = takeQueue()
 		}
@@ -141,8 +158,8 @@ func readDirectly(ranges []Range, visit Visitor) (rest []int) {
 			rest = append(rest, i)
 			continue
 		}
-		start := r.Offset &^ (sectorBytes - 1)
-		length := (r.End - start + sectorBytes - 1) &^ (sectorBytes - 1)
+		start := r.Offset &^ (file.alignment - 1)
+		length := (r.End - start + file.alignment - 1) &^ (file.alignment - 1)
 		if len(wave) == queueReads || used+length > queueBytes {
 			flush()
 		}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A block ends once it has blockBytes. A lone read checks a whole block, and the index has an entry for each.
-	blockBytes = 2 << 10
+	blockBytes = 1 << 10
 	maxOffset  = math.MaxUint32
 )
 

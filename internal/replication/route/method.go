@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/base/workers"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -284,7 +285,7 @@ func inParallel[T any](items []T, run func(T)) {
 	var wg sync.WaitGroup
 	for i, item := range items {
 		if i < len(items)-1 {
-			wg.Go(func() { run(item) })
+			wg.Go(func() { workers.GrowStack(); run(item) })
 		} else {
 			run(item)
 		}

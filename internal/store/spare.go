@@ -14,8 +14,10 @@ import (
 const (
 	// spareWave values are read at once, by one export for every two cores.
 	spareWave = 24
-	// It then rests for spareRest times as long, or as longestSpareWave.
-	spareRest, longestSpareWave = 1, 2 * time.Millisecond
+	// It then rests for spareRest times as long, or as longestSpareWave. So it takes less as the disk gets busier.
+	spareRest, longestSpareWave = 8, 2 * time.Millisecond
+	// But it gets a value for every wantedForSpare current ones. A change in Harbor's mix reads 1.6 of those.
+	wantedForSpare = 10
 	// That holds for wantedFor after a current value has been read from the disk.
 	wantedFor = 20 * time.Millisecond
 )
@@ -23,15 +25,29 @@ const (
 // spareReads shares out the disk among work that nobody waits for.
 type spareReads struct {
 	turns chan struct{}
-	// wantedAt is when a current value was last read from the disk, in nanoseconds since 1970.
-	wantedAt atomic.Int64
+	// earned has a token for each wave that the current values have paid for.
+	earned chan struct{}
+	// wanted counts those values, and wantedAt is when one was last read from the disk, in nanoseconds since 1970.
+	wanted, wantedAt atomic.Int64
 }
+
+// savedWaves let an export make up for the time that it spends away from the disk.
+const savedWaves = 16
 
 func newSpareReads() *spareReads {
-	return &spareReads{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+	return &spareReads{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), earned: make(chan struct{}, savedWaves)}
 }
 
-func (s *spareReads) noteWanted() { s.wantedAt.Store(time.Now().UnixNano()) }
+func (s *spareReads) noteWanted(values int) {
+	const price = spareWave * wantedForSpare
+	s.wantedAt.Store(time.Now().UnixNano())
+	if s.wanted.Add(int64(values))%price < int64(values) {
+		select {
+		case s.earned <- struct{}{}:
+		default:
+		}
+	}
+}
 
 func (s *spareReads) scarce() bool {
 	return time.Since(time.Unix(0, s.wantedAt.Load())).Abs() < wantedFor
@@ -41,7 +57,14 @@ func (s *spareReads) wave(read func()) {
 	s.turns <- struct{}{}
 	began := time.Now()
 	read()
-	time.AfterFunc(spareRest*min(time.Since(began), longestSpareWave), func() { <-s.turns })
+	rested := time.After(spareRest * min(time.Since(began), longestSpareWave))
+	go func() {
+		select {
+		case <-rested:
+		case <-s.earned:
+		}
+		<-s.turns
+	}()
 }
 
 // DiskScarce reports whether an export that has reached a version should use PrefetchSpare.

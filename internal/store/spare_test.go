@@ -9,17 +9,26 @@ import (
 
 func TestExportsRestOnlyWhileCurrentValuesAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &spareReads{turns: make(chan struct{}, 1)}
-		same(t, "scarce at first", s.scarce(), false)
-		s.noteWanted()
-		same(t, "scarce after a read", s.scarce(), true)
-		var exports sync.WaitGroup
-		began := time.Now()
-		for range 20 {
-			exports.Go(func() { s.wave(func() { time.Sleep(time.Millisecond) }) })
+		s := newSpareReads()
+		s.turns = make(chan struct{}, 1)
+		twentyWaves := func() time.Duration {
+			var exports sync.WaitGroup
+			began := time.Now()
+			for range 20 {
+				exports.Go(func() { s.wave(func() { time.Sleep(time.Millisecond) }) })
+			}
+			exports.Wait()
+			defer time.Sleep(time.Second) // for the last rest
+			return time.Since(began)
 		}
-		exports.Wait()
-		same(t, "twenty waves and the rests between them", time.Since(began), 39*time.Millisecond)
+		same(t, "scarce at first", s.scarce(), false)
+		s.noteWanted(1)
+		same(t, "scarce after a read", s.scarce(), true)
+		same(t, "twenty waves and the rests between them", twentyWaves(), (20+19*8)*time.Millisecond)
 		same(t, "scarce later", s.scarce(), false)
+		for range 10 * spareWave {
+			s.noteWanted(wantedForSpare)
+		}
+		same(t, "the same, once current values have paid for ten", twentyWaves(), (20+9*8)*time.Millisecond)
 	})
 }

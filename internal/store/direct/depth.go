@@ -16,7 +16,7 @@ const (
 	waveDepth = leastDepth / 2
 	// A read counts once more for each weightBytes, which take the disk about as long as another read.
 	weightBytes = 32 << 10
-	// fewReads or fewer never wait. They are a person's.
+	// fewReads or fewer never wait, as their caller may hold a lock.
 	fewReads = 2
 )
 
@@ -25,9 +25,9 @@ var (
 	inFlight = semaphore.NewWeighted(depth)
 )
 
-// readInTurns is readDirectly, within the bound on all reads in flight.
-func readInTurns(ranges []Range, visit Visitor) (rest []int) {
-	if len(ranges) <= fewReads {
+// readInTurns is readDirectly, within the bound on all reads in flight. So many as are exempt pass it.
+func readInTurns(ranges []Range, exempt int, visit Visitor) (rest []int) {
+	if len(ranges) <= exempt {
 		return readDirectly(ranges, visit)
 	}
 	for from, to := 0, 0; from < len(ranges); from = to {

@@ -9,7 +9,10 @@ import (
 )
 
 // A gap of up to bridgeBytes is read too, which costs less than another request to the disk.
-const bridgeBytes = 16 << 10
+const bridgeBytes = 8 << 10
+
+// usualRuns is room for one group's part of a batch.
+const usualRuns = 32
 
 // Visitor is given a record, which lasts until it returns.
 type Visitor func(version hlc.Timestamp, record []byte)
@@ -25,8 +28,16 @@ type run struct {
 // Read visits the records that it has of some ascending versions, in any order. It asks for them all at
 // once, and for neighbours together. With bypass it reads past the system's cache.
 func (d *Dir) Read(versions []hlc.Timestamp, bypass bool, visit Visitor) {
-	var runs []run
-	var ranges []direct.Range
+	d.read(direct.ReadAll, versions, bypass, visit)
+}
+
+// ReadFirst is Read for people, as direct.ReadFirst is.
+func (d *Dir) ReadFirst(versions []hlc.Timestamp, bypass bool, visit Visitor) {
+	d.read(direct.ReadFirst, versions, bypass, visit)
+}
+
+func (d *Dir) read(readAll func([]direct.Range, direct.Visitor), versions []hlc.Timestamp, bypass bool, visit Visitor) {
+	runs, ranges := make([]run, 0, min(len(versions), usualRuns)), make([]direct.Range, 0, min(len(versions), usualRuns))
 	for l := d.list.Load(); len(versions) > 0; {
 		p, count := l.find(versions[0]), 1
 		if p != nil && !p.file.forged.Load() && p.file.acquire() {
@@ -41,7 +52,7 @@ func (d *Dir) Read(versions []hlc.Timestamp, bypass bool, visit Visitor) {
 		}
 		versions = versions[count:]
 	}
-	direct.ReadAll(ranges, func(i int, data []byte) { runs[i].visit(data, visit) })
+	readAll(ranges, func(i int, data []byte) { runs[i].visit(data, visit) })
 }
 
 func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {

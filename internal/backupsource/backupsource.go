@@ -114,6 +114,7 @@ func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed
 		}
 		cursors, begun.Backup.Final = append(cursors, cursor), begun.Backup.Final && pinned[g].ReadOnly
 		begun.Partitions = begun.Partitions.With(pinned[g].Partitions...)
+		begun.Backup.Format = max(begun.Backup.Format, cluster.Format(pinned[g].Format))
 	}
 	return cursors, begun, nil
 }
@@ -134,7 +135,12 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
-	return &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions}, nil
+	pinned := &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions}
+	// Either the log or the layout may be the first to show a finalize.
+	if format := max(r.Store().Format(), s.router.Layout().ActiveFormat()); format >= cluster.Format3 {
+		pinned.Format = uint32(format)
+	}
+	return pinned, nil
 }
 
 // cursor signs the hash of the pages so far, so that a caller can neither alter it nor skip a page.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 const rowsKind documentKind = "recant-backup-rows-1"
@@ -14,6 +16,8 @@ type Backup struct {
 	Replicas int `json:"replicas"`
 	// Final says that every group was read-only at the cut.
 	Final bool `json:"final,omitzero"`
+	// Format is the newest in which any group had written. Format 2 leaves it out.
+	Format cluster.Format `json:"format,omitzero"`
 }
 
 // Rows states what one group's rows were at a backup's cut, as far as they have been handed out.

@@ -28,7 +28,6 @@ import (
 )
 
 const (
-	formatVersion   = cluster.FirstRolling
 	manifestSection = "backups"
 	manifestSuffix  = ".json"
 	// maxManifestBytes is ten times what 512 groups' runs can take.
@@ -109,6 +108,14 @@ func (b *Backup) Size() (changes uint64, bytes int64) {
 		bytes += p.Bytes
 	}
 	return changes, bytes
+}
+
+// adoptFormat gives a new backup its cluster's format, so that only the builds that could run the cluster restore it.
+func (b *Backup) adoptFormat() error {
+	if b.Format = cluster.FirstRolling; b.Checkpoint.Backup != nil {
+		b.Format = max(b.Format, b.Checkpoint.Backup.Format)
+	}
+	return cluster.CheckReadable("the cluster", b.Format)
 }
 
 func manifestName(id hlc.Timestamp) string {

@@ -47,7 +47,7 @@ type taker struct {
 // Take adds a backup to a shelf. It reads only the history that is newer than the shelf's last backup,
 // and writes only the pieces that the shelf lacks. With full, or if a gap is newer than that backup, it trusts nothing that is there.
 func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
-	t := &taker{Backup: &Backup{Format: formatVersion, shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
+	t := &taker{Backup: &Backup{shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
 	found, err := survey(ctx, s, full)
 	if err == nil && !full {
 		t.shelved, err = s.List(ctx, pieceSection)
@@ -153,6 +153,9 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 	}
 	t.Signed = cut.Checkpoint
 	if t.Checkpoint, err = evidence.OpenCheckpoint(t.Signed, t.Key()); err != nil {
+		return nil, err
+	}
+	if err := t.adoptFormat(); err != nil {
 		return nil, err
 	}
 	if t.Groups = make([]group, len(t.Checkpoint.Groups)); len(cut.RowCursors) != len(t.Groups) {

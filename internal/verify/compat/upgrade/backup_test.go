@@ -1,0 +1,31 @@
+package upgrade_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+)
+
+func TestTheLastReleaseReadsOnlyBackupsFromBeforeTheFinalize(t *testing.T) {
+	slow.Test(t)
+	last, next := compileRelease(t, lastRelease), compile(t, root)
+	s, place := up(t, last), t.TempDir()
+	s.run(last, "put", "before", "1")
+	s.killAll()
+	for _, name := range []string{"n1", "n2", "n3"} {
+		check(s.restart(name, next))
+	}
+	c := s.dial(s.Token)
+	s.awaitWhole(c, 2)
+	s.run(next, "backup", "create", place)
+	s.run(last, "backup", "check", place)
+
+	s.run(next, "cluster", "finalize")
+	s.awaitWhole(c, 3)
+	s.run(next, "backup", "create", place)
+	s.run(next, "backup", "check", place, "--any-signer")
+	if _, err := s.try(last, "backup", "check", place); err == nil || !strings.Contains(err.Error(), "format version 3") {
+		t.Errorf("the last release's check gave %v", err)
+	}
+}

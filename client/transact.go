@@ -152,8 +152,8 @@ func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 // Peek is GetAsOf for the present, such as for a table of rates outside the partition.
 func (tx *Tx) Peek(key string) (Record, error) { return tx.GetAsOf(key, 0) }
 
-// Scan is [Editor.Scan], and must come before any save under its prefix. The records that it yields are
-// checked. One that is created in its range meanwhile does not fail the transaction.
+// Scan is [Editor.Scan], and must begin before any save under its prefix. The records that it yields are checked, and
+// show the saves made since. One that is created in its range meanwhile does not fail the transaction.
 func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		if i := slices.IndexFunc(tx.writes, func(w Write) bool { return strings.HasPrefix(w.Key, q.Prefix) }); i >= 0 {
@@ -165,6 +165,11 @@ func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
 				kept := record
 				kept.Value = bytes.Clone(record.Value)
 				tx.seen[record.Key] = kept
+			}
+			if value, saved := tx.saved[record.Key]; saved && err == nil {
+				if record.Value, record.Partial = bytes.Clone(value), false; value == nil {
+					continue
+				}
 			}
 			if !yield(record, err) {
 				return
@@ -206,9 +211,14 @@ func (tx *Tx) Patch(key string, patch []byte) error {
 
 // Delete removes a record, which it reads if the run has not.
 func (tx *Tx) Delete(key string) error {
-	_, err := tx.Get(key)
-	if err == nil {
-		tx.save(Write{Op: OpDelete, Key: key}, nil)
+	if _, err := tx.Get(key); err != nil {
+		return err
+	}
+	tx.save(Write{Op: OpDelete, Key: key}, nil)
+	// If that cancelled a creation, no write is left to find that the key was taken.
+	left, err := tx.GetMany([]string{key})
+	if err == nil && left[0].Exists() {
+		return recantpb.Errorf(CodeExists, "%q exists, and the transaction put it without reading it", key).ForKey(key)
 	}
 	return err
 }

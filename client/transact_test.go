@@ -56,6 +56,33 @@ func TestTransactions(t *testing.T) {
 		}
 	})
 
+	t.Run("a scan shows what the run has saved since it began", func(t *testing.T) {
+		for _, name := range []string{"a", "b", "c"} {
+			set("p/{4}/"+name, "1")
+		}
+		var shown []string
+		_, err := c.Transact(ctx, func(tx *client.Tx) error {
+			for record, err := range tx.Scan(client.ScanQuery{Prefix: "p/{4}/"}) {
+				if shown = append(shown, string(record.Value)); record.Key == "p/{4}/a" {
+					err = cmp.Or(tx.Patch("p/{4}/b", []byte("2")), tx.Delete("p/{4}/c"))
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil || fmt.Sprint(shown) != "[1 2]" {
+			t.Errorf("it showed %v, %v", shown, err)
+		}
+	})
+
+	t.Run("creating and deleting a record needs it to be absent", func(t *testing.T) {
+		set("p/{5}/a", "1")
+		_, err := c.Transact(ctx, func(tx *client.Tx) error { return cmp.Or(tx.Put("p/{5}/a", []byte("2")), tx.Delete("p/{5}/a")) })
+		wantCode(t, err, client.CodeExists)
+	})
+
 	t.Run("each of many stands alone", func(t *testing.T) {
 		set("p/{m7}/b", "1")
 		all := make([]client.Transaction, 300)

@@ -88,6 +88,12 @@ func TestRecovering(t *testing.T) {
 	check(t, cmd.Run())
 }
 
+func TestTransactions(t *testing.T) {
+	slow.Test(t)
+	_, cmd := unittest(t, "Transactions")
+	check(t, cmd.Run())
+}
+
 func TestEditsWhileNodesCrash(t *testing.T) {
 	cluster, cmd := unittest(t, "WhileNodesCrash")
 	stdin, err := cmd.StdinPipe()

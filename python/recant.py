@@ -180,14 +180,14 @@ class Record:
     open_conflicts: tuple[str, ...] = ()
     #: Stands for this read in the read_sets of a later write. Only a get fills it in.
     read_set: str | None = field(default=None, compare=False, repr=False)
-    #: The record exists, and value has only some of its fields, or is None as none was asked for. Save a change with patch.
+    #: The record exists, and value has only the fields that were asked for, if any. Save a change with patch.
     partial: bool = field(default=False, repr=False)
 
     @classmethod
     def _of(cls, row: dict, values: bool = True) -> Record:
         value, partial = row.get("value"), row.get("partial", False) if values else not row.get("absent")
-        if partial and values:
-            value = _Part(value)
+        if partial:
+            value = _Part(value or {})
             value.key = row["key"]
         return cls(row["key"], row.get("version"), row.get("actor"), value, partial or "value" in row,
                    tuple(row.get("open_conflicts", ())), row.get("read_set"), partial)
@@ -1022,15 +1022,17 @@ class Transaction:
         return record
 
     def scan(self, prefix: str) -> Iterator[Record]:
-        """Do as Editor.scan does, before any save under the prefix.
+        """Do as Editor.scan does, beginning before any save under the prefix.
 
-        The records that it yields are checked. One that is created in its range meanwhile does not fail the transaction.
+        The records that it yields are checked, and show the saves made since.
+        One that is created in its range meanwhile does not fail the transaction.
         """
         for key in self._saved:
             if key.startswith(prefix):
                 raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
         for record in self._reader.scan(prefix):
-            yield copy.deepcopy(self._seen.setdefault(record.key, record))
+            self._seen.setdefault(record.key, record)
+            yield from (shown for shown in self.read([record.key]) if shown.exists)
 
     def declare(self, *read_sets: str) -> None:
         """Do as Editor.declare does. Those reads are not checked."""
@@ -1053,6 +1055,8 @@ class Transaction:
         self._save(key, None, {"op": "delete"})
         if key not in self._seen or not self._seen[key].exists:  # the run itself had created it
             del self._saved[key], self._writes[key]
+            if self.read([key])[0].exists:  # no write is left to find that the key was taken
+                raise Error("exists", f"{key!r} exists, and the transaction put it without reading it")
 
     def _save(self, key: str, value: Any, write: dict) -> None:
         base = self._reader._base.get(key)

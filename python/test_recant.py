@@ -231,7 +231,9 @@ class Calm(WithClient):
         self.assertEqual((part.value, part.partial), ({"home": {"city": "Hull"}}, True))
         self.assertEqual([r.value for r in client.scan("fields/", fields=iter(["premium"]))], [{"premium": 1}])
         self.assertEqual([(r.version, r.exists, r.value) for r in client.read([key, "fields/2"], values=False)],
-                         [(version, True, None), (None, False, None)])
+                         [(version, True, {}), (None, False, None)])
+        with self.assertRaisesRegex(recant.Error, "only a part"):
+            client.put(key, client.read([key], values=False)[0].value, if_version=version)
         with self.assertRaisesRegex(recant.Error, "only a part"):
             client.put(key, part.value, if_version=part.version)
         client.put("copy of fields", part.value)
@@ -594,6 +596,23 @@ class Transactions(unittest.TestCase):
             list(pool.map(lambda _: self.client.transact(transfer), range(12)))
         self.assertEqual([record.value["balance"] for record in self.client.read([cash, savings])], [-24, 24])
         self.assertIn("bank/", self.client.partitions())
+
+    def test_a_scan_shows_what_the_run_has_saved_since_it_began(self):
+        self.client.commit([{"op": "put", "key": "bank/{3}/" + name, "value": 1} for name in "abc"])
+
+        def walk(transaction):
+            for record in transaction.scan("bank/{3}/"):
+                if record.key == "bank/{3}/a":
+                    transaction.patch("bank/{3}/b", 2)
+                    transaction.delete("bank/{3}/c")
+                yield record.value
+
+        self.assertEqual(self.client.transact(lambda transaction: list(walk(transaction))), [1, 2])
+
+    def test_creating_and_deleting_a_record_needs_it_to_be_absent(self):
+        self.client.put("bank/{4}/a", 1)
+        with self.assertRaisesRegex(recant.Error, "^exists"):
+            self.client.transact(lambda transaction: (transaction.put("bank/{4}/a", 2), transaction.delete("bank/{4}/a")))
 
     def test_what_was_only_read_is_checked_and_declared(self):
         seen = []

@@ -181,3 +181,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - **On two cores, 400 large snapshot reads at once could all be refused,** in 6 runs of 12. A full queue refused the newest part, and every call lost one. Ending a call at its first failure left 4 of 12, and refusing by the call's age
   on its own node 3 of 12; we take it that late parts had moved to other nodes. With the age sent along, all 12 served at least eight. `TestAnOlderCallsBatchTakesThePlaceOfANewerOnes`, `TestAFloodOfLargeReadsTakesBoundedMemory`.
 - A local node could not start again, as an outgoing connection had taken its port. Free ports were drawn up to 20,000, on a system that hands out its own from 16,384. They now end at 16,000. `TestShortFormAmidSplits` failed once for it.
+- [A backup of a cluster in format 3 said that it was in format 2](bugs/backup-claims-old-format.md).
+- [A transaction's scan hid what the run had saved since it began](bugs/scan-hides-transactions-own-save.md).
+- In Python, a record read with `values=False` had the value `None`, so putting it back stored `null`. It is now an empty part, which `put` refuses. `test_some_fields_can_be_read_and_patched_but_not_put`.
+- `recant history KEY --from V` left out V itself if that was not the first of its transaction, since audits go by commit times. The command now turns its bounds into those. Audits keep the rule, so that they agree with snapshots. `transact.txtar`.

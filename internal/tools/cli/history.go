@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/readable"
@@ -67,8 +68,30 @@ func (a *app) historyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		for _, bound := range []*uint64{&req.From, &req.To} {
+			if *bound, err = commitBound(ctx, c, args[0], *bound); err != nil {
+				return err
+			}
+		}
 		return printList(a, q.listOptions, a.changeList(ctx, c, req, q.listOptions))
 	})
+}
+
+// commitBound turns a bound on one record's versions into the bound on commit times that an audit takes.
+func commitBound(ctx context.Context, c *client.Client, key string, bound uint64) (uint64, error) {
+	const lag = uint64(change.MaxTxnSpan)
+	if bound <= lag || recantpb.BracedPart(key) == "" {
+		return bound, nil
+	}
+	for made, err := range c.Audit(ctx, &recantpb.AuditRequest{Keys: []string{key}, From: bound - lag, To: bound}) {
+		if err != nil {
+			return 0, err
+		} else if made.Version >= bound {
+			id, err := change.ParseTxnID(made.Txn)
+			return uint64(id.Commit), err
+		}
+	}
+	return bound, nil
 }
 
 func (a *app) auditCommand() *cobra.Command {

@@ -184,7 +184,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		return err
 	}
 	n.host, err = replica.Open(replica.Config{
-		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log,
+		Self: self, View: n.view, Clock: clock, Peers: peers, Store: st, Budget: background, Log: n.Log, CPUTime: n.CPUTime, Cores: n.Cores,
 		RetainBytes: n.RetainBytes, KeptLogBytes: n.KeptLogBytes, DivideRows: DivideRows, JustMade: n.JustMade, Frozen: keeping.Folder.Halted(),
 		WAL: wal.Options{
 			FS: n.FS, Dir: n.FS.PathJoin(n.Dir, logDir), FileBytes: n.LogFileBytes,

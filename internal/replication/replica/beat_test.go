@@ -29,3 +29,34 @@ func TestTheBeatFollowsTheFirstAnswersToProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeBeatsOnlyWhileItIsShortOfTime(t *testing.T) {
+	var b beats
+	now, cpu, probe := time.Now(), time.Second, uint64(0)
+	for i, step := range []struct {
+		cores int
+		used  float64
+		bytes int64
+		trip  time.Duration
+		want  bool
+	}{
+		{2, 0.9, 2 * busyBytes, 0, false},
+		{2, 1.2, 2 * busyBytes, 0, true},
+		{2, 0.9, 2 * busyBytes, 0, true}, // which the beats may have saved
+		{2, 0.7, 2 * busyBytes, 0, false},
+		{2, 2, busyBytes / 2, 0, false},
+		{32, 1.5, 2 * busyBytes, 0, false},
+		{32, 2.5, 2 * busyBytes, 0, true},
+		{2, 0.2, 2 * busyBytes, shortestBeat, true},
+	} {
+		for range 100 {
+			now, cpu, probe = now.Add(tickEvery), cpu+time.Duration(step.used*float64(tickEvery)), probe+1
+			b.appliedBytes.Add(step.bytes)
+			b.noteAnswer(probe, step.trip)
+			b.tick(now, cpu, step.cores)
+		}
+		if b.busy.Load() != step.want {
+			t.Errorf("at step %d, busy is %v", i, b.busy.Load())
+		}
+	}
+}

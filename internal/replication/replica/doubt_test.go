@@ -46,6 +46,7 @@ func rebooted(t *testing.T, others ...cluster.GroupID) *Replica {
 	peers, err := peer.New(peer.Config{Identity: identities[0], View: view, Clock: clock, Wall: time.Now})
 	check(err)
 	h, err := Open(Config{
+		CPUTime: func() time.Duration { return 0 }, Cores: 1,
 		Budget: budget.New(1),
 		Self:   1, View: view, Clock: clock, Peers: peers, Store: st, Log: slog.New(slog.DiscardHandler),
 		WAL: wal.Options{FS: disk, Dir: "/log", MarkFS: disk, MarkPath: "/mark", FileBytes: 1 << 20},

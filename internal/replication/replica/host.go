@@ -38,6 +38,9 @@ type Config struct {
 	Store  *store.Store
 	Budget *budget.Budget
 	Log    *slog.Logger
+	// CPUTime is what the process has used so far of its Cores.
+	CPUTime func() time.Duration
+	Cores   int
 	// WAL.FileBytes also sets how much log gathers between checkpoints.
 	WAL wal.Options
 	// RetainBytes of applied entries stay in memory, over all groups, for followers that lag.

@@ -96,6 +96,28 @@ func TestABusyNodeSyncsOnceABeatAndHoldsNoWriteLong(t *testing.T) {
 	})
 }
 
+func TestALoneBusyCallerWaitsForBeatsOnlyOnFullCores(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		t.Run(fmt.Sprint(full), func(t *testing.T) {
+			sh := beating()
+			sh.fullCores, sh.idleCores = full, !full
+			runScenario(t, sh, func(s *scenario) {
+				rng, writes := rand.New(rand.NewPCG(1, 2)), 0
+				const length = 200 * beat
+				for began := time.Now(); time.Since(began) < length; writes++ {
+					write := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: fmt.Sprint("large/", writes), Value: randomText(rng, 8<<10)}
+					if err := mustCall(s.machines[0], api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{write}}).Results[0].Error; err != nil {
+						t.Fatal(err)
+					}
+				}
+				if each := length / time.Duration(writes); each > beat*2/3 != full {
+					t.Errorf("a write took %v", each)
+				}
+			})
+		})
+	}
+}
+
 func TestWritesInBeatsOutlastALossOfPower(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, beating(), func(s *scenario) {

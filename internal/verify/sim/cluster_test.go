@@ -51,6 +51,8 @@ type shape struct {
 	deployed bool
 	// fullCores has nodes find all their cores in use.
 	fullCores bool
+	// idleCores has them find nearly none in use. With neither, they cannot tell.
+	idleCores bool
 }
 
 // oneGroup is a cluster in which every node is a replica of the same group.

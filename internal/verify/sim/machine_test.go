@@ -79,6 +79,8 @@ func (m *machine) launch(excused bool) {
 	options.Store.RecentSegments = w.recentSegments
 	if w.fullCores {
 		options.CPUTime = func() time.Duration { return 1000 * time.Since(w.began) }
+	} else if w.idleCores {
+		options.CPUTime = func() time.Duration { return time.Since(w.began) / 100 }
 	}
 	options.OpenShelf = func(string) (shelf.Shelf, error) { return m.vault.Load(), nil }
 	options.FS, options.MarkFS = m.disk.Mount()

@@ -6,7 +6,7 @@ import (
 )
 
 // A client's witness costs a request for each read, and one probe or call serves all the reads of a beat. So a node that has
-// many reads, and whose cores are mostly in use, is busy: it holds reads until the beat, and asks clients for no witnesses.
+// many reads, and whose cores are mostly in use, is busy: it holds reads for up to a beat, and asks clients for no witnesses.
 // If its cores stay in use, it holds them for two beats.
 //
 // Holding frees the cores, which is no reason to stop. But it slows callers who wait for each reply before they ask
@@ -14,11 +14,11 @@ import (
 const (
 	busyPeriod, tryAgainAfter = 250 * time.Millisecond, 2 * time.Second
 	busyReadsPerS             = 1000
-	busyCores, fewerReads     = 0.75, 0.85
+	busyCores, fewerReads     = 0.6, 0.85
 )
 
 // keptAbove has, for a hold of so many beats, the use of the cores below which it is shortened.
-var keptAbove = [...]float64{0, 0.4, 0.6}
+var keptAbove = [...]float64{0, 0.4, 0.5}
 
 // readLoad says how busy a node is.
 type readLoad struct {

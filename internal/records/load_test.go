@@ -38,7 +38,7 @@ func TestAHoldIsKeptUnlessItSlowsTheCallers(t *testing.T) {
 		cores     [3]float64
 		want      int
 	}{
-		"steady arrivals":             {[3]int64{9000, 9000, 9000}, [3]float64{0.9, 0.7, 0.6}, 1},
+		"steady arrivals":             {[3]int64{9000, 9000, 9000}, [3]float64{0.7, 0.55, 0.5}, 1},
 		"more of them":                {[3]int64{14000, 14000, 14000}, [3]float64{1, 0.8, 0.7}, 2},
 		"a few callers with no pause": {[3]int64{15000, 5000, 2500}, [3]float64{0.9, 0.5, 0.3}, 0},
 		"many such callers":           {[3]int64{22000, 25000, 15000}, [3]float64{1, 0.9, 0.7}, 1},

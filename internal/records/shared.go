@@ -12,7 +12,7 @@ import (
 )
 
 // To take a read to its leader costs several times what the read does. So reads of one key share their calls to a
-// node, as the Go client's do. On a busy node they leave only on the beat, and its own groups' reads share calls too.
+// node, as the Go client's do. On a busy node they leave only once a beat, and its own groups' reads share calls too.
 // Whatever a shared call does not deliver is read again by itself.
 const (
 	sharedWindow = 2
@@ -47,7 +47,7 @@ func (s *Records) lineTo(node cluster.NodeID) *sharedReads {
 	line, ok := s.shared.Load(node)
 	if !ok {
 		line, _ = s.shared.LoadOrStore(node, &sharedReads{
-			Most: sharedKeys, Patience: sharedPatience, Window: s.sharedWindow, Hold: s.sharedHold,
+			Most: sharedKeys, Patience: sharedPatience, Window: s.sharedWindow, Hold: func() time.Duration { return s.holdFor(node) },
 			Call: func(ctx context.Context, keys []string) []*recantpb.Record { return s.readTogether(ctx, node, keys) },
 		})
 	}
@@ -61,10 +61,13 @@ func (s *Records) sharedWindow() int {
 	return sharedWindow
 }
 
-// sharedHold ends on the agreed time, as beats do, so that they share their wake-ups.
-func (s *Records) sharedHold() time.Duration {
+// holdFor has the calls to different nodes leave at different times. Their replies
+// come in bursts, behind which a commit would wait at each of its steps.
+func (s *Records) holdFor(node cluster.NodeID) time.Duration {
+	const phases = 3
 	every := sharedHold * time.Duration(max(s.readLoad.beats(), 1))
-	return every - time.Duration(s.router.Clock().Now())%every
+	phase := every * time.Duration(2*(node%phases)+1) / (2 * phases)
+	return every - (time.Duration(s.router.Clock().Now())+phase)%every
 }
 
 // readTogether makes one attempt, and returns nil for each key that it did not get.

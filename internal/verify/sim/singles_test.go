@@ -64,24 +64,24 @@ func TestReadsThatLeaveOnTheBeatAreNeverStale(t *testing.T) {
 		var reads atomic.Int64
 		var stop atomic.Bool
 		var callers sync.WaitGroup
-		repeat := func(via *machine, step func(c stockCaller, n int)) {
+		repeat := func(via *machine, step func(c stockCaller)) {
 			c := s.stockCaller(via)
 			callers.Go(func() {
 				defer c.Close()
-				for n := 0; !stop.Load(); n++ {
-					step(c, n)
+				for !stop.Load() {
+					step(c)
 				}
 			})
 		}
 		for k := range saved {
-			repeat(s.machines[1], func(c stockCaller, _ int) {
+			repeat(s.machines[1], func(c stockCaller) {
 				saved[k].Store(max(saved[k].Load(), c.add(fmt.Sprint("counter/", k))))
 				time.Sleep(20 * time.Millisecond)
 			})
 		}
-		for i := range 30 {
-			repeat(s.machines[i%2], func(c stockCaller, n int) {
-				k := (i + n) % len(saved)
+		for i := range 48 { // Each keeps to one counter, or all would soon be waiting for a group that is out of reach.
+			repeat(s.machines[i/32], func(c stockCaller) {
+				k := i % len(saved)
 				least := saved[k].Load()
 				if count, _, ok := c.read(fmt.Sprint("counter/", k)); ok && count < least {
 					t.Errorf("counter %d was read as %d, after %d was saved", k, count, least)
@@ -96,6 +96,9 @@ func TestReadsThatLeaveOnTheBeatAreNeverStale(t *testing.T) {
 			t.Errorf("%d reads in a second do not make two nodes busy", reads.Load())
 		}
 		rejoin := s.isolate(s.machines[0])
+		for _, m := range s.machines[1:] {
+			s.network.Reset(s.machines[0].host, m.host)
+		}
 		time.Sleep(1500 * time.Millisecond)
 		rejoin()
 		time.Sleep(time.Second)

@@ -14,7 +14,9 @@ import (
 const (
 	busyPeriod, tryAgainAfter = 250 * time.Millisecond, 2 * time.Second
 	busyReadsPerS             = 1000
-	busyCores, fewerReads     = 0.6, 0.85
+	fewerReads                = 0.85
+	// busyCores is above the part that exports and scrubs may fill.
+	busyCores = 0.65
 )
 
 // keptAbove has, for a hold of so many beats, the use of the cores below which it is shortened.

@@ -58,7 +58,7 @@ const (
 	// A rollback with up to fewKeys in the group is read as soon as it has changed. A larger one must first
 	// have been still for restPerKey times its keys, so that one which keeps changing is not read for nothing.
 	fewKeys    = 1 << 12
-	restPerKey = 200 * time.Microsecond
+	restPerKey = time.Millisecond
 )
 
 // Index is one group's, for one term. It is safe for concurrent use, with one Refresh at a time.

@@ -17,9 +17,8 @@ const (
 	// followRest times a step's length is how long a rollback then rests.
 	followRest = 3
 	// A rollback with largeDamage keys costs about as much to follow as the node's shared reading. Those, and
-	// the ones that are farBehind, wait until no rollback has been deciding here for quietFor.
+	// the ones whose damage is not yet known, wait until no rollback has been deciding here for quietFor.
 	largeDamage = 100_000
-	farBehind   = 15 * time.Second
 	quietFor    = 2 * time.Second
 	// A catching up that takes over longestTurn joins a queue of its own, so that it holds back no short ones.
 	longestTurn = 5 * time.Second
@@ -63,7 +62,7 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 		}
 		seen := t.Progress()
 		switch {
-		case s.decider.IdleFor() < quietFor && (upTo > seen.Through.Add(farBehind) || seen.Targets+seen.Derived >= largeDamage):
+		case s.decider.IdleFor() < quietFor && (seen.Through < rec.Cut || seen.Targets+seen.Derived >= largeDamage):
 			rest = quietFor
 			continue
 		case shared:

@@ -296,3 +296,25 @@ func TestRollbacksThatNeedTheArchiveHoldUpNoOthersMarks(t *testing.T) {
 		vault.Set(archivetest.Sound)
 	})
 }
+
+// No record has changed for a while, so the old rollback's watermark is well behind the late write.
+func TestALateWriteIsMarkedWhileOtherRollbacksKeepStarting(t *testing.T) {
+	slow.Test(t)
+	simulate(t, oneGroup(3), func(w *world) {
+		via := w.machines[0]
+		bad := via.overwrite("job", "policy")
+		id := via.undoJob()
+		startOthersFor := func(d time.Duration) {
+			for began := time.Now(); time.Since(began) < d; time.Sleep(time.Second) {
+				mustCall(via, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "none"}})
+			}
+		}
+		time.Sleep(2 * markedWithin)
+		startOthersFor(2 * time.Second)
+		late := via.overwrite("billing", "invoice", bad)
+		startOthersFor(markedWithin)
+		if record, err := get(via, late.Key); !slices.Contains(record.GetOpenConflicts(), id) {
+			t.Errorf("the late write is %v, %v", record, err)
+		}
+	})
+}

@@ -66,6 +66,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [search-for-taint](search-for-taint.md) | An undo that reads no unrelated history |
 | [groups-trace](groups-trace.md) | Each group traces its own keys |
 | [following](following.md) | Finished rollbacks sleep until a change concerns them |
+| [undo-at-scale](undo-at-scale.md) | An undo in 512 groups, and marks for millions of conflicts |
 | [declared-scans](declared-scans.md) | How scans and read sets are stored, and traced |
 | [rollback-warnings](rollback-warnings.md) | What a rollback's counts hide |
 | [late-repeats](late-repeats.md) | How an operator's call happens once |

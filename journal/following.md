@@ -32,16 +32,31 @@ A selector that may match is found by hashes of actors, runs and keys.
 
 ## Measured
 
-Each figure is one run of 15 s: 24 nodes and 96 groups on six cores of a busy virtual machine, with jobs at 3,000 changes a second, less what the idle cluster sends.
-A job's change took 0.88 packets with no rollback, and 0.99 and 1.02 with 1,000. Eleven late writes were marked after 1.9 s at the median, and 3.3 s at most.
+One cluster of 24 nodes and 96 groups was aged in steps, on twelve cores of a busy virtual machine, with rollbacks of one change each. A figure is 30 s of jobs at 3,000 changes a second, less what the idle cluster uses.
+
+| Finished rollbacks | 0 | 1 | 1,000 | 5,000 |
+| --- | --- | --- | --- | --- |
+| Packets for a change | 0.90; 0.88 | 0.92 | 1.00; 1.01 | 0.97; 0.96 |
+| Bytes | 440; 443 | 461 | 464; 470 | 472; 472 |
+| CPU, µs, which the other work on the machine moves too | 177; 145 | 179 | 226; 246 | 197; 238 |
+| A node's live heap; its own resident memory with `GOGC=300`, MB | 15; 134 | | 25; 239 | 48; 352 |
+
+So packets are 1.13 times as many with 1,000, where the aim was 1.2, and 1.08 times with 5,000, where the goal was 1.05. **CPU and memory did not reach 1.2.** Three quarters of the heap's growth was
+Raft entries that are kept in memory, from making the rollbacks and from the jobs. We did not find where the CPU went.
+
+With 1,000, eleven late writes were marked after 1.9 s at the median and 3.3 s at most, in each of two runs. With 5,000 it was 2.7 and 9.6 s, while the disk was nearly full and saves waited for room.
+A plan's `brings_back` tried each key on every past rollback, 16 µs with 1,000. It now looks them up by name, in 0.05.
 
 ## Wrong guesses
 
 - The first plan was a round of the old reading, once for the cluster. By arithmetic its barriers and probes alone were half as many packets as the jobs'. A round now ends at a stamp that it took 300 ms before, which busy groups have passed.
-- A rollback that had just ended waited for a lull before its first step. After 1,000 in a row they all caught up at once, at 12 packets a change for 15 s. Only those that are far behind wait now, and it was 1.1.
+- A rollback that had to read history by itself waited until no other was deciding. After 1,000 in a row they all caught up at once, at 12 packets a change for 15 s.
+  We then had only those wait that were 15 s behind. But after 15 s with no write they all are, so [marks waited for as long as rollbacks kept starting](bugs/marks-wait-for-a-lull.md). Only large ones wait now.
+- Sharing a round shares its failures. Rollbacks whose stored place was in an archive that was down failed every round. They now catch up by themselves.
 - A simulation that wrote on a late write, at one delay after another, passed without the first rule above: a group names a rollback from its first saved row on, which nearly always hides the race. A unit test holds that rule.
 
 ## What is left
 
 - A selector that goes on matching, such as an actor with no `to`, wakes its rollback for each window, only to count `after_cut`.
+- A rollback of 100,000 keys or more still takes no step while others keep deciding.
 - A new undo wakes every old rollback that has its keys.

@@ -111,6 +111,8 @@ A table can drop rows only in bulk, which is why those are one row each. All are
 
 ## What is left
 
+[Later work](undo-at-scale.md) took up the first two.
+
 1. Twelve nodes. We have no profile of that run. Every group is sent every tainted version and walks its own index for them, so that part grows with the groups. Filing postings under the key that was read would cure it.
 2. Why a dense undo takes so much from the mix when the records do not fit in memory, and a bound for marks.
 3. A hop costs 10 ms there. Of the CPU in a round, over a quarter opens the index's files, and a quarter reads the group's share from its rows.

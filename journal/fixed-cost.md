@@ -69,6 +69,7 @@ Each variant here has the direct log, and is on A unless it says B. Each was a s
 | It holds a call for 1 ms, not 2 | 42.8 against 42.5, in 19 phases each | 7.4; 33 against 7.9; 28 | Reads gain 0.5 ms. Two shorter runs had shown a p99 3 ms lower, and this one did not |
 
 The later runs of longer beats also had the client's full requests. The runs against 41.1 used `io_submit`.
+In whole, checked drills of 10 s with 210,000 offered, 2 ms beats carried 153,000 and 118,000 a second at a p99 of 25 and 67 ms, and 4 ms beats 70,000 and 143,000 at 652 and 41. Other work loaded the machine, so that decides nothing.
 
 A save's p99 is twice that of its request, which we put down to saves that meet a conflict and read and save again. So a millisecond on the beat costs about two at the gate.
 To have all frames wait for the next beat would cut the packets to a third. A beat twice as long halves the syncs too, and adds less to a call, so that was not built.

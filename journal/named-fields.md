@@ -22,3 +22,8 @@ A plain `Put` in Go or through HTTP has only the mark.
 it has gone through 16 MiB of whole values, and those count towards a caller's large reads.
 
 A read of versions alone still builds a value that is not cached. It could stop at the revision, but the write that usually follows needs the value.
+
+## Result
+
+One short pair of `standard`, with 300,000 records and 130,000 changes offered for 12 s, on six cores of a busy machine. Both held every gate, so this shows no limit of either.
+With `--two-fields` the nodes took 39.0 µs a change and the drill 15.7, against 40.5 and 19.4. That is less than the prototype promised: people's reads and the export still send whole values.

@@ -20,9 +20,9 @@ const (
 	// There is an index slot for each ringBytesPerSlot of a ring.
 	ringBytesPerSlot = 512
 	slotTagBits      = 16
-	// A value that is read from the cache lasts for fullLives more laps of its ring. Under jobs' traffic
-	// a lap may take only seconds.
-	fullLives = 7
+	// A value that is read from the cache lasts for fullLives more laps of its ring, and one that is read
+	// again and again for up to mostLives. Under jobs' traffic a lap may take less than a second.
+	fullLives, mostLives = 7, 63
 	// maxCarried bounds the entries that one put moves.
 	maxCarried = 8
 )
@@ -172,7 +172,7 @@ func (c *valueCache) check(hash keyHash, version hlc.Timestamp, trusted writerID
 	return value, value && e.tipSuffices
 }
 
-// get returns a version of a key, with what keep makes of the value. The entry is left with at least that many lives.
+// get returns a version of a key, with what keep makes of the value. Any lives are added to twice what the entry has.
 func (c *valueCache) get(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
 	return c.take(hash, version, trusted, lives, func(_ *valueEntry, value []byte) []byte { return keep(value) })
 }
@@ -185,8 +185,8 @@ func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID,
 	if !e.holds(version, trusted) {
 		return Record{}, false
 	}
-	if e.lives < lives {
-		e.lives = lives
+	if lives > 0 && e.lives < mostLives {
+		e.lives = min(2*e.lives+lives, mostLives)
 	}
 	return Record{version, string(body[:e.actorBytes]), keep(e, e.value(body))}, true
 }

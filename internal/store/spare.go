@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 // The scheduler gives an export the time that cores have to spare, and cores are idle while others wait for the disk. So
@@ -25,8 +26,9 @@ const (
 // spareReads shares out the disk among work that nobody waits for.
 type spareReads struct {
 	turns chan struct{}
-	// earned has a token for each wave that the current values have paid for.
-	earned chan struct{}
+	// earned has a token for each wave that the current values have paid for, and cuts a rest short. Once
+	// it is full, the turns are too slow for that, so further tokens go to owed and need no turn.
+	earned, owed chan struct{}
 	// wanted counts those values, and wantedAt is when one was last read from the disk, in nanoseconds since 1970.
 	wanted, wantedAt atomic.Int64
 }
@@ -35,7 +37,9 @@ type spareReads struct {
 const savedWaves = 16
 
 func newSpareReads() *spareReads {
-	return &spareReads{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), earned: make(chan struct{}, savedWaves)}
+	return &spareReads{
+		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), earned: make(chan struct{}, savedWaves), owed: make(chan struct{}, 1),
+	}
 }
 
 func (s *spareReads) noteWanted(values int) {
@@ -45,6 +49,7 @@ func (s *spareReads) noteWanted(values int) {
 		select {
 		case s.earned <- struct{}{}:
 		default:
+			wait.Nudge(s.owed)
 		}
 	}
 }
@@ -54,7 +59,12 @@ func (s *spareReads) scarce() bool {
 }
 
 func (s *spareReads) wave(read func()) {
-	s.turns <- struct{}{}
+	select {
+	case s.turns <- struct{}{}:
+	case <-s.owed:
+		read()
+		return
+	}
 	began := time.Now()
 	read()
 	rested := time.After(spareRest * min(time.Since(began), longestSpareWave))

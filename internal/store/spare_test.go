@@ -30,5 +30,13 @@ func TestExportsRestOnlyWhileCurrentValuesAreRead(t *testing.T) {
 			s.noteWanted(wantedForSpare)
 		}
 		same(t, "the same, once current values have paid for ten", twentyWaves(), (20+9*8)*time.Millisecond)
+
+		s.turns <- struct{}{} // as on a disk that is very slow
+		for range savedWaves + 1 {
+			s.noteWanted(spareWave * wantedForSpare)
+		}
+		var ran bool
+		s.wave(func() { ran = true })
+		same(t, "a wave that is owed needs no turn", ran, true)
 	})
 }

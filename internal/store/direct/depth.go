@@ -10,8 +10,8 @@ import (
 // A disk serves its queue in order, so a person's read and the log's sync wait for all the reads that batches
 // have asked for. Those wait here instead, where they can be passed. journal/storage-large.md has the figures.
 const (
-	// depthPerCore reads in flight give a core more values than it can use, even from a disk that takes a millisecond.
-	depthPerCore, leastDepth = 24, 48
+	// depthPerCore reads in flight give a core about as many values as it can use, even from a disk that takes a millisecond.
+	depthPerCore, leastDepth = 12, 24
 	// A batch asks for waveDepth at a time, so that the disk has another's while it takes in its own.
 	waveDepth = leastDepth / 2
 	// A read counts once more for each weightBytes, which take the disk about as long as another read.

@@ -20,6 +20,9 @@ unless they say "busy host", where the same build varies by 10%.
 A call needs one read and one write of its socket, and a share of a wake-up. Go adds a read that finds nothing. On these machines that is 10 to 11 µs in the kernel, and finding
 and copying a cached value is 2 more. A save adds about 25 µs of judging and applying, on three replicas. So a visit needs about 160 µs, beside the beats' fixed core or so.
 
+**We are far from that.** With full cores a call costs 70 to 80 µs, so a visit about 800, of which a fifth is in the kernel. What is left is flat: passing calls on is a quarter, saves and
+their replication a quarter, and no step of the callers' side but its system calls is over 3%. We think that most of it is waiting for memory, as each call allocates, and each
+connection's state is cold. That was not measured.
 
 ## Each step
 
@@ -38,9 +41,39 @@ Stock gRPC at 4,000 visits a second. Each row includes those above it.
   monitor fell from 2.3% to under 0.5%, and headers and timers from 12% to 4%.
 - **Waiting for the save in flight** lets two sets of racers take turns: one is answered just as the other's winner commits. So the cycle shrinks towards one commit as the queue grows.
 - **A hold of two beats** came next. In the whole drill, whose export then took all spare time, it left the export 24,000 rows a second in place of 8,600, and halved the saves' median to 15 ms.
-  Reads then take 4 ms, so a node does it only if one beat leaves its cores three quarters full.
+  Reads then take 4 ms, so a node does it only if one beat leaves its cores mostly in use.
 - **grpc-go's pings** to size its windows now wait 5 s for their answer. They were 3.5% of a profile. That, and finding metrics once (1%), were not timed alone.
+- **Calls to different nodes leave at different times,** as a commit waited behind each burst of replies. In two pairs on a busy host, the saves' median fell from 7.0 to 5.0 ms and from 5.7 to 4.2.
+- **A node is busy from 65% of its cores,** not 75%, which a kernel that packs threads never let it reach. At 60% that saved 0.2 to 0.4 cores on a busy host, but exports alone may fill that much.
 
+## What it does to other work
+
+One pair each on a busy host, before the last two steps. A hold is taken back if it at once makes the reads fewer, which is what keeps the first rows level.
+
+| Work | Before | After |
+| --- | --- | --- |
+| 32; 200 HTTP callers who only read, with no pause: reads a second | 45,500; 84,800 | 47,600; 85,300 |
+| 64 on one Go client | 141,000 | 146,000 |
+| 48 editors with plain reads and conditional saves, on skewed keys: edits a second through gRPC; the Go client | 4,419; 3,668 | 6,704; 5,614 |
+| 6,000 visits a second through one Go client, with no hot key, as in `standard`: servers' µs a call | 31.7 | 30.4 |
+
+The last row is within the noise. Those calls already share requests, and over half of that figure is beats, syncs and wake-ups. In a profile of `standard`, a read is about 8 µs and a save 45, without those.
+
+**Going straight to the leader** now gains little CPU, as three times the connections cost nearly what the shared hop does. At 4,000 visits through gRPC it took 3.58 cores against 3.79.
+It gains time: the median read took 1.9 ms against 3.3, and the saves' p99 was 13 ms against 21. Through HTTP it took 3.60 cores, with a p99 of 21 ms.
+
+## The whole drill
+
+Runs of 12 s on 400,000 or 500,000 records, with every answer checked.
+
+| Build, machine | Interface, visits a second | Saves' median; p99, ms | Gates |
+| --- | --- | --- | --- |
+| Before, idle | gRPC, 2,500 | 8.4; 62 | Missed |
+| | HTTP, 4,000 | 31; 2,067 | Missed |
+| The table's steps, idle. The cores were full, and exports did not yet [yield](yielding.md) | gRPC, 4,000 | 32; 2,046 | Missed |
+| | HTTP, 4,000 | 19; 2,026 | Missed |
+| All, busy host. The drill had four cores, and was itself 7 to 8 ms late | gRPC, 2,500 | 13; 225 | Missed |
+| | HTTP, 3,000 | 4.2; 24 | Held |
 
 ## Not built, or dropped
 
@@ -50,6 +83,7 @@ Stock gRPC at 4,000 visits a second. Each row includes those above it.
 | A connection of our own for calls that are passed on | gRPC's part of them, less the system calls and TLS that would stay, is about 7% by the profile. It needs its own dialling, silence and draining, beside gRPC's for format 2. It is the next thing to try |
 | Those calls on Raft's links | They would share the beat's packets. But values could then delay votes on a slow network, and a returning follower's backlog its callers' reads. Reasoned |
 | No beats at all | 5.1 cores against 4.6, and a p99 of 123 ms against 125, on a busy host |
+| Holds of up to four beats | No fewer cores, on a busy host |
 | One shared call in flight, not two | 5.20 cores against 5.43. The hold gains more, and only on busy nodes |
 | A refusal that does not wait for its commit | A later attempt with the same idempotency key and a newer condition could then be applied |
 | Letting losers retry one at a time | It bounds the retries only where the gate is lost already, and a loser who does not retry would hold up the rest. Reasoned |
@@ -69,4 +103,4 @@ A client used to meet a silent node one time in three, and now every client does
 | One patch | 543; 505; 381 | 450; 371; 409 | 468; 395; 347 |
 | One get | 394; 353; 278 | 369; 282; 247 | 350; 296; 297 |
 
-Encoding had made a JSON encoder for each string. Most of a single call is `http.client`.
+Encoding had made a JSON encoder for each string. Most of a single call is `http.client`. For one caller on loopback, routes showed no gain beyond the noise.

@@ -150,4 +150,4 @@ PostgreSQL was not run again. On other machines in that setting it made at most 
 - Work is dropped in the undo, which runs several times quicker than its gate asks while jobs wait.
 - Charge a turn nothing for the time that it is parked. "One actor and 100 keys" is the slow question, and also takes some fifteen waits for the disk in a row.
 - A request reads each group's keys in a call of its own, about seven at a time. One call for all of a node's groups would save about 3% of the CPU, by arithmetic.
-- Direct reads are whole 4 KiB pages, 7 KB for a kit of 2. Most disks allow 512 bytes.
+- Direct reads were whole 4 KiB pages, 7 KB for a kit of 2. [cold-data.md](cold-data.md) goes on from here.

@@ -42,7 +42,10 @@ One cluster of 24 nodes and 96 groups was aged in steps, on twelve cores of a bu
 | A node's live heap; its own resident memory with `GOGC=300`, MB | 15; 134 | | 25; 239 | 48; 352 |
 
 So packets are 1.13 times as many with 1,000, where the aim was 1.2, and 1.08 times with 5,000, where the goal was 1.05. **CPU and memory did not reach 1.2.** Three quarters of the heap's growth was
-Raft entries that are kept in memory, from making the rollbacks and from the jobs. We did not find where the CPU went.
+Raft entries that are kept in memory, from making the rollbacks and from the jobs.
+On three nodes, 1,000 rollbacks took a change from 24 and 15 µs to 41 and 36, yet all the rollbacks' code was 2.3 µs in a profile. We did not find the rest. A node's live heap went from 33 MB to 54, of which
+9 were shared windows, kept for 30 s whether or not anything woke. The collector multiplies that, and resident memory went from 182 MB to 439.
+For the first 10 to 30 s after a thousand rollbacks in a row, their first steps still cost 1.3 to 5 times the packets.
 
 With 1,000, eleven late writes were marked after 1.9 s at the median and 3.3 s at most, in each of two runs. With 5,000 it was 2.7 and 9.6 s, while the disk was nearly full and saves waited for room.
 A plan's `brings_back` tried each key on every past rollback, 16 µs with 1,000. It now looks them up by name, in 0.05.

@@ -10,6 +10,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// partitionsKey has each request on record before it is tried. A read-only cluster refuses that, as a restore goes by the partitions.
+const partitionsKey = recantpb.SystemPrefix + "partitions"
+
 // DeclarePartition partitions a prefix under which there has never been a key.
 func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.DeclarePartitionRequest) (*recantpb.PartitionList, error) {
 	return serve(ctx, s, c, rule{name: "declare_partition", anyOf: operators, changes: true}, func() (*recantpb.PartitionList, error) {
@@ -21,14 +24,15 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 		); err != nil {
 			return nil, err
 		}
-		w, err := c.systemWrite(clusterKeyPrefix+"request/_partitions", map[string]string{"prefix": req.Prefix}, req.Reason)
+		w, err := c.systemWrite(partitionsKey, map[string]string{"prefix": req.Prefix}, req.Reason)
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, []*recantpb.Write{w}, "the partition", func() (*recantpb.PartitionList, error) {
-			all, err := s.deps.Membership.DeclarePartition(ctx, req.Prefix)
-			return &recantpb.PartitionList{Prefixes: c.partitionsInReach(all)}, err
-		})
+		if err := s.record(ctx, c, w); err != nil {
+			return nil, err
+		}
+		all, err := s.deps.Membership.DeclarePartition(ctx, req.Prefix)
+		return &recantpb.PartitionList{Prefixes: c.partitionsInReach(all)}, err
 	})
 }
 

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -34,4 +35,22 @@ func TestARestoreIntoMoreGroupsKeepsThePartitions(t *testing.T) {
 			t.Errorf("%s has lost its history", c.Key)
 		}
 	}
+}
+
+func TestAReadOnlyClusterTakesNoNewPartition(t *testing.T) {
+	s, ctx, declaration := start(t, 1), t.Context(), &recantpb.DeclarePartitionRequest{Prefix: "policy/"}
+	must(s.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{ReadOnly: true}))
+	for c, began := s.impatient(), time.Now(); ; { // a group may lack a leader for a moment
+		_, err := c.Service().DeclarePartition(ctx, declaration)
+		if isReadOnly(err) {
+			break
+		} else if err == nil || time.Since(began) > time.Minute {
+			t.Fatalf("got %v; want the refusal of a read-only cluster", err)
+		}
+	}
+	if prefixes := must(s.Partitions(ctx)); len(prefixes) > 0 {
+		t.Errorf("%v is partitioned, and the final backup would not say so", prefixes)
+	}
+	must(s.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{}))
+	must(s.Service().DeclarePartition(ctx, declaration))
 }

@@ -121,6 +121,9 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		}
 		newest = max(newest, records.NewestRead(w))
 	}
+	if err := checkReadCounts(t.Writes, shared.Reads); err != nil {
+		return 0, err
+	}
 	for _, check := range t.Checks {
 		if err := cmp.Or(c.checkKey(check.Key), require(!recantpb.IsSystemKey(check.Key), "a system record cannot be checked")); err != nil {
 			return 0, forKey(check.Key, err)
@@ -132,6 +135,32 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 	}
 	t.Reads, t.Scans, t.ReadSets, t.Run, t.Reason = shared.Reads, nil, nil, "", ""
 	return max(newest, records.NewestRead(&shared)), nil
+}
+
+// checkReadCounts holds what each write declares, together with the reads that they share, to the limit of one write.
+func checkReadCounts(writes []*recantpb.Write, shared []*recantpb.Ref) error {
+	var isShared map[change.Ref]bool // only where repeats could make the difference
+	for _, w := range writes {
+		count := len(shared) + len(w.Reads) + len(w.Scans)
+		if count <= recantpb.MaxReads {
+			continue
+		}
+		if isShared == nil {
+			isShared = make(map[change.Ref]bool, len(shared))
+			for _, read := range shared {
+				isShared[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] = true
+			}
+		}
+		for _, read := range w.Reads {
+			if isShared[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] {
+				count--
+			}
+		}
+		if err := checkCount("reads and scans of the write and its transaction", count, recantpb.MaxReads); err != nil {
+			return forKey(w.Key, err)
+		}
+	}
+	return nil
 }
 
 // forKey leaves out a key that could not be sent back.

@@ -10,6 +10,7 @@ func testTransactions(c caller) {
 	c.runAll(map[string]func(caller){
 		"all or nothing": partitioned(allOrNothing), "one outcome": partitioned(oneOutcome), "one partition": partitioned(onlyInOnePartition),
 		"limits": partitioned(transactionLimits), "pages": partitioned(pagesEndBetweenTransactions), "rollback": partitioned(rollbackOfMembers),
+		"reads": partitioned(ownAndSharedReadsHaveOneLimit),
 	})
 }
 
@@ -134,6 +135,16 @@ func transactionLimits(c caller) {
 		last := largest.Results[127]
 		same(c.T, "the last version", decode[record](c.get(last.Key).ok()).Version, last.Version)
 	}
+}
+
+func ownAndSharedReadsHaveOneLimit(c caller) {
+	version := c.commit(c.setting("a", 1)).Results[0].Version
+	reads := each(c.numbered("read/", 1001), func(key string) object { return object{"key": key, "version": version} })
+	write := c.setting("a", 2)
+	write["reads"] = reads[:600]
+	c.transact(object{"reads": reads[600:]}, write).fails("too_large")
+	c.transact(object{"reads": reads[600:1000], "scans": []object{{"prefix": c.name("read/"), "as_of": version}}}, write).fails("too_large")
+	c.transact(object{"reads": reads[:1000]}, write).ok() // one that is in both counts once
 }
 
 func pagesEndBetweenTransactions(c caller) {

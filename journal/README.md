@@ -98,3 +98,9 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [old-formats](old-formats.md) | Keeping stored data as a test that does not age |
 | [admitted-limits](admitted-limits.md) | What became of each limit that release 0.1.0 admitted |
 | [bugs](bugs.md), [bugs/](bugs/) | Each bug found, its cause, and the test that holds the fix. The folder has a file for each one since release 0.1.0 |
+| **Past runs** | |
+| [runs-main-job](runs-main-job.md) | The main job, PostgreSQL, overload, failures and cold data |
+| [runs-interfaces](runs-interfaces.md) | Single edits, and each call through each interface |
+| [runs-many-machines](runs-many-machines.md) | From 6 machines to 991 |
+| [runs-faults](runs-faults.md) | The fault suite and the simulation |
+| [runs-parts](runs-parts.md) | Rollbacks, storage, backups and the console |

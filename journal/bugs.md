@@ -186,3 +186,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - In Python, a record read with `values=False` had the value `None`, so putting it back stored `null`. It is now an empty part, which `put` refuses. `test_some_fields_can_be_read_and_patched_but_not_put`.
 - `recant history KEY --from V` left out V itself if that was not the first of its transaction, since audits go by commit times. The command now turns its bounds into those. Audits keep the rule, so that they agree with snapshots. `transact.txtar`.
 - [A late write's mark waited for as long as other rollbacks kept starting](bugs/marks-wait-for-a-lull.md).
+- A read-only cluster took a new partition, which its final backup then lacked. The request was recorded under `_cluster/`, which stays writable. One that is already under way when the cluster turns read-only still goes on. `TestAReadOnlyClusterTakesNoNewPartition`.
+- A transaction's write could declare 2,000 reads, as its own and the shared ones were counted apart. `TestSpec/transactions/reads`.

@@ -65,7 +65,7 @@ must be much slower for 2.75 s on end. In the simulation, three spells of 2.5 s 
 
 ## The second round
 
-[The manual](../docs/performance.md#failures) has the final table. The runs here were on three such machines.
+[The record of runs](runs-main-job.md#failures) has the final table. The runs here were on three such machines.
 
 **A kill, with no helper.** A busy node's 2.1 GB was 0.6 of caches on huge pages, 1.1 of Go's heap and 0.26 of the table of heads. The times are from the signal until the last thread had gone.
 

@@ -396,7 +396,7 @@ and the status named them. After each repair the audit had its 6,000 changes una
 ## The check of splits, healing and witnesses
 
 Someone who wrote none of it checked splits, healing, the groups' traces, witnesses, the scheduler, the callers' servers and edits in place. Clusters ran on virtual machines with 8 cores, up to three to a machine.
-No run of these builds gave a wrong answer. [promises.md](../docs/promises.md#measured) and [testing.md](../docs/testing.md#results) have the repeat after the last fix. These came before it:
+No run of these builds gave a wrong answer. [The suite's runs](runs-faults.md) and [the simulation's](runs-faults.md#the-simulation) have the repeat after the last fix. These came before it:
 
 | Commit | `recant-faults` with | Faults | Changes | Failed |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Single edits, and the gaps between interfaces
 
 The figures come from `recant-bench`, with three nodes on six cores of a 32-core AMD EPYC machine whose load average was 25 to 280, unless a section
-says that it was quiet. Each is one run. They rank the options; [the manual](../docs/interfaces-speed.md) has the current ones.
+says that it was quiet. Each is one run. They rank the options; [the record of runs](runs-interfaces.md) has later ones.
 
 ## Single edits on skewed keys
 

@@ -50,7 +50,7 @@ twice as long: 4.5 s for 2.6 million changes in 48 groups, against 2.6 s in the 
 
 A last incremental backup takes a second or two, but the restore after it would still read all history. History is only appended to and rows come last, so `--prepare` loads history beforehand
 and the last run adds to it. Each piece is one entry on every replica, so a replica's stamp says where to go on. The same lets an interrupted restore resume. The prepared folders have no identity, so none
-can be started half full. [backup.md](../docs/backup.md#measurements) has the times.
+can be started half full. [runs-parts.md](runs-parts.md#backups) has the times.
 
 ## What measuring found
 

@@ -1,7 +1,7 @@
 # Overload, and who gives way
 
 Past its capacity a node must refuse early, keep 80% of its peak, and make jobs wait before people. [main-job](main-job.md#6-resting) explains why batches rest, and
-[the manual](../docs/performance.md#overload) has the current figures. Three nodes shared six cores in all these runs.
+[the record of runs](runs-main-job.md#overload) has later figures. Three nodes shared six cores in all these runs.
 
 ## When to refuse
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The cluster had run only on one machine. The goals were 80% of a core's rate at 48 machines, the bad day at its true size, and a thousand
-machines. [The sizing guide](../docs/sizing.md#measurements) has the results. Most ran once or twice, so this page has causes for few of the misses.
+machines. [The record of runs](runs-many-machines.md) has the results. Most ran once or twice, so this page has causes for few of the misses.
 
 ## Connections grew with the square
 
@@ -50,7 +50,7 @@ Spare groups cost less than feared: 17% more CPU with 8 for each node, and 29% w
 
 ## Three rounds of runs
 
-The first round, at `8cffe39`, missed most goals. A second was cut off and its results were lost; it left only a guess, that [callers wait for clocks](time.md#nodes-that-agree-different-times),
+The first round, at `8cffe39`, missed most goals. A second was cut off and its results were lost; it left only a guess, that [callers wait for clocks](time.md#the-pull-which-this-replaces),
 which proved right. The third gave the guide's figures, but for doubling. The machines differ as well as the builds, so the table does not say what any one change gained.
 
 | | First round | Third round |

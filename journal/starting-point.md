@@ -8,7 +8,7 @@ The figures for `long` and `large` are the firmer ones. Those for `desk` are low
 
 | Profile | Measure | The release | PostgreSQL 18.6 |
 | --- | --- | --- | --- |
-| [`standard`](#standard-and-desk) | Highest rate that held the gates | 65,000 in one run, and not 70,000 | 10,000 on 8 cores, in eight runs of eight. Keep the [earlier](../docs/performance.md#postgresql-on-the-same-cores) 25,000, from a quiet machine, as its mark |
+| [`standard`](#standard-and-desk) | Highest rate that held the gates | 65,000 in one run, and not 70,000 | 10,000 on 8 cores, in eight runs of eight. Keep the [earlier](runs-main-job.md#postgresql-on-the-same-cores) 25,000, from a quiet machine, as its mark |
 | [`large`](#large), aged | The same, for ten minutes | None, from 6,000 up | None, from 1,000 up. 2,000 held for one minute |
 | | Most changes a second, with no limit on waits | 11,536 for ten minutes | 9,774 for one minute |
 | [`long`](#long) | The undo, at 30,000 a second | 325 s (308 to 449) | |
@@ -309,7 +309,7 @@ git checkout b8aa544 && go build -o /tmp/b-redesign ./cmd/recant
 
 ## How PostgreSQL was driven
 
-It was PostgreSQL 18.6 from conda-forge, as a primary and two standbys, with each commit flushed on two. The driver is the one behind [its earlier figures](../docs/performance.md#postgresql-on-the-same-cores), and is not part of this project.
+It was PostgreSQL 18.6 from conda-forge, as a primary and two standbys, with each commit flushed on two. The driver is the one behind [its earlier figures](runs-main-job.md#postgresql-on-the-same-cores), and is not part of this project.
 A record is a `bytea` that the client compresses with zstd, kept inline (`toast_tuple_target` 8160, fill factor 45). One statement makes the conditional update and adds a history row with the actor, the time, the previous version, the reads and the patch back.
 History is indexed by (key, time) and (actor, time). Every run checked that new history rows equal acknowledged changes. The driver gained these:
 

@@ -142,7 +142,7 @@ The builds are those commits before they were rebased. B's host withheld 270 s i
 ### At full size
 
 The release and then `cb3134e` ran on the same three machines, with [the starting point's](starting-point.md#large) commands and 20,000 offered. The load had five cores, and the least round trip was 2 to 4 ms.
-The release was stopped in its read-back, so its figures come from the nodes' counters and the drill's story. [The manual](../docs/performance.md#data-larger-than-memory) has the table.
+The release was stopped in its read-back, so its figures come from the nodes' counters and the drill's story. [The record of runs](runs-main-job.md#data-larger-than-memory) has the table.
 PostgreSQL was not run again. On other machines in that setting it made at most 9,774 a second, and held the gates at no rate for ten minutes.
 
 ### Next

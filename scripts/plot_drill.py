@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draw the staff's waits across the bad day, from the report of `recant drill --json`.
 
-Needs matplotlib:  scripts/plot_drill.py report.json docs/images/staff-waits.svg
+Needs matplotlib:  scripts/plot_drill.py report.json staff-waits.svg
 """
 
 import argparse

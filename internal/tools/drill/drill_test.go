@@ -133,15 +133,20 @@ func TestABadJobSpreadThroughALongHistory(t *testing.T) {
 	}
 }
 
+func TestJobsReadTwoFieldsOfAgedRecords(t *testing.T) {
+	slow.Test(t)
+	r := runRight(t, small+" --profile large --two-fields --bad-changes 500 --age 2")
+	if r.Profile != "large+two-fields" || r.Checked.Reads < r.Changes {
+		t.Errorf("the work is reported as %s, and after %d changes it checked %+v", r.Profile, r.Changes, r.Checked)
+	}
+}
+
 func TestAWideSpreadOnAgedRecords(t *testing.T) {
 	slow.Test(t)
 	const age, records, spread = 2, 12_000, 10
-	r := runRight(t, fmt.Sprint(small, " --profile large --two-fields --bad-changes 500 --age ", age, " --spread ", spread))
+	r := runRight(t, fmt.Sprint(small, " --profile large --bad-changes 500 --age ", age, " --spread ", spread))
 	if r.Shares.Derived < 0.95*spread || r.Shares.Derived > 1.15*spread || r.Shares.Chained == 0 {
 		t.Errorf("the damage spread by %+v", r.Shares)
-	}
-	if r.Profile != "large+two-fields" {
-		t.Errorf("the work is reported as %s", r.Profile)
 	}
 	if r.Groups != 24 || r.Checked.Sampled != nil || r.Checked.Changes < (1+age)*records+r.Changes {
 		t.Errorf("on %d groups, after %d changes, it checked %+v", r.Groups, r.Changes, r.Checked)

@@ -25,7 +25,8 @@ const (
 
 // spareReads shares out the disk among work that nobody waits for.
 type spareReads struct {
-	turns chan struct{}
+	closing <-chan struct{}
+	turns   chan struct{}
 	// earned has a token for each wave that the current values have paid for, and cuts a rest short. Once
 	// it is full, the turns are too slow for that, so further tokens go to owed and need no turn.
 	earned, owed chan struct{}
@@ -36,9 +37,10 @@ type spareReads struct {
 // savedWaves let an export make up for the time that it spends away from the disk.
 const savedWaves = 16
 
-func newSpareReads() *spareReads {
+func newSpareReads(closing <-chan struct{}) *spareReads {
 	return &spareReads{
-		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), earned: make(chan struct{}, savedWaves), owed: make(chan struct{}, 1),
+		closing: closing, turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		earned: make(chan struct{}, savedWaves), owed: make(chan struct{}, 1),
 	}
 }
 
@@ -72,6 +74,7 @@ func (s *spareReads) wave(read func()) {
 		select {
 		case <-rested:
 		case <-s.earned:
+		case <-s.closing:
 		}
 		<-s.turns
 	}()

@@ -9,7 +9,7 @@ import (
 
 func TestExportsRestOnlyWhileCurrentValuesAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSpareReads()
+		s := newSpareReads(nil)
 		s.turns = make(chan struct{}, 1)
 		twentyWaves := func() time.Duration {
 			var exports sync.WaitGroup

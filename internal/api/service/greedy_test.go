@@ -156,11 +156,16 @@ func heapMiB() int {
 }
 
 func TestAStreamsDroppedRepliesKeepNoMemory(t *testing.T) {
+	t.Run("fields, which are copied", func(t *testing.T) { leaveRepliesUnread(t, []string{"text"}, 100) })
+	t.Run("whole values, which the cache lends", func(t *testing.T) { leaveRepliesUnread(t, nil, 0) })
+}
+
+func leaveRepliesUnread(t *testing.T, fields []string, leastHeldMiB int) {
 	l := startAlone(t)
 	keys, writes := make([]string, 512), make([]*pb.Write, 512)
 	for i := range keys {
 		keys[i] = fmt.Sprint(i)
-		writes[i] = &pb.Write{Op: pb.Op_OP_PUT, Key: keys[i], Value: jsonString(15 << 10)}
+		writes[i] = &pb.Write{Op: pb.Op_OP_PUT, Key: keys[i], Value: fmt.Appendf(nil, `{"text":%s}`, jsonString(15<<10))}
 	}
 	ctx, client := withToken(t.Context(), l.Token), pb.NewRecantClient(l.conn)
 	must[*pb.WriteResponse](t)(client.Write(ctx, batchOf(writes...)))
@@ -168,14 +173,14 @@ func TestAStreamsDroppedRepliesKeepNoMemory(t *testing.T) {
 	defer hangUp()
 	before, stream := heapMiB(), must[pb.Recant_StreamClient](t)(client.Stream(ctx))
 	for sent := range 40 { // 300 MiB, of which 128 may wait to be sent
-		if err := stream.Send(&pb.StreamRequest{Call: &pb.StreamRequest_Get{Get: &pb.GetRequest{Keys: keys}}}); err != nil {
+		if err := stream.Send(&pb.StreamRequest{Call: &pb.StreamRequest_Get{Get: &pb.GetRequest{Keys: keys, Fields: fields}}}); err != nil {
 			t.Fatal(err)
 		}
 		l.await("a get is served", func() bool { return l.metric(`recant_request_seconds_count{call="get"}`) > float64(sent) })
 	}
 	held := heapMiB()
 	hangUp()
-	l.await("the unread replies, of at least 100 MiB, are freed", func() bool { return heapMiB() <= held-100 })
+	l.await("the unread replies are freed", func() bool { return heapMiB() <= held-leastHeldMiB })
 	// An earlier test's uploads may not yet have been freed when this one began.
 	if grown := held - min(before, heapMiB()); grown > 200 {
 		t.Errorf("the unread replies took %d MiB", grown)

@@ -20,11 +20,11 @@ type pace struct {
 
 // paces leave a margin over what is promised at the peak: an undo at a third of the rate of changes, with its trace and
 // its list, and an export at a tenth.
-var paces = [classCount]pace{Rollback: {0.5, 2000, time.Second / 2}, Export: {0.125, 1000, 5 * time.Second}}
+var paces = [classCount]pace{Rollback: {0.45, 2000, time.Second / 2}, Export: {0.125, 1000, 5 * time.Second}}
 
 const (
-	// loadPeriod is the half-life of the averages in load.
-	loadPeriod = 250 * time.Millisecond
+	// These are the half-lives of the averages in load.
+	loadPeriod, longLoadPeriod = 250 * time.Millisecond, 4 * time.Second
 	// Jobs are behind once some batch has been waiting for behindPart of the time.
 	behindPart = 0.5
 	// longestPaceDebt keeps what a class did with spare time from counting against it later.
@@ -39,6 +39,8 @@ type load struct {
 	began  time.Time
 
 	changesPerSecond, queuedPart float64
+	// usualPerSecond outlasts the dip that an undo's own trace makes in the writes, which would slow it further.
+	usualPerSecond float64
 }
 
 // NoteWrites says that a leader on this node has been given so many of callers' writes.
@@ -49,9 +51,13 @@ func (l *load) update(now time.Time) {
 	if took < loadPeriod {
 		return
 	}
-	weight := 1 - math.Exp2(-float64(took)/float64(loadPeriod))
-	l.changesPerSecond += weight * (float64(l.fresh.Swap(0))/took.Seconds() - l.changesPerSecond)
-	l.queuedPart += weight * (min(float64(l.queued)/float64(took), 1) - l.queuedPart)
+	move := func(average *float64, sample float64, halfLife time.Duration) {
+		*average += (1 - math.Exp2(-float64(took)/float64(halfLife))) * (sample - *average)
+	}
+	perSecond := float64(l.fresh.Swap(0)) / took.Seconds()
+	move(&l.changesPerSecond, perSecond, loadPeriod)
+	move(&l.usualPerSecond, perSecond, longLoadPeriod)
+	move(&l.queuedPart, min(float64(l.queued)/float64(took), 1), loadPeriod)
 	l.queued, l.began = 0, now
 }
 
@@ -63,7 +69,7 @@ func (b *Budget) keepPace(class Class, items int, now time.Time) {
 	if b.load.update(now); items == 0 || p.perChange == 0 {
 		return
 	}
-	perSecond := max(p.perChange*b.load.changesPerSecond, p.leastPerCore*float64(b.cores))
+	perSecond := max(p.perChange*max(b.load.changesPerSecond, b.load.usualPerSecond), p.leastPerCore*float64(b.cores))
 	kept.charge(now, time.Duration(float64(items)/perSecond*float64(time.Second)))
 	kept.forgive(now, longestPaceDebt)
 }

@@ -44,8 +44,8 @@ func TestUndosAndExportsKeepPaceWithJobsThatAreBehind(t *testing.T) {
 		pause                    time.Duration
 		want                     float64
 	}{
-		"an undo goes half as fast as the writes":    {Rollback, 3, 40, 500, 0, 19_200},
-		"and so on a node that is twice as quick":    {Rollback, 3, 80, 1000, 0, 38_400},
+		"an undo goes nearly half as fast":           {Rollback, 3, 40, 500, 0, 17_400},
+		"and so on a node that is twice as quick":    {Rollback, 3, 80, 1000, 0, 34_800},
 		"an export goes an eighth as fast":           {Export, 3, 40, 250, 0, 4900},
 		"an undo goes on beside jobs that only read": {Rollback, 3, 0, 125, 0, 2000},
 		"costly keys get the reserve, as ever":       {Rollback, 3, 40, 10, 0, 1000},
@@ -89,6 +89,22 @@ func TestAnExportYieldsOnANodeThatPeopleKeepBusy(t *testing.T) {
 		}()
 		if got := b.itemsPerSecond(t, Export, 50); math.Abs(got/1000-1) > 0.05 {
 			t.Errorf("it did %.0f rows a second, not 1,000", got)
+		}
+	})
+}
+
+func TestADipInTheWritesHardlySlowsAnUndo(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.writeBatches(t.Context(), 3, 0, 0)
+		go func() { // until a second before the end
+			for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(itemLength) {
+				b.NoteWrites(40)
+			}
+		}()
+		time.Sleep(12 * time.Second)
+		if got := b.itemsPerSecond(t, Rollback, 500); got < 17_000 {
+			t.Errorf("it did %.0f items a second of 18,000", got)
 		}
 	})
 }

@@ -24,6 +24,7 @@ Those are medians of four phases each, in a quiet hour in which no variant's rat
 Go passes a processor to another thread about 150 times a second on a node, so the seat follows the processor. A seated thread waits for about 5% of the time, and one that shares a core for half. It leaves at 25%.
 
 A new thread inherits its maker's cores, so every review frees those without a seat. Tools take a process's cores from its first thread, so that one does no work and is never bound.
+At first only a busy node followed a change of that thread's cores. One that `taskset -p` had confined to one core never counted as busy again, and so stayed there. Now every review follows them.
 
 ## Lulls
 

@@ -96,14 +96,10 @@ func (g *seating) vacate(s *seat) {
 
 // review ends the seats that have not paid in a period, in which the process used so much CPU time.
 func (g *seating) review(period, used time.Duration) {
-	before := g.cores
-	g.cores = g.allowed()
+	g.followCores()
 	g.busy = float64(used) > busyPart*float64(period)*float64(len(g.seats))
 	for i := range g.seats {
 		s := &g.seats[i]
-		if g.cores != before {
-			g.vacate(s)
-		}
 		if s.thread == 0 {
 			s.rest = max(s.rest-1, 0)
 			continue
@@ -120,6 +116,19 @@ func (g *seating) review(period, used time.Duration) {
 			s.rest = 1 + rand.IntN(s.backoff)
 		}
 	}
+}
+
+// followCores gives every thread the process's cores, if those have changed. Linux does not widen the set of one that was ever bound.
+func (g *seating) followCores() {
+	cores := g.allowed()
+	if cores == g.cores {
+		return
+	}
+	g.cores = cores
+	for i := range g.seats {
+		g.vacate(&g.seats[i])
+	}
+	g.freeOthers()
 }
 
 // freeOthers is for new threads, which begin with the cores of the one that made them.

@@ -132,6 +132,19 @@ func TestThreadsStayWithinTheCoresOfTheProcess(t *testing.T) {
 	k.expect(t, free, free, free, free)
 }
 
+// On one core a node never counts as busy, so nothing else would free its threads.
+func TestANodeThatWasConfinedToOneCoreGetsItsCoresBack(t *testing.T) {
+	g, k := busyNode()
+	all := k.cores
+	k.cores = coreSet(0)
+	g.reviewBusy()
+	g.freeOthers()
+	k.expect(t, 0, 0, 0)
+	k.cores = all
+	g.review(reviewEvery, reviewEvery)
+	k.expect(t, free, free, free)
+}
+
 func TestNoThreadIsBoundWhereItsWaitsAreUnknown(t *testing.T) {
 	g, k := busyNode()
 	clear(k.waits)

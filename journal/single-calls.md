@@ -104,3 +104,15 @@ A client used to meet a silent node one time in three, and now every client does
 | One get | 394; 353; 278 | 369; 282; 247 | 350; 296; 297 |
 
 Encoding had made a JSON encoder for each string. Most of a single call is `http.client`. For one caller on loopback, routes showed no gain beyond the noise.
+
+**4,000 visits a second were not reached.** The last build and the one from before all this were alternated three times at that rate, on a million records for 15 s. Each run had two drills side by
+side, one for each interface, and was given 70 s in all.
+
+| Build | Host withheld, s | Result |
+| --- | --- | --- |
+| Before | 7; 410; 170 | Five drills of six did not end in time. The other carried 3,098 a second, with a median of 2.7 s |
+| After | 215 | 3,904 through gRPC and 3,894 through HTTP, with medians of 35 and 33 ms and a p99 of 2.1 s. Drills at 2,500 and 3,200 just afterwards were worse |
+| | 793 | None ended in time, nor at 5,000 |
+| | 0.5 | 3,861 and 3,829, with medians of 78 and 126 ms, a p99 of 2.2 s, and 1,365 µs a visit |
+
+That is worse than the earlier runs on 400,000 records, and we did not find out why. The screening had only 40,000, all cached, so it could not show what a million cost. Profile that first.

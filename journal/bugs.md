@@ -188,3 +188,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A late write's mark waited for as long as other rollbacks kept starting](bugs/marks-wait-for-a-lull.md).
 - A read-only cluster took a new partition, which its final backup then lacked. The request was recorded under `_cluster/`, which stays writable. One that is already under way when the cluster turns read-only still goes on. `TestAReadOnlyClusterTakesNoNewPartition`.
 - A transaction's write could declare 2,000 reads, as its own and the shared ones were counted apart. `TestSpec/transactions/reads`.
+- [Splitting a few groups into hundreds multiplies the disk that they use](bugs/deep-split-multiplies-disk.md). Open.

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -122,20 +124,40 @@ func (c *Client) askForRoutes(n *node) {
 	}
 }
 
+// refreshRoutes does not wait for a node that is late. It may be lost, and only another's routes can say so.
 func (c *Client) refreshRoutes() {
+	var adopting sync.Mutex
 	for {
 		select {
 		case <-c.ctx.Done():
 			return
 		case n := <-c.stale:
-			// On any failure the old routes stay, and the next reply asks again.
-			if l, err := n.channel(interactive); err == nil {
-				if reply, err := c.fetchRoutes(c.ctx, l.conn, &recantpb.RoutesRequest{}, probeTimeout); err == nil && c.adopt(reply, n) == nil {
-					n.epoch.Store(reply.RoutesEpoch)
-				}
+			if n.givingRoutes.Swap(true) {
+				continue
 			}
+			unanswered, answered := context.WithCancel(c.ctx)
+			c.spawn(func() {
+				defer answered()
+				defer n.givingRoutes.Store(false)
+				c.refreshFrom(n, &adopting)
+			})
+			c.sleep(unanswered, lateAfter)
 			c.sleep(c.ctx, refreshGap)
 		}
+	}
+}
+
+// refreshFrom leaves the old routes on any failure. The node's next reply then asks again.
+func (c *Client) refreshFrom(n *node, adopting *sync.Mutex) {
+	l, e := n.channel(interactive)
+	if e != nil {
+		return
+	}
+	reply, err := c.fetchRoutes(c.ctx, l.conn, &recantpb.RoutesRequest{}, probeTimeout)
+	adopting.Lock()
+	defer adopting.Unlock()
+	if err == nil && c.adopt(reply, n) == nil {
+		n.epoch.Store(reply.RoutesEpoch)
 	}
 }
 

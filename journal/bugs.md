@@ -189,3 +189,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A read-only cluster took a new partition, which its final backup then lacked. The request was recorded under `_cluster/`, which stays writable. One that is already under way when the cluster turns read-only still goes on. `TestAReadOnlyClusterTakesNoNewPartition`.
 - A transaction's write could declare 2,000 reads, as its own and the shared ones were counted apart. `TestSpec/transactions/reads`.
 - [Splitting a few groups into hundreds multiplies the disk that they use](bugs/deep-split-multiplies-disk.md). Open.
+- [A new leader's first reads marked a record whose resolve was below the floor](bugs/resolve-below-floor-keeps-mark.md).
+- [A new leader marks a record whose resolve was archived before the trace saw it](bugs/archived-resolve-keeps-mark.md). Open.

@@ -5,4 +5,4 @@
 - **Cause:** The client hears that a node is silent from the routes that others give, and it fetched those one at a time. A fetch from a lost node held up the rest until it timed out. That takes 750 ms, and longer after a slow probe, such as of a node that has just returned.
 - **Wrong guesses:** The sign-in policy going stale, and the links' own limit of three seconds.
 - **Fix:** The next fetch begins once one is 50 ms late. Each node is asked once at a time.
-- **Test:** `TestALostNodeThatIsAskedForRoutesHoldsUpNoNewsOfAnother`, in the client. Its save took 803 ms before.
+- **Test:** `TestALostNodeThatIsAskedForRoutesHoldsUpNoNewsOfAnother`, in the client. Its save took 803 ms before. The simulation then passed 192 runs of 192 under the race detector.

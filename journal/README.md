@@ -96,6 +96,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [starvation](starvation.md) | Timeouts that fed themselves on starved cores, and what staff see when a node returns |
 | [libraries](libraries.md) | What we assume of gRPC, minio-go, Raft and Pebble, read against their source |
 | [old-formats](old-formats.md) | Keeping stored data as a test that does not age |
+| [ci-time](ci-time.md) | What CI spends its time on, and which simulations run twice |
 | [admitted-limits](admitted-limits.md) | What became of each limit that release 0.1.0 admitted |
 | [bugs](bugs.md), [bugs/](bugs/) | Each bug found, its cause, and the test that holds the fix. The folder has a file for each one since release 0.1.0 |
 | **Past runs** | |

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -61,9 +63,16 @@ func (g *Group) compareRows(span Range, pace func() error, atBlock func(hlc.Time
 		return err
 	}
 	var block hlc.Timestamp
+	var unchecked []headClaim
 	indexed := map[string]bool{} // in that block
 	meta := g.columns[metaColumn].Scan(span.After + 1)
 	for meta.Next() && meta.Version() <= span.UpTo {
+		if meta.Block() != block || len(unchecked) == headsAtOnce {
+			if err := g.checkHeads(unchecked); err != nil {
+				return err
+			}
+			unchecked = unchecked[:0]
+		}
 		if meta.Block() != block {
 			block = meta.Block()
 			clear(indexed)
@@ -78,30 +87,50 @@ func (g *Group) compareRows(span Range, pace func() error, atBlock func(hlc.Time
 		if !s.describe() || own.hides(s.version, meta.Record()) { // the hash chain judges a malformed one
 			continue
 		}
-		if err := g.checkHead(&s); err != nil {
-			return err
-		}
+		unchecked = append(unchecked, headClaim{headPrefix + string(s.key), s.version, s.first})
 		if err := g.checkIndexed(&s, block, indexed); err != nil {
 			return err
 		}
 	}
-	return meta.Err()
+	return cmp.Or(meta.Err(), g.checkHeads(unchecked))
+}
+
+// headsAtOnce heads are looked up together, which is far cheaper than singly, and takes about a turn.
+const headsAtOnce = 32
+
+// headClaim is what a change says about its key's head.
+type headClaim struct {
+	row     string
+	version hlc.Timestamp
+	first   bool // of its key
+}
+
+func (g *Group) checkHeads(claims []headClaim) error {
+	slices.SortFunc(claims, func(a, b headClaim) int { return cmp.Compare(a.row, b.row) })
+	keys := make([]string, len(claims))
+	for i, c := range claims {
+		keys[i] = c.row
+	}
+	rows, err := g.store.db.GetMany(g.space(), keys)
+	if g.dropped.Load() {
+		return errDropped
+	}
+	for i := 0; i < len(claims) && err == nil; i++ {
+		err = g.checkHead(claims[i], rows[i])
+	}
+	return err
 }
 
 // checkHead requires a head that is no older than any change of its key, and is one of them.
-func (g *Group) checkHead(s *step) error {
-	row, err := g.storedRow(headPrefix + string(s.key))
-	if err != nil {
-		return err
+func (g *Group) checkHead(c headClaim, row string) error {
+	if len(row) != len(versionText(0)) || versionOf(row) < c.version {
+		return codec.Damaged("the head of a key is missing, or older than its change at %v", c.version)
 	}
-	if len(row) != len(versionText(0)) || versionOf(row) < s.version {
-		return codec.Damaged("the head of a key is missing, or older than its change at %v", s.version)
-	}
-	if head := versionOf(row); s.first && head != s.version {
+	if head := versionOf(row); c.first && head != c.version {
 		record, _, err := g.columns[metaColumn].Get(nil, head)
 		newest := step{records: [columnCount][]byte{metaColumn: record}}
-		if err == nil && (!newest.describe() || string(newest.key) != string(s.key)) {
-			return codec.Damaged("the head of the key that was created at %v is no change of that key", s.version)
+		if err == nil && (!newest.describe() || string(newest.key) != c.row[len(headPrefix):]) {
+			return codec.Damaged("the head of the key that was created at %v is no change of that key", c.version)
 		}
 		return err
 	}

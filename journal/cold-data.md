@@ -45,3 +45,14 @@ about 140 µs at 30,000 a second, of which 55 are for cold data. The profile is 
 - Kits in key order would spare the first pass its 0.95 reads. That is an LSM tree, [which lost before](live-state.md#what-was-built), and jobs put their keys in order by rewriting them.
 - Twice the garbage would save about 2 KB of sweeps for a change, but the gate on bytes has no room for it.
 - On ext4, a read of the part that is being written waits for that write, and holds its processor. Allocating parts ahead should cure that. It was seen twice in stacks, and not measured.
+
+## At full size
+
+`large` with 3.7 million records, each edited four times, and 1,331 MiB for each node. 30,000 changes a second were offered for 35 s, with 120,000 bad changes. The builds took turns, and **answers were not checked**.
+
+| | `8c464cd` | About `66d5457` |
+| --- | --- | --- |
+| Changes a second | About the same | 30,490; 28,558; 31,230 |
+| Saves' p99, ms | 60; 67; 54 | 22.1; 24.7; 24.7 |
+
+The second run missed the export's gate. The backlog, the host's withheld time and the drill's CPU were not kept.

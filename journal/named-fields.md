@@ -27,3 +27,8 @@ A read of versions alone still builds a value that is not cached. It could stop 
 
 One short pair of `standard`, with 300,000 records and 130,000 changes offered for 12 s, on six cores of a busy machine. Both held every gate, so this shows no limit of either.
 With `--two-fields` the nodes took 39.0 µs a change and the drill 15.7, against 40.5 and 19.4. That is less than the prototype promised: people's reads and the export still send whole values.
+
+## The whole drill
+
+`standard` with `--two-fields` at `66d5457`, on six cores, with 130,000 offered and every answer checked, carried 118,199, 123,253 and 120,623 changes a second.
+Each run dropped work, and one had a staff p99 of 352 ms, which was not explained. The host's withheld time and the drill's CPU were not kept.

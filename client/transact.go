@@ -7,9 +7,9 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -152,11 +152,12 @@ func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 // Peek is GetAsOf for the present, such as for a table of rates outside the partition.
 func (tx *Tx) Peek(key string) (Record, error) { return tx.GetAsOf(key, 0) }
 
-// Scan is [Editor.Scan], and must begin before any save under its prefix. The records that it yields are checked, and
+// Scan is [Editor.Scan], and must begin before any save in its range. The records that it yields are checked, and
 // show the saves made since. One that is created in its range meanwhile does not fail the transaction.
 func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		if i := slices.IndexFunc(tx.writes, func(w Write) bool { return strings.HasPrefix(w.Key, q.Prefix) }); i >= 0 {
+		keys := change.Scan{Prefix: q.Prefix, After: q.After, Through: q.Through}
+		if i := slices.IndexFunc(tx.writes, func(w Write) bool { return keys.Place(w.Key) == 0 }); i >= 0 {
 			yield(Record{}, recantpb.Invalidf("a scan would not show the transaction's own save of %q; scan first", tx.writes[i].Key))
 			return
 		}

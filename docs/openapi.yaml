@@ -123,6 +123,8 @@ paths:
       summary: List records in key order
       parameters:
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/after_key"
+        - $ref: "#/components/parameters/through_key"
         - $ref: "#/components/parameters/as_of"
         - $ref: "#/components/parameters/only_fields"
         - $ref: "#/components/parameters/limit"
@@ -1046,6 +1048,8 @@ components:
       description: Wait for a turn to edit the record, and hold it until the next write, or for this long (20 to 10,000)
       schema: {type: integer, minimum: 1}
     prefix: {name: prefix, in: query, schema: {type: string}}
+    after_key: {name: after, in: query, schema: {type: string}, description: "Only the keys above this one, which must have the prefix."}
+    through_key: {name: through, in: query, schema: {type: string}, description: "Only the keys up to and including this one, which must have the prefix."}
     limit: {name: limit, in: query, schema: {$ref: "#/components/schemas/Limit"}}
     cursor: {name: cursor, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
     outcome: {name: outcome, in: query, schema: {$ref: "#/components/schemas/Outcome"}}

@@ -543,20 +543,22 @@ class Client:
                  for item in items]
         return self._send("POST", "/v1/write", {"writes": keyed}, {}, changes=True)["results"]
 
-    def scan(self, prefix: str = "", *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Scan:
-        """Iterate over the records under a prefix, in key order, from one snapshot."""
-        return Scan(self._pages(prefix, as_of, _names(fields)))
+    def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
+             fields: Iterable[str] | None = None) -> Scan:
+        """Iterate over the records under a prefix, in key order, from one snapshot: those above the key after, and up to the key through."""
+        return Scan(self._pages(self.scan_page, prefix, after=after, through=through, as_of=as_of, fields=_names(fields)))
 
-    def scan_page(self, prefix: str = "", *, as_of: str | None = None, limit: int | None = None,
-                  cursor: str | None = None, fields: Iterable[str] | None = None) -> Snapshot:
+    def scan_page(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
+                  limit: int | None = None, cursor: str | None = None, fields: Iterable[str] | None = None) -> Snapshot:
         """Return one page of a scan."""
-        query = {"prefix": prefix, "as_of": as_of, "limit": limit, "cursor": cursor, "field": _names(fields)}
+        query = {"prefix": prefix, "after": after, "through": through, "as_of": as_of, "limit": limit, "cursor": cursor, "field": _names(fields)}
         return Snapshot(self.call("GET", "/v1/records", query=query))
 
-    def _pages(self, prefix: str, as_of: str | None, fields: list[str] | None) -> Iterator[Snapshot]:
+    @staticmethod
+    def _pages(fetch: Callable[..., Snapshot], name: str, **options: Any) -> Iterator[Snapshot]:
         cursor = None
         while True:
-            page = self.scan_page(prefix, as_of=as_of, limit=_PAGE_ROWS, cursor=cursor, fields=fields)
+            page = fetch(name, limit=_PAGE_ROWS, cursor=cursor, **options)
             yield page
             if (cursor := page.cursor) is None:
                 return
@@ -826,6 +828,11 @@ def _readable(connection: http.client.HTTPConnection) -> bool:
         return bool(selector.select(0))
 
 
+def _in_range(key: str, prefix: str, after: str | None, through: str | None) -> bool:
+    """Code points sort as UTF-8 does."""
+    return key.startswith(prefix) and (after or "") < key <= (through or key)
+
+
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
@@ -870,19 +877,20 @@ class Editor:
             self._note(record, snapshot.as_of in self._moments)
         return snapshot
 
-    def scan(self, prefix: str = "", *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Iterator[Record]:
+    def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
+             fields: Iterable[str] | None = None) -> Iterator[Record]:
         """Do as Client.scan does. However long the scan is, it counts as one read.
 
-        That read is of every key up to the last one yielded, deletions included, and of the whole prefix once it has ended.
+        That read is of every key up to the last one yielded, deletions included, and of the whole range once it has ended.
         """
         scan: dict = {}
 
-        def reach(page: Snapshot, through: str | None) -> None:
+        def reach(page: Snapshot, end: str | None) -> None:
             if not scan:
                 self._scans.append(scan)
-            scan.update(prefix=prefix, through=through, as_of=page.as_of)
+            scan.update(prefix=prefix, after=after or None, through=end or None, as_of=page.as_of)
 
-        for page in self._client._pages(prefix, as_of, _names(fields)):
+        for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, fields=_names(fields)):
             if not as_of:
                 self._moments.add(page.as_of)
             for record in page:
@@ -892,7 +900,7 @@ class Editor:
                 reach(page, record.key)
                 yield record
             if page.cursor is None:
-                reach(page, None)
+                reach(page, through)
 
     def declare(self, *read_sets: str) -> None:
         """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
@@ -942,9 +950,8 @@ class Editor:
             self._base.setdefault(record.key, record.version)
 
     def _scanned(self, key: str) -> bool:
-        """Tell whether a scan of the present has passed over a key. Code points sort as UTF-8 does."""
-        return any(scan["as_of"] in self._moments and key.startswith(scan["prefix"]) and key <= (scan["through"] or key)
-                   for scan in self._scans)
+        """Tell whether a scan of the present has passed over a key."""
+        return any(scan["as_of"] in self._moments and _in_range(key, scan["prefix"], scan["after"], scan["through"]) for scan in self._scans)
 
     def _save(self, op: str, key: str, **content: Any) -> str:
         known, base = key in self._base or self._scanned(key), self._base.get(key)
@@ -1021,16 +1028,16 @@ class Transaction:
         self.declare(record.read_set)
         return record
 
-    def scan(self, prefix: str) -> Iterator[Record]:
-        """Do as Editor.scan does, beginning before any save under the prefix.
+    def scan(self, prefix: str, *, after: str | None = None, through: str | None = None) -> Iterator[Record]:
+        """Do as Editor.scan does, beginning before any save in its range.
 
         The records that it yields are checked, and show the saves made since.
         One that is created in its range meanwhile does not fail the transaction.
         """
         for key in self._saved:
-            if key.startswith(prefix):
+            if _in_range(key, prefix, after, through):
                 raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
-        for record in self._reader.scan(prefix):
+        for record in self._reader.scan(prefix, after=after, through=through):
             self._seen.setdefault(record.key, record)
             yield from (shown for shown in self.read([record.key]) if shown.exists)
 

@@ -129,6 +129,13 @@ class Calm(WithClient):
         self.assertEqual(self.history("sum/first")[0]["scans"][0]["through"], "sum/claim/0000")
         self.assertEqual(self.undo("bad-claim"), dict.fromkeys(["sum/all", "sum/none", "sum/then"], "sum/claim/2499"))
 
+    def test_an_edit_declares_just_the_range_that_it_scanned(self):
+        self.client.write({"op": "put", "key": f"range/{i}", "value": i} for i in range(6))
+        self.client.edit(lambda edit: edit.put("ranged", [record.value for record in edit.scan("range/", after="range/1", through="range/35")]))
+        self.assertEqual(self.client.get("ranged").value, [2, 3])
+        (scan,) = self.history("ranged")[0]["scans"]
+        self.assertEqual((scan["after"], scan["through"]), ("range/1", "range/35"))
+
     def test_a_save_is_conditional_on_a_scan_and_not_on_the_past(self):
         old = self.client.put("base/a", {"n": 1})
         runs = []

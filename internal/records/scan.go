@@ -3,6 +3,8 @@ package records
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -12,20 +14,12 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
-	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// maxSkippedKeys bounds one batch's work where most keys are absent.
-const maxSkippedKeys = 100_000
-
 // scanBatch keys have their heads looked up together, which takes well under a slice of the budget.
 const scanBatch = 64
-
-// markedScan, as the Version of a scan's cursor, says that the scan is of the present and began while conflicts were open.
-const markedScan = 1
 
 // Scan returns a page of the records under a prefix, in key order, from one snapshot.
 func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
@@ -34,21 +28,17 @@ func (s *Records) Scan(ctx context.Context, by Author, req *recantpb.ScanRequest
 
 func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	query := []byte("scan " + req.Prefix)
-	position, start := cursor.Cursor{AsOf: hlc.Timestamp(req.AsOf)}, req.Prefix
-	if req.Cursor != "" {
-		var err error
-		if position, err = cursor.Decode(req.Cursor, query); err != nil {
-			return nil, err
-		}
-		if req.AsOf != 0 && position.AsOf != hlc.Timestamp(req.AsOf) {
-			return nil, recantpb.Invalidf("the cursor belongs to a scan as of %s", position.AsOf)
-		}
-		start = position.Key + "\x00"
+	if req.After != "" || req.Through != "" {
+		query = fmt.Appendf(query, "\x00%q%q", req.After, req.Through)
 	}
 	groups := s.router.Layout().AllGroups()
-	asOf, marks, err := s.snapshot(ctx, nil, s.everyGroup, by.After, position.AsOf)
+	position, err := s.OpenCursor(ctx, by, query, req.Cursor, hlc.Timestamp(req.AsOf))
 	if err != nil {
 		return nil, err
+	}
+	asOf, start := position.AsOf, req.Prefix
+	if position.Key = cmp.Or(position.Key, req.After); position.Key != "" {
+		start = position.Key + "\x00"
 	}
 
 	next, cutHere := map[cluster.GroupID]string{}, !s.replicasProject()
@@ -64,13 +54,17 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 					From: cmp.Or(next[source.Group], start), Limit: uint32(source.WantRows), MaxBytes: uint32(source.WantBytes), Room: uint32(source.Room),
 				}
 				if !cutHere {
-					reqs[source.Group].Fields = req.Fields
+					reqs[source.Group].Fields, reqs[source.Group].Through = req.Fields, req.Through
 				}
 			}
 			parts, err := s.scan.CallAll(ctx, reqs)
 			for _, source := range sources {
 				part := parts[source.Group]
-				if cutHere {
+				if cutHere && part != nil {
+					part.Records = slices.DeleteFunc(part.Records, func(r *recantpb.Record) bool { return isPast(r.Key, req.Through) })
+					if isPast(part.Next, req.Through) {
+						part.Next = ""
+					}
 					err = cmp.Or(err, cutDown(part.GetRecords(), nil, req.Fields, false))
 				}
 				source.Rows, source.Done, next[source.Group] = part.GetRecords(), part.GetNext() == "", part.GetNext()
@@ -82,17 +76,14 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 	if err != nil {
 		return nil, err
 	}
-	if marks.any() && !recantpb.IsSystemKey(req.Prefix) {
-		position.Version = markedScan
-	}
-	if position.Version == markedScan {
-		if err := s.AddMarks(ctx, by.Caller(), records); err != nil {
+	if !recantpb.IsSystemKey(req.Prefix) {
+		if err := s.MarkPage(ctx, by, position, records); err != nil {
 			return nil, err
 		}
 	}
 	resp := &recantpb.ScanResponse{AsOf: uint64(asOf), Records: records}
 	// A page speaks for every key from the cursor that it was given to the one that it returns.
-	shown := &recantpb.ScanRange{Prefix: req.Prefix, After: position.Key, AsOf: uint64(asOf)}
+	shown := &recantpb.ScanRange{Prefix: req.Prefix, After: position.Key, Through: req.Through, AsOf: uint64(asOf)}
 	if more {
 		shown.Through = records[len(records)-1].Key
 		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Version: position.Version, Key: shown.Through}, query)
@@ -101,50 +92,22 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 	return resp, nil
 }
 
+func isPast(key, through string) bool { return through != "" && key > through }
+
 func (s *Records) scanGroup(ctx context.Context, r *replica.Replica, req *wire.ScanPart) (*wire.ScanRows, error) {
-	asOf := hlc.Timestamp(req.AsOf)
-	if err := s.router.Reach(ctx, r, asOf); err != nil {
-		return nil, err
-	}
-	job := s.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
-	defer job.Pause()
-	rows, meter, size, skipped := &wire.ScanRows{}, admit.MeterOf(ctx), 0, 0
-	var spill store.Spill
-	defer spill.Release()
-	p, err := newProjector(req.Fields, false, spill.Room)
+	batch, err := s.OpenBatch(ctx, r, req)
 	if err != nil {
 		return nil, err
 	}
+	defer batch.Close()
 	for key, err := range r.Store().KeysToRead(req.Prefix, req.From, min(int(req.Limit)+1, scanBatch)) {
-		if err := cmp.Or(err, job.Step(ctx)); err != nil {
-			return nil, err
+		if err != nil || isPast(key, req.Through) {
+			return batch.Rows, err
 		}
-		if len(rows.Records) == int(req.Limit) || size > int(req.MaxBytes) || skipped > maxSkippedKeys || p.seen > maxRoundBytes {
-			rows.Next = key
-			break
+		if took, err := batch.Offer(key, func([]byte) bool { return req.Prefix != "" || !recantpb.IsSystemKey(key) }); !took {
+			batch.Rows.Next = key
+			return batch.Rows, err
 		}
-		spill.Over = int(req.Room) - size
-		seenBefore := p.seen
-		stored, err := r.Store().RecordIn(p.keep, key, asOf)
-		if err != nil {
-			return nil, err
-		}
-		if stored.Value == nil || req.Prefix == "" && recantpb.IsSystemKey(key) {
-			skipped++
-			continue
-		}
-		record := &recantpb.Record{Key: key}
-		p.fill(record, stored)
-		recordBytes := record.SizeVT()
-		job.Handled(max(recordBytes, p.seen-seenBefore))
-		if size += recordBytes; size > int(req.Room) {
-			rows.Next, rows.NextBytes = key, uint32(recordBytes)
-			break
-		}
-		if err := meter.Take(recordBytes); err != nil {
-			return nil, err
-		}
-		rows.Records = append(rows.Records, record)
 	}
-	return rows, nil
+	return batch.Rows, nil
 }

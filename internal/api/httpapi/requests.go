@@ -19,7 +19,9 @@ func writeRequest(op recantpb.Op) func(*input) (*recantpb.Write, error) {
 
 func scanRequest(in *input) *recantpb.ScanRequest {
 	q := &in.query
-	return &recantpb.ScanRequest{Prefix: q.text("prefix"), AsOf: q.asOf(), Limit: q.limit(), Cursor: q.text("cursor"), Fields: q.each("field")}
+	return &recantpb.ScanRequest{
+		Prefix: q.text("prefix"), After: q.text("after"), Through: q.text("through"), AsOf: q.asOf(), Limit: q.limit(), Cursor: q.text("cursor"), Fields: q.each("field"),
+	}
 }
 
 func rollbacksRequest(in *input) *recantpb.ListRollbacksRequest {

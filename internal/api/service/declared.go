@@ -67,12 +67,14 @@ func checkDeclaredBytes(w *recantpb.Write) error {
 }
 
 func (c Caller) checkScan(scan *recantpb.ScanRange) error {
-	prefix, after, through := scan.GetPrefix(), scan.GetAfter(), scan.GetThrough()
+	return cmp.Or(c.checkRange(scan.GetPrefix(), scan.GetAfter(), scan.GetThrough()), require(scan.GetAsOf() != 0, "a scan needs the as_of of its reply"))
+}
+
+func (c Caller) checkRange(prefix, after, through string) error {
 	return cmp.Or(
 		checkPrefix(prefix), c.checkReach(prefix),
 		checkBound("after", after, prefix), checkBound("through", through, prefix),
 		require(through == "" || after <= through, "after is above through"),
-		require(scan.GetAsOf() != 0, "a scan needs the as_of of its reply"),
 	)
 }
 

@@ -182,7 +182,7 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 // Scan returns a page of the records under a prefix.
 func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
 	return serve(ctx, s, c, readRule("scan", req.AsOf), func() (*recantpb.ScanResponse, error) {
-		err := cmp.Or(checkPrefix(req.Prefix), c.checkReach(req.Prefix), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
+		err := cmp.Or(c.checkRange(req.Prefix, req.After, req.Through), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
 		if err != nil {
 			return nil, err
 		}

@@ -316,6 +316,7 @@ type ScanPart struct {
 	Room     uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"`
 	// As in ScanRequest, from format 3.
 	Fields        []string `protobuf:"bytes,20,rep,name=fields,proto3" json:"fields,omitempty"`
+	Through       string   `protobuf:"bytes,21,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,13 @@ func (x *ScanPart) GetFields() []string {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *ScanPart) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
 }
 
 type ScanRows struct {
@@ -1119,7 +1127,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"call_began\x18\x12 \x01(\x03R\tcallBegan\x12\x16\n" +
 	"\x06fields\x18\x14 \x03(\tR\x06fields\x12\x1b\n" +
-	"\tno_values\x18\x15 \x01(\bR\bnoValuesJ\x04\b\x06\x10\a\"\xdc\x01\n" +
+	"\tno_values\x18\x15 \x01(\bR\bnoValuesJ\x04\b\x06\x10\a\"\xf6\x01\n" +
 	"\bScanPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
 	"\alisting\x18\x02 \x01(\x06R\alisting\x12\x13\n" +
@@ -1129,7 +1137,8 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x12\n" +
 	"\x04room\x18\b \x01(\rR\x04room\x12\x16\n" +
-	"\x06fields\x18\x14 \x03(\tR\x06fields\"j\n" +
+	"\x06fields\x18\x14 \x03(\tR\x06fields\x12\x18\n" +
+	"\athrough\x18\x15 \x01(\tR\athrough\"j\n" +
 	"\bScanRows\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1d\n" +

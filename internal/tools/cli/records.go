@@ -179,6 +179,8 @@ func (a *app) scanCommand() *cobra.Command {
   recant scan claim/ --format jsonl --save-read-set claims.reads > claims.jsonl`,
 	}
 	cmd.Flags().StringVar(&req.Prefix, "prefix", "", "the same as PREFIX")
+	cmd.Flags().StringVar(&req.After, "after", "", "list only the keys above this `key`")
+	cmd.Flags().StringVar(&req.Through, "through", "", "list only the keys up to and including this `key`")
 	boundFlag(cmd.Flags(), &req.AsOf, "as-of", "list them as they were at this `time` or version")
 	fieldsFlag(cmd, &req.Fields)
 	options, saveReadSet := listFlags(cmd), readSetFileFlag(cmd)

@@ -12,6 +12,7 @@ func testReadSets(c caller) {
 		"a hidden deletion": testAHiddenDeletion,
 		"every reply":       testEveryReplyHasAReadSet,
 		"a long scan":       testALongScanIsOneEntry,
+		"a range":           testAScanOfARange,
 		"limits":            testReadSetLimits,
 		"prefixes":          testReadSetsKeepToPrefixes,
 		"repeats":           testARepeatHasTheSameScans,
@@ -90,6 +91,29 @@ func testAHiddenDeletion(c caller) {
 	})
 	path := c.list(rollbackPath(id)+"/path/"+c.name("report"), 1).Steps
 	same(c.T, "the path's keys", each(path, func(s step) string { return s.Key }), []string{c.name("report"), total.Key, deletion.Key})
+}
+
+func testAScanOfARange(c caller) {
+	prefix, keys := c.name("claim/"), c.numbered("claim/", 9)
+	c.setAll(keys, 1)
+	deletion := c.actingFor("job").delete(keys[6], object{"overwrite": true}).ok().ref()
+	for name, r := range map[string]struct {
+		after, through string
+		want           []string
+	}{
+		"before": {"", keys[5], keys[:6]}, "around": {keys[2], keys[6], keys[3:6]}, "behind": {keys[6], "", keys[7:]}, "empty": {keys[6], keys[6], nil},
+	} {
+		bounds := []string{"after", r.after, "through", r.through}
+		found := c.list("/v1/records", 2, append(bounds, "prefix", prefix)...).Records
+		same(c.T, "the keys "+name, each(found, func(r record) string { return r.Key }), r.want)
+		c.saveWith(name, readSetsOf(c.scanPages(prefix, 2, bounds...)...)...).ok()
+	}
+	same(c.T, "the conflicts", c.derivedBy(c.everythingBy("job")), map[string]ref{c.name("around"): deletion})
+
+	cursor := decode[page](c.listPage("/v1/records", 1, "", "prefix", prefix, "through", keys[5]).ok()).Cursor
+	c.listPage("/v1/records", 1, cursor, "prefix", prefix).fails("invalid")
+	c.listPage("/v1/records", 1, "", "prefix", prefix, "after", "elsewhere").fails("invalid")
+	c.listPage("/v1/records", 1, "", "prefix", prefix, "after", keys[3], "through", keys[2]).fails("invalid")
 }
 
 func testEveryReplyHasAReadSet(c caller) {

@@ -19,9 +19,9 @@ const readAsAllowed = (read) =>
 /** Splits a list at its commas, but not at those in a quoted name. */
 const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?.map((name) => name.trim());
 
-export function recordsPage({ prefix, fields }) {
+export function recordsPage({ prefix, after, through, fields }) {
   let asOf;
-  const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, field: fieldNames(fields), limit: 50, cursor, as_of: (asOf ??= now) }));
+  const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, after, through, field: fieldNames(fields), limit: 50, cursor, as_of: (asOf ??= now) }));
   const timelineLink = prefix && h('a', { href: href('record', { key: prefix }) }, 'open the timeline of this exact key');
   const draw = (records) => table([
     { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
@@ -29,12 +29,13 @@ export function recordsPage({ prefix, fields }) {
     { title: 'By', cell: actor, style: 'name' },
     { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
   ], records);
-  const whenEmpty = prefix
+  const whenEmpty = after || through ? empty('No record is in this range now') : prefix
     ? empty('No record has this prefix now', 'A deleted record keeps its history: ', timelineLink, '.')
     : empty('There are no records yet', 'Write one with ', h('code', 'recant put'), '.');
   return [
     heading('Records'),
     form('card filters', (given) => go('records', given), field('Key or key prefix', 'prefix', prefix, { placeholder: 'policy/' }),
+      field('After the key', 'after', after), field('Through the key', 'through', through),
       field('Show only these fields', 'fields', fields, { placeholder: 'premium, address.city' }), submitButton('Find')),
     h('section.card', paged('records', fetchPage, draw, whenEmpty)),
   ];

@@ -190,4 +190,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - A transaction's write could declare 2,000 reads, as its own and the shared ones were counted apart. `TestSpec/transactions/reads`.
 - [Splitting a few groups into hundreds multiplies the disk that they use](bugs/deep-split-multiplies-disk.md). Open.
 - [A new leader's first reads marked a record whose resolve was below the floor](bugs/resolve-below-floor-keeps-mark.md).
-- [A new leader marks a record whose resolve was archived before the trace saw it](bugs/archived-resolve-keeps-mark.md). Open.
+- [A new leader marked a record whose resolve was archived before the trace saw it](bugs/archived-resolve-keeps-mark.md).

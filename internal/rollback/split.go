@@ -61,6 +61,9 @@ func (s *Splitter) Split(row store.Row) error {
 	case under(table.UndoerRows(id)):
 		s.give(s.heirOf(record.Prefix+id), row)
 		return nil
+	case under(table.ResolveRows(id)):
+		s.give(s.heirOf(row.Key[len(table.ResolveRows(id)):]), row)
+		return nil
 	case row.Key == table.SettledRow(id):
 		return s.splitSettled(row)
 	case under(table.SkipRows(id)):

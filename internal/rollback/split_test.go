@@ -51,3 +51,17 @@ func TestRowsSplitInTwoGoesComeOutAsInOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAResolvesRowGoesWithItsKey(t *testing.T) {
+	given := map[string]int{}
+	heirs := map[string]int{"bill/1": 1, "bill/2": 2}
+	s := rollback.NewSplitter(3, func(key string) int { return heirs[key] }, func(heir int, row store.Row) { given[string(row.Value)] += heir })
+	for key := range heirs {
+		if err := s.Split(store.Row{Key: table.ResolveRows("rb-a") + key, Value: []byte(key)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !maps.Equal(given, heirs) {
+		t.Errorf("the rows went to %v, want %v", given, heirs)
+	}
+}

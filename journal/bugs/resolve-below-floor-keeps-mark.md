@@ -8,5 +8,5 @@
 - **Not affected:** Lists, counts and resolves. They come from the trace, which reads history and never a mark. That cluster listed the conflict as resolved.
 - **Ruled out:** The key was not open again: its next write was at 29.1. The index did not claim to be past the resolve, as its last save was through 23.0.
 - **Fix:** The walk includes the version that was current at the floor. It no longer decodes a change's reads, which may lie in the archive. That is at most one more change read for each open key that is looked up.
-- **Left:** [A resolve that only the archive can tell of](archived-resolve-keeps-mark.md).
+- **Related:** [A resolve that only the archive can tell of](archived-resolve-keeps-mark.md).
 - **Test:** `TestAResolveThatWasCurrentAtTheFloorIsFound`, in internal/conflict/index.

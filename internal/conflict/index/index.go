@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -226,7 +225,6 @@ func savedIn(r *replica.Replica, id string) (s saved, err error) {
 
 // loadMarksOf reads one conflict index, and the resolves that it may lack.
 func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error) {
-	g := st.lead.Replica.Store()
 	index, err := savedIn(st.lead.Replica, id)
 	if err != nil {
 		return false, err
@@ -235,16 +233,8 @@ func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error
 		st.outdated.set(id, true)
 		return true, nil
 	}
-	// An index that has not changed for long is not saved again. The trace has had the resolves that are in
-	// the archive, and recent rollbacks wait for this reading.
-	after := max(index.whole, g.EvictedUpTo())
-	for c, err := range g.Changes(store.Range{After: after, UpTo: max(after, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
-		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {
-			return false, err
-		}
-		if c.Op == change.Resolve {
-			st.marks.Set(id, c.Version, marks.SettledHere, c.Key)
-		}
+	if err := loadResolves(st, job, id, index.whole); err != nil {
+		return false, err
 	}
 	for history, err := range trace.Listed(index.rows, "", "", index.through) {
 		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
@@ -20,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -281,5 +283,8 @@ func (r *resolve) write(w *store.Writer, c change.Change) (hlc.Timestamp, error)
 		}
 	}
 	err := w.Append(&c, r.content)
+	if err == nil && w.Format() >= cluster.Format3 {
+		w.SetRow(store.Rollbacks, table.ResolveRows(c.Rollback)+r.key, table.VersionValue(c.Version))
+	}
 	return c.Version, err
 }

@@ -75,6 +75,9 @@ func SettledRow(job string) string { return job + "/t" }
 // SkipRows holds each chunk's pb.Skips, by the last key in them.
 func SkipRows(job string) string { return job + "/s" }
 
+// ResolveRows holds, by key, the version of a rollback's latest resolve. It lacks those made before format 3.
+func ResolveRows(id string) string { return id + "/z" }
+
 // FenceRow holds the newest version of a rollback's or a resolution's record that the group has acted on.
 func FenceRow(id string) string { return id + "/f" }
 

@@ -8,13 +8,17 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The trace is stopped before it has seen a resolve, which then leaves for the archive.
-func TestANewLeaderKnowsOfAResolveInTheArchive(t *testing.T) {
+func TestANewLeaderKnowsOfAResolveInTheArchive(t *testing.T) { archiveAResolve(t, false) }
+
+// The resolve is not even the version that the live state keeps.
+func TestANewLeaderKnowsOfAReplacedResolveInTheArchive(t *testing.T) { archiveAResolve(t, true) }
+
+func archiveAResolve(t *testing.T, replaced bool) {
 	slow.Test(t)
 	runScenario(t, withGroups(archiveShape(), 5, 5), func(s *scenario) {
 		leader, _ := s.roles()
@@ -42,6 +46,9 @@ func TestANewLeaderKnowsOfAResolveInTheArchive(t *testing.T) {
 			}
 		}
 		heal := s.isolate(others...) // some other group loses its majority
+		if replaced {
+			via.overwrite("billing", settled)
+		}
 		for range 400 {
 			via.overwrite("billing", busy)
 		}
@@ -50,14 +57,12 @@ func TestANewLeaderKnowsOfAResolveInTheArchive(t *testing.T) {
 		leader.kill()
 		leader.start() // two nodes of five could not judge tokens
 		via.awaitMark(open, id)
-		var broken error
 		for range 50 { // the first reads may come before the marks have been read back
 			if record, _ := get(via, settled); len(record.GetOpenConflicts()) > 0 {
-				broken = fmt.Errorf("the new leader marks the resolved %v", record)
+				s.t.Fatalf("the new leader marks the resolved %v", record)
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		knownbug.Shows(s.t, "archived-resolve-keeps-mark", broken)
 
 		heal()
 		s.awaitHealth()

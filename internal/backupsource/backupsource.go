@@ -14,6 +14,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/backupsource/sourcepb"
@@ -116,6 +117,10 @@ func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed
 		begun.Partitions = begun.Partitions.With(pinned[g].Partitions...)
 		begun.Backup.Format = max(begun.Backup.Format, cluster.Format(pinned[g].Format))
 	}
+	// A prefix that all have claimed will be partitioned, even in a cluster that is read-only by now.
+	if prefix := pinned[groups[0]].Claimed; prefix != "" && !slices.ContainsFunc(groups, func(g cluster.GroupID) bool { return pinned[g].Claimed != prefix }) {
+		begun.Partitions = begun.Partitions.With(prefix)
+	}
 	return cursors, begun, nil
 }
 
@@ -129,13 +134,13 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 		return nil, err
 	}
 	readOnly, err := pin.ReadOnly()
-	partitions, rowErr := pin.Partitions()
+	partitions, rowErr := pin.Partitioning()
 	if err := cmp.Or(err, rowErr); err != nil {
 		pin.Close()
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
-	pinned := &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions}
+	pinned := &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions.Prefixes, Claimed: partitions.Claimed}
 	// Either the log or the layout may be the first to show a finalize.
 	if format := max(r.Store().Format(), s.router.Layout().ActiveFormat()); format >= cluster.Format3 {
 		pinned.Format = uint32(format)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -38,6 +39,8 @@ func (c *Control) DeclarePartition(ctx context.Context, prefix string) (recantpb
 		}
 		switch code := recantpb.CodeOf(err); {
 		case err == nil:
+		case errors.Is(err, store.ErrReadOnly):
+			return nil, err
 		case code == recantpb.Code_CODE_UNSPECIFIED || code == recantpb.Code_CODE_UNAVAILABLE && asked:
 			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "not every shard has answered (%v); the declaration goes on, and it is safe to send again", err)
 		default:

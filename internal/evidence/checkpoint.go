@@ -35,7 +35,7 @@ type Checkpoint struct {
 	Backup *Backup        `json:"backup,omitzero"`
 	// Gaps are all that the cluster knew of.
 	Gaps []Gap `json:"gaps,omitempty"`
-	// Partitions, in a backup's, are those that any group had at the cut. No other group had a key that they move.
+	// Partitions, in a backup's, are those that any group had at the cut, or all had claimed. No other group had a key that they move.
 	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 }
 

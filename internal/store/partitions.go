@@ -75,10 +75,10 @@ func (w *Writer) AnyKey(prefix string) (string, error) {
 	return "", nil
 }
 
-// Partitions returns the group's, at the pin's stamp.
-func (p *Pin) Partitions() (recantpb.Partitions, error) {
+// Partitioning returns the group's, at the pin's stamp.
+func (p *Pin) Partitioning() (*Partitioning, error) {
 	row, err := p.suspension(PartitionsRow)
-	return ParsePartitioning([]byte(row)).Prefixes, err
+	return ParsePartitioning([]byte(row)), err
 }
 
 // PartitionsPage returns a page for LoadRows that gives a group some partitions. It is empty if there are none.

@@ -25,8 +25,8 @@ func IsAboutNodes(key, actor, via string) bool {
 		strings.HasPrefix(key, RecoveryPrefix) || recantpb.IsSystemKey(key) && actor == cluster.Actor && via == ""
 }
 
-// errReadOnly is no outcome of a write: the same attempt may succeed later, or in the restored cluster.
-var errReadOnly = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
+// ErrReadOnly is no outcome of a write: the same attempt may succeed later, or in the restored cluster.
+var ErrReadOnly = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
 	"the cluster is read-only since its final backup; use the cluster that was restored from that, or have an operator run `recant backup reopen`")
 
 // SetReadOnly makes Append fail, or work again, in all later fragments.
@@ -40,17 +40,23 @@ func (w *Writer) SetReadOnly(on bool) {
 
 func saysReadOnly(row string) bool { return row == "\x01" }
 
+// ReadOnly reports whether Append would fail for that reason.
+func (w *Writer) ReadOnly() (bool, error) {
+	row, err := w.Row(Suspensions, readOnlyRow)
+	return saysReadOnly(viewString(row)), err
+}
+
 // checkWritable lets a read-only cluster be reopened, and meanwhile look after its nodes.
 func (w *Writer) checkWritable(c *change.Change) error {
 	if w.writable && len(w.open.changes) > 0 {
 		return nil
 	}
-	row, err := w.Row(Suspensions, readOnlyRow)
-	w.writable = err == nil && !saysReadOnly(viewString(row))
+	readOnly, err := w.ReadOnly()
+	w.writable = err == nil && !readOnly
 	if w.writable || err != nil || strings.HasPrefix(c.Key, ReadOnlyPrefix) || IsAboutNodes(c.Key, c.Actor, c.Via) {
 		return err
 	}
-	return errReadOnly
+	return ErrReadOnly
 }
 
 // ReadOnly reports whether the group refused changes at the pin's stamp.

@@ -18,7 +18,7 @@ func TestAReadOnlyGroupTakesOnlyWhatKeepsTheClusterRunning(t *testing.T) {
 		"_readonly/A": false, "_cluster/node/n1": false, "_vouch/n1": false,
 	} {
 		err := w.Append(&change.Change{Key: key, Op: change.Put, Actor: "admin"}, Content{Value: []byte("1")})
-		if refused != errors.Is(err, errReadOnly) || !refused && err != nil {
+		if refused != errors.Is(err, ErrReadOnly) || !refused && err != nil {
 			t.Errorf("a change to %s: %v", key, err)
 		}
 	}

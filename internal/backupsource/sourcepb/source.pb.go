@@ -38,7 +38,9 @@ type Position struct {
 	// In the answer to a pin: those that the group had at the cut.
 	Partitions []string `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// In the answer to a pin: the group's format just after the cut, unless that is format 2.
-	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
+	// In the answer to a pin: the prefix that the group held empty for a declaration at the cut.
+	Claimed       string `protobuf:"bytes,10,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Position) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Position) GetClaimed() string {
+	if x != nil {
+		return x.Claimed
+	}
+	return ""
+}
+
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -192,7 +201,7 @@ var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
-	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\xe1\x01\n" +
+	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\xfb\x01\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -204,7 +213,9 @@ const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\b \x03(\tR\n" +
 	"partitions\x12\x16\n" +
-	"\x06format\x18\t \x01(\rR\x06format\".\n" +
+	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
+	"\aclaimed\x18\n" +
+	" \x01(\tR\aclaimed\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"

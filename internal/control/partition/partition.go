@@ -2,12 +2,12 @@
 //
 // That moves the prefix's braced keys, so there must be none, and none may be written while anyone could look in the wrong place.
 //
-//  1. Claim: each group finds that it has never had a key under the prefix, and from then on holds back writes there.
+//  1. Claim: each group finds that it has never had a key under the prefix, and from then on holds back writes there. A read-only group declines.
 //  2. Settle: if all did, each lists the prefix in its own log. Otherwise each lets it go.
 //  3. The caller puts the result in the layout. Only then do writes go through.
 //
-// A key never ceases to have existed, and a claim lasts until it is settled. So every run of one declaration comes to
-// the same result, and a new leader of the control group just runs it again.
+// A key never ceases to have existed, a claim lasts until it is settled, and a group that has declined keeps to that. So every run of
+// one declaration comes to the same result, and a new leader of the control group just runs it again.
 package partition
 
 import (
@@ -53,7 +53,9 @@ func look(w *store.Writer, req *wire.PartitionStep) (_ *wire.PartitionState, err
 	own := w.Partitioning()
 	state := &wire.PartitionState{Partitions: own.Prefixes, Claimed: own.Claimed != "" && own.At == hlc.Timestamp(req.At)}
 	if req.Prefix != "" && req.Prefix != own.Claimed && !own.Prefixes.Cover(req.Prefix) {
-		state.Key, err = w.AnyKey(req.Prefix)
+		if state.Key, err = w.AnyKey(req.Prefix); err == nil {
+			state.ReadOnly, err = w.ReadOnly()
+		}
 	}
 	return state, err
 }
@@ -61,8 +63,11 @@ func look(w *store.Writer, req *wire.PartitionStep) (_ *wire.PartitionState, err
 func claim(w *store.Writer, req *wire.PartitionStep) (*wire.PartitionState, error) {
 	state, err := look(w, req)
 	if own, at := w.Partitioning(), hlc.Timestamp(req.At); err == nil && req.Prefix != "" && state.Key == "" && own.At < at {
-		w.SetRow(store.Suspensions, store.PartitionsRow, (&store.Partitioning{At: at, Claimed: req.Prefix, Prefixes: own.Prefixes}).Encode())
-		state.Claimed = true
+		answer := store.Partitioning{At: at, Prefixes: own.Prefixes}
+		if state.Claimed = !state.ReadOnly; state.Claimed {
+			answer.Claimed = req.Prefix
+		}
+		w.SetRow(store.Suspensions, store.PartitionsRow, answer.Encode())
 	}
 	return state, err
 }
@@ -74,13 +79,15 @@ func settle(w *store.Writer, req *wire.PartitionStep) (*wire.PartitionState, err
 	return &wire.PartitionState{}, nil
 }
 
-// CheckEmpty refuses a prefix under which there has been a key. It holds back no write.
+// CheckEmpty refuses a prefix under which there has been a key, and any in a read-only cluster. It holds back no write.
 func (g *Groups) CheckEmpty(ctx context.Context, prefix string) error {
 	states, err := g.look.CallEvery(ctx, &wire.PartitionStep{Prefix: prefix})
 	for _, state := range states {
 		if state.Key != "" {
 			return recantpb.Errorf(recantpb.Code_CODE_EXISTS,
 				"%q is not empty: it has, or once had, the record %.100q. A record's history cannot move, so partition a new prefix", prefix, state.Key)
+		} else if state.ReadOnly {
+			err = store.ErrReadOnly
 		}
 	}
 	return err

@@ -880,7 +880,9 @@ type PartitionState struct {
 	// The group holds the prefix empty for this declaration.
 	Claimed bool `protobuf:"varint,2,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	// A key that stands in the way.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// The group is read-only, and has not claimed the prefix before that.
+	ReadOnly      bool `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,13 @@ func (x *PartitionState) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *PartitionState) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
 }
 
 var File_internal_replication_wire_control_proto protoreflect.FileDescriptor
@@ -1005,13 +1014,14 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\\\n" +
+	"partitions\"y\n" +
 	"\x0ePartitionState\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\tR\n" +
 	"partitions\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\bR\aclaimed\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key2J\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1b\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly2J\n" +
 	"\aLayouts\x12?\n" +
 	"\x05Since\x12\x1a.recant.wire.LayoutVersion\x1a\x1a.recant.wire.LayoutChangesB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -88,6 +89,47 @@ func TestADeclarationOutlivesANodeAtAnyStep(t *testing.T) {
 				t.Errorf("%s gave %v, and then %v", prefix, first, again)
 			}
 			s.mustCreateBraced(leader, prefix, "c2")
+		}
+	})
+}
+
+func TestAFinalBackupHasExactlyThePartitionsThatRacingDeclarationsMake(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, twoTrios(), func(s *scenario) {
+		operator, outcomes := s.machines[0], map[bool]int{}
+		setReadOnly := func(on bool) {
+			_, err := callService(operator, recantpb.NewBackupsClient, recantpb.BackupsClient.SetReadOnly, &recantpb.SetReadOnlyRequest{ReadOnly: on})
+			s.must(err)
+		}
+		for n := range 16 {
+			status, err := operator.status()
+			s.must(err)
+			driver := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == status.Control.Leader })]
+			prefix, via := fmt.Sprint("final", n, "/"), s.except(driver)[0]
+			operator = s.except(driver)[1]
+			var racing sync.WaitGroup
+			var declared error
+			racing.Go(func() { declared = declare(via, prefix) })
+			time.Sleep(time.Duration(n) * 5 * time.Millisecond)
+			heal := s.cut(set(driver), s.machines[3:]) // which holds the declaration at that step
+			setReadOnly(true)
+			begun, err := callService(operator, recantpb.NewBackupsClient, recantpb.BackupsClient.BeginBackup, &recantpb.BeginBackupRequest{SignRows: true})
+			s.must(err)
+			final, err := evidence.OpenCheckpoint(begun.Checkpoint, evidence.SignerOf(begun.Checkpoint))
+			s.must(err)
+			heal()
+			racing.Wait()
+			s.awaitRest()
+			made := mustCall(via, api.ListPartitions, &recantpb.ListPartitionsRequest{}).Prefixes
+			if !final.Backup.Final || !slices.Equal(made, []string(final.Partitions)) || declared == nil && !slices.Contains(made, prefix) {
+				t.Errorf("declaring %s gave %v; the cluster has %v, and its backup (%+v) has %v", prefix, declared, made, final.Backup, final.Partitions)
+			}
+			outcomes[slices.Contains(made, prefix)]++
+			setReadOnly(false)
+			s.mustCreateBraced(via, prefix, "c1")
+		}
+		if len(outcomes) != 2 {
+			t.Errorf("each side should sometimes win, and the partitions were made: %v", outcomes)
 		}
 	})
 }

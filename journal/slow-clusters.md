@@ -13,7 +13,7 @@ Every timeout was fixed, and suited a sound network and disk. With all messages 
 | Double each timeout when it runs out | Not built. Each of about fifteen timeouts would have to fail first, and a failed ping leaves writes with an unknown outcome |
 | Add a multiple of what is measured | Chosen. Heartbeats already carried round trips and syncs, so nothing new is sent. `peer/pace.go` is the one source |
 
-- **A link's pace is the longest of its last eight round trips.** The quartiles that compare leaders need sixteen samples. After a stall of any length, the last eight held-up heartbeats are at most 0.8 s old, so a partition does not pass for a slow link.
+- **A link's pace is the longest of its last eight round trips.** The quartiles that compare leaders need sixteen samples. We reasoned that after a stall the last eight held-up heartbeats are at most 0.8 s old, so that it could not pass for a slow link. [It could](bugs/stall-slows-the-next-failover.md), and long trips are now forgotten at the first quick one.
 - **A sync counts while it is under way,** as an idle disk that has turned slow shows it first in the very vote that is waited for.
 - **A link that cannot be dialled in a second has no measure.** So one patient dial runs beside the ordinary ones. To lengthen those would delay the end of every partition.
 - **Nothing waits for a pace of over 5 s.** That is a cut link or a hung disk.

@@ -73,8 +73,9 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 	age, echoed := t.agreement.Receive(hlc.NodeID(l.node.ID), decodeReading(h.Reading))
 	if echoed {
 		l.echoed.Store(new(now.Add(-age)))
-		l.trips.add(age - time.Duration(h.Reading.GetHeldNs()))
-		l.gaps.setTrip(l.trips.longest(paceSamples))
+		trip := age - time.Duration(h.Reading.GetHeldNs())
+		l.trips.add(trip)
+		l.gaps.setTrip(l.tripPace.add(trip))
 	}
 	return nil
 }

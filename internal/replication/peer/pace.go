@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,10 @@ const (
 	slowest = 5 * time.Second
 	// SlowPace is the least that is worth telling an operator of.
 	SlowPace = 100 * time.Millisecond
-	// paceSamples of a link's round trips cover its jitter, and are over within a second of a stall.
+	// paceSamples of a link's round trips cover its jitter.
 	paceSamples = 8
+	// On a link that is slow, and has not just stalled, a round trip is at most jitterRatio times as long as the next.
+	jitterRatio = 4
 	// syncMemory is how long an idle disk is taken to be as slow as it last was.
 	syncMemory = 30 * time.Second
 )
@@ -93,6 +96,23 @@ func (t *Transport) measurePace() {
 	}
 	t.slowest.Store(&worst)
 	t.agreement.SetRoundTrip(worst.Trip)
+}
+
+// tripPace follows a link's round trips. It belongs to the link's reader.
+type tripPace struct {
+	samples [paceSamples]time.Duration
+	count   int
+	added   time.Time
+}
+
+// add returns the longest of the recent trips. An outage makes a few as long as itself, and they are forgotten at the first
+// quick one. If the peer fell silent before they had aged, they would stay, and lengthen the wait for its replacement.
+func (p *tripPace) add(took time.Duration) time.Duration {
+	if time.Since(p.added) > staleAfter || slices.Max(p.samples[:]) > max(longestPatience, jitterRatio*took) {
+		clear(p.samples[:])
+	}
+	p.samples[p.count%paceSamples], p.count, p.added = max(took, 1), p.count+1, time.Now()
+	return slices.Max(p.samples[:])
 }
 
 // syncPace follows this node's syncs. It rises at once, even while a sync is under way, and falls by a quarter with each sample.

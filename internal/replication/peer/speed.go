@@ -44,16 +44,6 @@ func (r *recent) add(took time.Duration) {
 	r.samples[r.count%recentSamples], r.count, r.added = max(took, 1), r.count+1, time.Now()
 }
 
-// longest returns the longest of the last n samples.
-func (r *recent) longest(n int) (longest time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i := max(r.count-n, 0); i < r.count; i++ {
-		longest = max(longest, r.samples[i%recentSamples])
-	}
-	return longest
-}
-
 // quartiles returns nil if they are not known.
 func (r *recent) quartiles() *wire.Quartiles {
 	r.mu.Lock()

@@ -10,8 +10,10 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -51,6 +53,9 @@ func (m *Matcher) Matches(c *change.Change) bool {
 		strings.HasPrefix(c.Key, m.Prefix) && (m.byKey() || !recantpb.IsSystemKey(c.Key))
 }
 
+// scope returns the keys whose locks may hide a match.
+func (f Filter) scope() locks.Scope { return locks.Scope{Keys: f.Keys, Prefix: f.Prefix} }
+
 // byKey reports whether the filter says anything of keys.
 func (m *Matcher) byKey() bool { return len(m.keys) > 0 || m.Prefix != "" }
 
@@ -62,9 +67,6 @@ func (m *Matcher) matchesActor(actor string) bool { return len(m.actors) == 0 ||
 
 // Groups returns the groups that can hold a match.
 func (m *Matcher) Groups(layout *cluster.Layout) []cluster.GroupID {
-	if len(m.keys) == 0 && m.Txn.Commit != 0 && m.Txn.Shard < layout.Shards {
-		return []cluster.GroupID{layout.Ranges.Holding(m.Txn.Shard).Group}
-	}
 	if len(m.keys) == 0 {
 		return layout.AllGroups()
 	}
@@ -86,12 +88,29 @@ func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, 
 	}
 }
 
+// late yields the matches that a moment shows and that are stored past it.
+func (m *Matcher) late(ctx context.Context, job *budget.Job, g *store.Group, moment hlc.Timestamp) iter.Seq2[*change.Change, error] {
+	return func(yield func(*change.Change, error) bool) {
+		overhang, err := g.Overhang(moment)
+		if err != nil {
+			yield(nil, err)
+		}
+		for _, span := range overhang {
+			for c, err := range m.Changes(ctx, job, g, span) {
+				if (err != nil || c.Commit() <= moment) && !yield(c, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Candidates yields all the matches and as little else as the indexes allow. Of those that do not
 // match, only the version, key and actor are sure to be set. It ends at an error.
 func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		if commit := m.Txn.Commit; commit != 0 {
-			g.Changes(store.Range{After: max(span.After, commit-1), UpTo: min(span.UpTo, commit+g.CommitLag())})(yield)
+			changesAround(ctx, job, g, commit, span)(yield)
 			return
 		}
 		var indexed store.Range
@@ -113,6 +132,19 @@ func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Grou
 		}
 		paced(ctx, job, parts...)(yield)
 	}
+}
+
+// changesAround yields the changes in a span that may have a commit time.
+func changesAround(ctx context.Context, job *budget.Job, g *store.Group, commit hlc.Timestamp, span store.Range) iter.Seq2[*change.Change, error] {
+	overhang, err := g.Overhang(commit)
+	if err != nil {
+		return func(yield func(*change.Change, error) bool) { yield(nil, err) }
+	}
+	var parts []iter.Seq2[*change.Change, error]
+	for _, r := range slices.Insert(overhang, 0, store.Range{After: commit - 1, UpTo: commit}) {
+		parts = append(parts, g.Changes(store.Range{After: max(span.After, r.After), UpTo: min(span.UpTo, r.UpTo)}))
+	}
+	return paced(ctx, job, parts...)
 }
 
 // paced yields some runs of changes, one after another, and steps the job for each change. It ends at an error.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -153,7 +154,7 @@ func needOfRows(req *wire.AuditWants) route.Need {
 }
 
 func (a *Audits) readRows(ctx context.Context, r *replica.Replica, page pageSize, req *wire.AuditWants) (*wire.AuditRows, error) {
-	if err := a.router.Reach(ctx, r, hlc.Timestamp(req.Versions[len(req.Versions)-1])); err != nil {
+	if err := a.router.ReachStamp(ctx, r, hlc.Timestamp(slices.Max(req.Versions))); err != nil {
 		return nil, err
 	}
 	job := a.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
@@ -219,6 +220,7 @@ func buildRows(ctx context.Context, job *budget.Job, g *store.Group, page pageSi
 			for j := range versions {
 				versions[j] = hlc.Timestamp(req.Versions[i+j])
 			}
+			slices.Sort(versions) // they come by commit time
 			held, err := prefetch(ctx, job, g, past, page, versions, req.Before || req.Fields)
 			if err := cmp.Or(err, buffers.Fit(held/admit.ValueBuffers)); err != nil {
 				return nil, err

@@ -1,37 +1,26 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/cursor"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
-	"github.com/harbor-mutual/recant/internal/sched/admit"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const (
-	// batchTime is when a group that is finding few matches reports how far it has come.
-	batchTime = 2 * time.Second
-	// A match is dense if finding it cost less than reading its value will: denseLooks other changes.
-	// A group allows for a gap of denseGap changes besides.
-	denseLooks, denseGap = 16, 256
-	// boundedGrowth is how many times more a group is asked for if it knows where to stop.
-	boundedGrowth = 4
-)
+// boundedGrowth is how many times more a group is asked for if it knows where to stop.
+const boundedGrowth = 4
 
 // match is a change's place in history, and its row if that has been read.
 type match struct {
 	place
 	version uint64
+	key     string
 	group   cluster.GroupID
 	row     *recantpb.Change
 }
@@ -82,7 +71,7 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 			for _, source := range sources {
 				reqs[source.Group] = ask(source)
 			}
-			parts, err := q.finder(s).CallAll(ctx, reqs)
+			parts, err := q.methodFor(s).CallAll(ctx, reqs)
 			for g, part := range parts {
 				q.cut.Hear(g, part.Testimony)
 				if part.GaveUp {
@@ -97,11 +86,22 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 			return err
 		},
 	}.Page(ctx, q.groups, s.limit)
+	sortMembers(matches)
 	return slices.DeleteFunc(matches, func(m match) bool { return m.at > end }), more, err
 }
 
-// finder returns the method for a search. Those that read rows or look ahead take longer, so they have their own.
-func (q inquiry) finder(s search) *route.Method[*wire.AuditPart, *wire.AuditMatches] {
+// sortMembers puts each transaction's changes in the order of their versions, whichever of their groups answered first.
+func sortMembers(matches []match) {
+	for start, end := 0, 1; start < len(matches); end++ {
+		if end == len(matches) || matches[end].place != matches[start].place {
+			slices.SortFunc(matches[start:end], func(a, b match) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.key, b.key)) })
+			start = end
+		}
+	}
+}
+
+// methodFor returns the method for a search. Those that read rows or look ahead take longer, so they have their own.
+func (q inquiry) methodFor(s search) *route.Method[*wire.AuditPart, *wire.AuditMatches] {
 	if s.withRows || s.denseOnly {
 		return q.findMany
 	}
@@ -111,7 +111,7 @@ func (q inquiry) finder(s search) *route.Method[*wire.AuditPart, *wire.AuditMatc
 func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []match {
 	matches := make([]match, 0, len(part.GetVersions()))
 	for i, version := range part.GetVersions() {
-		m := match{place: place{version, part.Keys[i]}, version: version, group: g}
+		m := match{place: place{version, part.Keys[i]}, version: version, key: part.Keys[i], group: g}
 		if i < len(part.Txns) {
 			m.place = placeOf(version, part.Keys[i], part.Txns[i])
 		}
@@ -127,68 +127,4 @@ func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []matc
 
 func needOfSearch(req *wire.AuditPart) route.Need {
 	return route.Need{Caller: req.Caller, ReplyBytes: int(req.RowBytes) + int(req.Limit)*recantpb.MaxKeyBytes, Buffers: req.RowBytes > 0}
-}
-
-func (a *Audits) searchGroup(ctx context.Context, r *replica.Replica, req *wire.AuditPart) (*wire.AuditMatches, error) {
-	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	// The page may end within what the replica has already, and then needs no barrier. If not, the next round asks for the rest.
-	if applied := r.Store().Applied().Stamp; applied > span.After {
-		span.UpTo = min(span.UpTo, applied)
-	} else if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
-		return nil, err
-	}
-	job := a.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)
-	defer job.Pause()
-	matcher := filterOf(req.Query).Compile()
-	matcher.followed = &a.followed
-	found, seen, began := &wire.AuditMatches{Covered: uint64(span.UpTo)}, 0, time.Now()
-	if req.Testify {
-		found.Testimony = r.Testify()
-	}
-	meter, bareBytes := admit.MeterOf(ctx), 0
-	// The span and Covered are of commit times, and the rest of a transaction may lie just past either.
-	lag, stopped := r.Store().CommitLag(), false
-	for c, err := range matcher.Candidates(ctx, job, r.Store(), store.Range{After: span.After, UpTo: min(span.UpTo+lag, r.Store().Applied().Stamp)}) {
-		if err != nil {
-			return nil, err
-		}
-		if c.Version > hlc.Timestamp(found.Covered)+lag {
-			break
-		}
-		if commit := c.Commit(); commit > span.After && commit <= hlc.Timestamp(found.Covered) && matcher.Matches(c) {
-			if c.Txn.Commit != 0 {
-				found.Txns = append(append(found.Txns, make([]string, len(found.Keys)-len(found.Txns))...), c.Txn.String())
-			}
-			// The key is a part of its record, which may hold a megabyte of reads.
-			found.Versions, found.Keys = append(found.Versions, uint64(c.Version)), append(found.Keys, strings.Clone(c.Key))
-			size := len(c.Key)
-			if bareBytes < int(req.RowBytes) {
-				row := c.Proto(nil)
-				size = row.SizeVT()
-				found.Rows, bareBytes = append(found.Rows, row), bareBytes+size
-			}
-			if err := meter.Take(size); err != nil {
-				return nil, err
-			}
-		}
-		if seen++; stopped {
-			continue
-		}
-		found.GaveUp = req.DenseOnly && seen > denseGap+denseLooks*len(found.Keys)
-		if found.GaveUp || len(found.Keys) == int(req.Limit) || seen%1024 == 0 && time.Since(began) > batchTime {
-			if found.Covered, stopped = min(found.Covered, uint64(c.Version)), true; lag == 0 || c.Op != 0 && c.Txn.Commit == 0 {
-				break
-			}
-		}
-	}
-	if len(found.Rows) == 0 {
-		return found, nil
-	}
-	wants := &wire.AuditWants{
-		Versions: found.Versions[:len(found.Rows)], Before: req.Query.Before, Fields: req.Query.Fields, Packed: req.Query.Packed,
-		MaxBytes: req.RowBytes, Room: req.RowBytes,
-	}
-	rows, err := buildRows(ctx, job, r.Store(), sizeOf(req.Limit), wants, func(i int) (*recantpb.Change, error) { return found.Rows[i], nil })
-	found.Rows = rows.GetChanges()
-	return found, err
 }

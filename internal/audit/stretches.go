@@ -63,7 +63,7 @@ func divideHistory(ranges cluster.Ranges, lineages map[cluster.GroupID]*wire.Lin
 
 // serveLineage also brings the group up to the cut, as all the groups are asked for this at once and to count only a few at a time.
 func (a *Audits) serveLineage(ctx context.Context, r *replica.Replica, cut *wire.Stamp) (*wire.Lineage, error) {
-	if err := a.router.Reach(ctx, r, hlc.Timestamp(cut.At)); err != nil {
+	if err := a.router.ReachStamp(ctx, r, hlc.Timestamp(cut.At)); err != nil {
 		return nil, err
 	}
 	return lineageOf(r.Store())

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -69,7 +69,10 @@ func (a *Audits) summarize(ctx context.Context, by records.Author, req *recantpb
 	counting.SetLimit(parallelCounts)
 	for _, s := range stretches {
 		counting.Go(func() error {
-			for covered, end := max(req.Audit.From, s.after+1)-1, min(s.upTo, uint64(position.AsOf)); covered < end; {
+			end := min(s.upTo, uint64(position.AsOf))
+			covered := min(max(req.Audit.From, s.after+1)-1, end)
+			// An heir may have finished a transaction that committed before its own history began.
+			for due := covered < end || s.after > 0 && s.shards == nil && req.Audit.From <= end; due; due = covered < end {
 				part, err := a.count.Call(ctx, s.group, &wire.SummaryPart{
 					Caller: by.Caller(), Query: queries[s.group], By: wanted, After: covered, UpTo: end, Shards: s.shards,
 				})
@@ -110,36 +113,26 @@ func needOfCount(req *wire.SummaryPart) route.Need {
 	return route.Need{Caller: req.Caller, ReplyBytes: len(req.By) * mostTallyBytes, Buffers: slices.Contains(req.By, ByField)}
 }
 
-// countGroup counts for about batchTime. The reply's AsOf says how far it came.
+// countGroup counts for about batchTime. The reply's AsOf says how far it came. Calls divide history by version, and only
+// the summary's own bounds are commit times. So a call leaves out what committed before the start, and the last adds what is stored past the end.
 func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.SummaryPart) (*recantpb.Summary, error) {
-	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	if err := a.router.Reach(ctx, r, span.UpTo); err != nil {
-		return nil, err
-	}
-	var afterErr, upToErr error
-	span.After, afterErr = r.Store().Through(span.After)
-	span.UpTo, upToErr = r.Store().Through(span.UpTo)
-	if err := cmp.Or(afterErr, upToErr); err != nil {
+	span, matcher := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}, filterOf(req.Query).Compile()
+	if err := a.router.ReachScope(ctx, r, span.UpTo, matcher.scope()); err != nil {
 		return nil, err
 	}
 	job := a.budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
 	batch := countBatch{
-		counter: newCounter(req.By), matcher: filterOf(req.Query).Compile(), job: job, group: r.Store(), shards: req.Shards, rest: span, began: time.Now(),
+		counter: newCounter(req.By), matcher: matcher, job: job, group: r.Store(), shards: req.Shards,
+		from: hlc.Timestamp(req.Query.GetFrom()), rest: span, began: time.Now(),
 	}
 	batch.buffers.Meter = admit.MeterOf(ctx)
-	if err := batch.run(ctx); err != nil {
-		return nil, err
+	err := batch.run(ctx)
+	if err == nil && batch.rest.After >= span.UpTo && req.Shards == nil {
+		_, err = batch.addEach(matcher.late(ctx, job, r.Store(), span.UpTo), func(*change.Change) bool { return true })
 	}
-	if batch.rest.After < span.UpTo { // the next call would skip what is left of a transaction
-		var err error
-		batch.rest.UpTo, err = r.Store().Through(batch.rest.After)
-		for err == nil && batch.rest.After < batch.rest.UpTo {
-			err = batch.readChanges(ctx, math.MaxUint64)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	return batch.part(batch.rest.After), nil
 }
@@ -156,6 +149,8 @@ type countBatch struct {
 	group   *store.Group
 	// shards are nil for the group's own.
 	shards *wire.Shards
+	// from is the first commit time that counts.
+	from hlc.Timestamp
 	// rest is what has not been counted.
 	rest  store.Range
 	began time.Time
@@ -164,7 +159,11 @@ type countBatch struct {
 }
 
 func (b *countBatch) run(ctx context.Context) error {
-	if b.matcher.byKey() || b.matcher.Txn.Commit != 0 || b.tallies[ByField] != nil { // the stored counts know of none of these
+	mixed, err := b.stopAtOverhang()
+	if err != nil || b.rest.After >= b.rest.UpTo {
+		return err
+	}
+	if mixed || b.matcher.byKey() || b.matcher.Txn.Commit != 0 || b.tallies[ByField] != nil { // the stored counts know of none of these
 		return b.readChanges(ctx, math.MaxUint64)
 	}
 	if upTo, err := b.uncountedUpTo(); err != nil {
@@ -181,25 +180,52 @@ func (b *countBatch) run(ctx context.Context) error {
 	return b.readCounts(ctx)
 }
 
+// stopAtOverhang ends the batch where changes that committed before the summary's start may begin or cease. It reports whether the batch may have some.
+func (b *countBatch) stopAtOverhang() (mixed bool, _ error) {
+	if b.from <= 1 {
+		return false, nil
+	}
+	overhang, err := b.group.Overhang(b.from - 1)
+	for _, r := range overhang {
+		if b.rest.After < r.After {
+			b.rest.UpTo = min(b.rest.UpTo, r.After)
+			break
+		} else if b.rest.After < r.UpTo {
+			b.rest.UpTo = min(b.rest.UpTo, r.UpTo)
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // readChanges counts matches one by one, up to a limit.
 func (b *countBatch) readChanges(ctx context.Context, limit uint64) error {
-	past, candidates := b.group.Past(), b.matcher.Candidates(ctx, b.job, b.group, b.rest)
+	candidates := b.matcher.Candidates(ctx, b.job, b.group, b.rest)
 	if b.shards != nil {
 		candidates = paced(ctx, b.job, b.group.ChangesOf(spanOf(b.shards), b.rest, b.matcher.terms()...))
 	}
+	ended, err := b.addEach(candidates, func(c *change.Change) bool {
+		b.rest.After = c.Version
+		return b.changes != limit && time.Since(b.began) <= batchTime
+	})
+	if ended {
+		b.rest.After = b.rest.UpTo
+	}
+	return err
+}
+
+// addEach counts the matches among some changes, for as long as goOn says so, and reports whether it came to their end.
+func (b *countBatch) addEach(candidates iter.Seq2[*change.Change, error], goOn func(*change.Change) bool) (bool, error) {
+	past := b.group.Past()
 	for c, err := range candidates {
-		if err == nil && b.matcher.Matches(c) {
+		if err == nil && b.matcher.Matches(c) && c.Commit() >= b.from {
 			err = cmp.Or(b.add(b.job, past, c), b.meter())
 		}
-		if err != nil {
-			return err
-		}
-		if b.rest.After = c.Version; b.changes == limit || time.Since(b.began) > batchTime {
-			return nil
+		if err != nil || !goOn(c) {
+			return false, err
 		}
 	}
-	b.rest.After = b.rest.UpTo
-	return nil
+	return true, nil
 }
 
 // countsPerStep take some microseconds.
@@ -241,115 +267,4 @@ func (b *countBatch) meter() error {
 	}
 	b.metered += grown
 	return b.buffers.Meter.Take(grown)
-}
-
-// counter is a summary in the making.
-type counter struct {
-	changes uint64
-	tallies map[string]*tally
-	// These are among the tallies, or nil.
-	actors, runs, hours *tally
-	// hour is the name of the hour that ends at hourEnd.
-	hour    string
-	hourEnd hlc.Timestamp
-	buffers admit.Buffers
-}
-
-// bytes returns the memory that the tallies take.
-func (n *counter) bytes() (size int) {
-	for _, dimension := range dimensions {
-		if t := n.tallies[dimension]; t != nil {
-			size += t.bytes
-		}
-	}
-	return size
-}
-
-func newCounter(by []string) *counter {
-	n := &counter{tallies: map[string]*tally{}}
-	for _, dimension := range by {
-		n.tallies[dimension] = newTally(tallyCapacity)
-		n.tallies[dimension].roomBytes = mostTallyBytes
-	}
-	n.actors, n.runs, n.hours = n.tallies[ByActor], n.tallies[ByRun], n.tallies[ByHour]
-	return n
-}
-
-// addNames counts some changes in the total, and by actor and run.
-func (n *counter) addNames(c *index.Count) {
-	n.changes += c.Changes
-	if n.actors != nil {
-		n.actors.addMany(c.Actor, c.Changes, c.First, c.Last)
-	}
-	if n.runs != nil {
-		n.runs.addMany(c.Run, c.Changes, c.First, c.Last)
-	}
-}
-
-// addHour counts some changes by the one hour that they lie in. Hours must not fall from call to call.
-func (n *counter) addHour(c *index.Count) {
-	if n.hours == nil {
-		return
-	}
-	if c.First >= n.hourEnd {
-		start := c.First.Time().Truncate(time.Hour)
-		n.hour, n.hourEnd = start.Format(time.RFC3339), hlc.FromTime(start.Add(time.Hour))
-	}
-	n.hours.addMany(n.hour, c.Changes, c.First, c.Last)
-}
-
-// add counts a group's next change.
-func (n *counter) add(job *budget.Job, past *store.Past, c *change.Change) error {
-	one := index.Count{Labels: index.Labels{Actor: c.Actor, Run: c.Run}, Changes: 1, First: c.Version, Last: c.Version}
-	n.addNames(&one)
-	n.addHour(&one)
-	if t := n.tallies[ByField]; t != nil {
-		before, after, err := valuesAround(past, c.Prev, c.Version)
-		if err := cmp.Or(err, n.buffers.Fit(max(len(before), len(after)))); err != nil {
-			return err
-		}
-		job.Handled(len(before) + len(after))
-		for field := range jsondoc.EachField(before, after) {
-			name, whole := field.NameWithin(recantpb.MaxNameBytes)
-			if !whole {
-				name += "…"
-			}
-			t.add(name, c.Version)
-		}
-	}
-	return nil
-}
-
-func (n *counter) merge(part *recantpb.Summary) {
-	n.changes += part.Total
-	for _, breakdown := range part.Breakdowns {
-		n.tallies[breakdown.By].merge(breakdown)
-	}
-}
-
-// part ends the count, and returns all of it, for merge.
-func (n *counter) part(asOf hlc.Timestamp) *recantpb.Summary {
-	s := &recantpb.Summary{AsOf: uint64(asOf), Total: n.changes}
-	for dimension, t := range n.tallies {
-		s.Breakdowns = append(s.Breakdowns, t.all(dimension))
-	}
-	return s
-}
-
-// summary ends the count, and returns at most limit names of each dimension, in at most maxBytes.
-func (n *counter) summary(asOf hlc.Timestamp, limit, maxBytes int) *recantpb.Summary {
-	s := &recantpb.Summary{AsOf: uint64(asOf), Total: n.changes}
-	for _, dimension := range dimensions {
-		if t := n.tallies[dimension]; t != nil {
-			breakdown := t.largest(dimension, limit)
-			for breakdown.SizeVT() > maxBytes {
-				breakdown = t.largest(dimension, len(breakdown.Counts)*7/8)
-			}
-			if dimension == ByHour {
-				slices.SortFunc(breakdown.Counts, func(a, b *recantpb.Count) int { return strings.Compare(a.Name, b.Name) })
-			}
-			s.Breakdowns = append(s.Breakdowns, breakdown)
-		}
-	}
-	return s
 }

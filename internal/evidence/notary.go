@@ -60,7 +60,7 @@ func (n *Notary) SigningKey() *recantpb.SigningKey {
 // serveDigest reads the history files, and none of the hashes that the replica keeps. It fails unless the disk has those files, and the rows agree with them.
 func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evidencepb.DigestRequest) (*evidencepb.Digest, error) {
 	at, upTo := placeOf(req.Start), hlc.Timestamp(req.UpTo)
-	if err := n.router.Reach(ctx, r, upTo); err != nil {
+	if err := n.router.ReachStamp(ctx, r, upTo); err != nil {
 		return nil, err
 	}
 	if verifying := req.MaxChanges == 0; verifying {
@@ -96,7 +96,7 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 
 func (n *Notary) serveHistory(ctx context.Context, r *replica.Replica, req *evidencepb.HistoryRequest) (*evidencepb.History, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	if err := n.router.Reach(ctx, r, span.UpTo); err != nil {
+	if err := n.router.ReachStamp(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
 	if err := r.Store().PrepareCheck(span.After, span.UpTo); err != nil {

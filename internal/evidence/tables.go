@@ -41,7 +41,7 @@ func (n *Notary) Pin(ctx context.Context, r *replica.Replica, at hlc.Timestamp) 
 	pin := r.Store().Pin(at)
 	if now := n.router.Clock().Now(); now <= at && !wait.Sleep(ctx, time.Duration(at+1-now)) {
 		err = ctx.Err()
-	} else if err = n.router.Reach(ctx, r, at+1); err == nil {
+	} else if err = n.router.ReachStamp(ctx, r, at+1); err == nil {
 		err = pin.Settle()
 	}
 	if err != nil {

@@ -110,7 +110,7 @@ func NewWatch(rt *route.Router, host *replica.Host, keepIn string, metrics prome
 }
 
 func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidencepb.Place) (*evidencepb.Place, error) {
-	if err := w.router.Reach(ctx, r, hlc.Timestamp(at.Stamp)); err != nil {
+	if err := w.router.ReachStamp(ctx, r, hlc.Timestamp(at.Stamp)); err != nil {
 		return nil, err
 	}
 	chain, err := r.Store().Chain(hlc.Timestamp(at.Stamp))

@@ -32,6 +32,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/suspension"
+	"github.com/harbor-mutual/recant/internal/txn"
 )
 
 // A clean stop spends at most handoverTime on moving leaders, drainTime on callers' requests in flight, and as long again on peers'.
@@ -166,6 +167,7 @@ func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, backg
 	}
 	defer n.backups.Close()
 	defer n.router.Close()
+	defer n.records.Transactions().Close()
 	running.Store(n)
 	return n.run(ctx, ports)
 }
@@ -205,7 +207,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	}
 	notary := evidence.NewNotary(signer, n.watch)
 	n.backups = backupsource.New(n.router, n.host, notary)
-	recs := records.New(n.router, background)
+	recs := records.New(n.router, background, txn.NewHub(n.router, n.host))
 	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
 	n.tokens = n.newSigner(clock)

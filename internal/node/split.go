@@ -6,6 +6,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // DivideRows is a store.NewRowDivider. The package that keeps a table knows how it divides.
@@ -13,7 +14,7 @@ func DivideRows(heirs int, heirOf func(key string) int, give func(heir int, t st
 	rollbacks := rollback.NewSplitter(heirs, heirOf, func(heir int, row store.Row) { give(heir, store.Rollbacks, row) })
 	return func(t store.Table, row store.Row) error {
 		switch t {
-		case store.Retries, store.Suspensions, store.Signed:
+		case store.Retries, store.Suspensions, store.Signed, store.Commits:
 			if key, ok := records.KeyOfRetryRow(row); ok && t == store.Retries {
 				give(heirOf(key), t, row)
 				return nil
@@ -22,6 +23,8 @@ func DivideRows(heirs int, heirOf func(key string) int, give func(heir int, t st
 				give(heir, t, row)
 			}
 			return nil
+		case store.Locks:
+			return locks.Divide(row.Key, row.Value, heirOf, func(heir int, part []byte) { give(heir, t, store.Row{Key: row.Key, Value: part}) })
 		case store.Rollbacks:
 			return rollbacks.Split(row)
 		}

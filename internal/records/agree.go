@@ -34,7 +34,7 @@ func (s *Records) reconcile(ctx context.Context, req *recantpb.GetRequest, read 
 // readAgain reads a record's value only if its version is not the known one.
 func (s *Records) readAgain(ctx context.Context, r *replica.Replica, req *wire.Reads) (*recantpb.GetResponse, error) {
 	asOf, resp := hlc.Timestamp(req.AsOf), &recantpb.GetResponse{CompleteTo: req.AsOf}
-	if err := s.router.Reach(ctx, r, asOf); err != nil {
+	if err := s.router.ReachKeys(ctx, r, asOf, req.Keys...); err != nil {
 		return nil, err
 	}
 	changed := map[int]bool{}

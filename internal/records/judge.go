@@ -95,17 +95,10 @@ func (j *judge) changeOf(write *recantpb.Write, digest change.Digest) *change.Ch
 	c := &j.change
 	*c = change.Change{
 		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional,
-		Reads: appendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
+		Reads: change.AppendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
 		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
 	}
 	return c
-}
-
-func appendRefs(dst []change.Ref, refs []*recantpb.Ref) []change.Ref {
-	for _, ref := range refs {
-		dst = append(dst, change.Ref{Key: ref.Key, Version: hlc.Timestamp(ref.Version)})
-	}
-	return dst
 }
 
 func scansOf(write *recantpb.Write) (scans []change.Scan) {

@@ -99,8 +99,11 @@ func (s *Records) AddMarks(ctx context.Context, caller string, records []*recant
 
 // findMarks replies with a confirmed stamp, and those of the keys that have an open conflict.
 func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.Reads) (*wire.MarkedStamp, error) {
-	stamp, err := r.Confirm(ctx)
-	resp := &wire.MarkedStamp{At: uint64(stamp), Marked: s.marker.MayMark(r)}
+	_, err := r.Confirm(ctx)
+	if err == nil && len(req.Keys) > 0 {
+		err = s.router.ReachPresent(ctx, r, req.Keys)
+	}
+	resp := &wire.MarkedStamp{At: uint64(r.Store().Applied().Stamp), Marked: s.marker.MayMark(r)}
 	if err != nil || !resp.Marked || len(req.Keys) == 0 {
 		return resp, err
 	}

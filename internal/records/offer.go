@@ -29,10 +29,13 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 		}
 	}
 	resp := &recantpb.GetResponse{}
-	err = s.paced(ctx, req, func() error {
+	peek := func() error {
 		r.Store().Prefetch(req.Keys) // so that the lock is not held while the disk works
 		return r.Peek(ctx, func(w *store.Writer, term uint64) (err error) {
 			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), scratchOf(ctx).room, func(keep store.Keep, i int) (store.Record, error) {
+				if err := w.CheckUnlocked(req.Keys[i]); err != nil {
+					return store.Record{}, err
+				}
 				record, err := w.Record(req.Keys[i], hlc.Max)
 				if record.Value != nil {
 					record.Value = keep(record.Value)
@@ -51,8 +54,8 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 			}
 			return err
 		})
-	})
-	if err == nil {
+	}
+	if err = store.Fetching(ctx, func() error { return s.paced(ctx, req, peek) }); err == nil {
 		err = s.marker.Mark(r, resp.Records)
 	}
 	if req.Alone && (err != nil || len(resp.Records) == 0) {

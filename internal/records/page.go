@@ -62,7 +62,7 @@ type Batch struct {
 
 // OpenBatch waits until a replica can answer for a request's prefix and moment. The batch must be closed.
 func (s *Records) OpenBatch(ctx context.Context, r *replica.Replica, req *wire.ScanPart) (_ *Batch, err error) {
-	if err := s.router.Reach(ctx, r, hlc.Timestamp(req.AsOf)); err != nil {
+	if err := s.router.ReachPrefix(ctx, r, hlc.Timestamp(req.AsOf), req.Prefix); err != nil {
 		return nil, err
 	}
 	b := &Batch{Rows: &wire.ScanRows{}, ctx: ctx, group: r.Store(), req: req, meter: admit.MeterOf(ctx)}

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/txn"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -57,6 +58,7 @@ type Records struct {
 	readNow, readPast     *route.Method[*wire.Reads, *recantpb.GetResponse]
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	marks                 *route.Method[*wire.Reads, *wire.MarkedStamp]
+	across                *txn.Coordinator
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
 	// readSizes is for reads, and rewrites for writes.
@@ -71,7 +73,7 @@ type Records struct {
 }
 
 // New registers the record methods with a router.
-func New(rt *route.Router, b *budget.Budget) *Records {
+func New(rt *route.Router, b *budget.Budget, hub *txn.Hub) *Records {
 	s := &Records{router: rt, budget: b, marker: noMarks{}, sweptPeriod: make([]atomic.Uint32, cluster.MaxGroups)}
 	s.writeKeyed = route.RegisterInSteps(rt, "records.WriteKeyed", route.Leader|route.Writes, s.startWrite).Brief(isBriefWrite)
 	s.writeOnce = route.RegisterInSteps(rt, "records.WriteOnce", route.Leader|route.Once, s.startWrite).Brief(isBriefWrite)
@@ -79,6 +81,7 @@ func New(rt *route.Router, b *budget.Budget) *Records {
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads).ByKeys((*wire.Reads).GetKeys)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
 	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
+	s.across = hub.Register("records", acrossKind{s})
 	return s
 }
 

@@ -3,8 +3,8 @@ package records
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -13,36 +13,45 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A transaction's keys share a shard, so its leader judges all its parts under one lock and puts its changes in one
+// The keys of a partition share a shard, so its leader judges all a transaction's parts under one lock and puts its changes in one
 // fragment. On the way there it travels as one write of its least key does, and shares messages and entries in the same way.
 
 // Transact applies each transaction whole or not at all. A nil one gets a nil result.
 func (s *Records) Transact(ctx context.Context, by Author, transactions []*recantpb.TransactRequest) []*recantpb.WriteResult {
 	heads, writes, items := make([]recantpb.Write, len(transactions)), make([]*recantpb.Write, len(transactions)), 0
+	var across []*recantpb.TransactRequest
+	partitions := s.router.Layout().Partitions
 	for i, t := range transactions {
 		if t == nil {
 			continue
 		}
+		if items += t.Items(); !inOnePartition(t.Keys(), partitions) {
+			across = append(append(across, make([]*recantpb.TransactRequest, i-len(across))...), t)
+			continue
+		}
 		heads[i].Key, heads[i].IdempotencyKey = t.LeastKey(), t.IdempotencyKey
-		if writes[i], items = &heads[i], items+t.Items(); len(t.Writes) > 0 {
+		if writes[i] = &heads[i]; len(t.Writes) > 0 {
 			heads[i].Actor = t.Writes[0].Actor
 		}
 	}
-	return s.write(ctx, writeBatch{by: by, writes: writes, transactions: transactions, bulk: isBulk(ctx, items)})
+	results := s.write(ctx, writeBatch{by: by, writes: writes, transactions: transactions, bulk: isBulk(ctx, items)})
+	if across != nil {
+		s.transactAcross(ctx, by, isBulk(ctx, items), across, results)
+	}
+	return results
 }
 
-// CheckTogether refuses a transaction unless its keys will share a shard however the cluster grows.
-func CheckTogether(t *recantpb.TransactRequest, partitionOf func(key string) string) *recantpb.Error {
+// inOnePartition reports whether some keys will share a shard however the cluster grows.
+func inOnePartition(keys iter.Seq[string], partitions recantpb.Partitions) bool {
 	var first, partition string
-	for key := range t.Keys() {
+	for key := range keys {
 		if first == "" {
-			first, partition = key, partitionOf(key)
-		} else if key != first && (partition == "" || partitionOf(key) != partition) {
-			return recantpb.Errorf(recantpb.Code_CODE_INVALID, "%.100q and %.100q are not in one partition. A transaction's keys must have the same {braced} part, "+
-				"each under a prefix that an operator has partitioned with `recant partition add` or PUT /v1/partitions", first, key).ForKey(key)
+			first, partition = key, partitions.Of(key)
+		} else if key != first && (partition == "" || partitions.Of(key) != partition) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
 // member is a write of a transaction, between its judging and its change.
@@ -57,6 +66,8 @@ type weighed struct {
 	members []member
 	// reads are those that every member declares, in order and each once.
 	reads []change.Ref
+	// bytes is the size of its changes, without their reads.
+	bytes int
 	// unfit is the first reason why it cannot be applied.
 	unfit *recantpb.Error
 	// asExpected says that every record is at exactly the version named, and outdated that some never will be again.
@@ -107,17 +118,21 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 			return nil, err
 		}
 	}
-	all.reads = appendRefs(all.reads, t.Reads)
-	slices.SortFunc(all.reads, compareRefs)
-	all.reads = slices.Compact(all.reads)
-	for _, read := range all.reads {
-		size += len(t.Writes) * (len(read.Key) + readOverheadBytes)
-	}
-	if size > recantpb.MaxTransactionBytes && all.unfit == nil {
-		all.unfit = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the transaction comes to %d bytes, with its values before and after and the reads that each write declares, and the limit is %d",
-			size, recantpb.MaxTransactionBytes)
-	}
+	all.reads, all.bytes = change.SortRefs(change.AppendRefs(all.reads, t.Reads)), size
+	all.unfit = cmp.Or(all.unfit, checkSize(size, len(t.Writes), all.reads))
 	return all, nil
+}
+
+// checkSize adds the reads that each write declares to the size of the writes.
+func checkSize(size, writes int, reads []change.Ref) *recantpb.Error {
+	for _, read := range reads {
+		size += writes * (len(read.Key) + readOverheadBytes)
+	}
+	if size <= recantpb.MaxTransactionBytes {
+		return nil
+	}
+	return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the transaction comes to at least %d bytes, with its values before and after and the reads that each write declares, and the limit is %d",
+		size, recantpb.MaxTransactionBytes)
 }
 
 func judgeCheck(check *recantpb.Ref, head store.Record) (unfit *recantpb.Error) {
@@ -130,22 +145,23 @@ func judgeCheck(check *recantpb.Ref, head store.Record) (unfit *recantpb.Error) 
 	return unfit
 }
 
-func compareRefs(a, b change.Ref) int {
-	return cmp.Or(strings.Compare(a.Key, b.Key), cmp.Compare(a.Version, b.Version))
+// refusalOf returns why a transaction that has been weighed cannot be applied, or nil.
+func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.Error, error) {
+	for _, write := range t.Writes {
+		actor, via := actorAndVia(j.subject, write)
+		if rejection, err := j.checkSuspension(write.Key, actor, via); err != nil {
+			return nil, err
+		} else if rejection != nil {
+			return rejection.ForKey(write.Key), nil
+		}
+	}
+	return all.unfit, nil
 }
 
 // decideAll applies or rejects a transaction that has been weighed, and returns its commit time.
 func (j *judge) decideAll(t *recantpb.TransactRequest, all *weighed, shard uint32, digest change.Digest) (hlc.Timestamp, *recantpb.Error, error) {
-	for _, write := range t.Writes {
-		actor, via := actorAndVia(j.subject, write)
-		if rejection, err := j.checkSuspension(write.Key, actor, via); err != nil {
-			return 0, nil, err
-		} else if rejection != nil {
-			return 0, rejection.ForKey(write.Key), nil
-		}
-	}
-	if all.unfit != nil {
-		return 0, all.unfit, nil
+	if refusal, err := j.refusalOf(t, all); refusal != nil || err != nil {
+		return 0, refusal, err
 	}
 	// No member may raise the versions by itself, as they must follow each other.
 	for _, read := range t.Reads {
@@ -154,25 +170,20 @@ func (j *judge) decideAll(t *recantpb.TransactRequest, all *weighed, shard uint3
 	for _, write := range t.Writes {
 		j.writer.Raise(NewestRead(write))
 	}
-	id := change.TxnID{Commit: j.writer.Upcoming(), Shard: shard}
+	joint := change.Joint{ID: change.TxnID{Commit: j.writer.Upcoming(), Shard: shard}, Members: len(t.Writes), Reads: all.reads, Keys: make([]string, len(t.Writes))}
+	for i, write := range t.Writes {
+		joint.Keys[i] = write.Key
+	}
 	for i, write := range t.Writes {
 		m, c := &all.members[i], j.changeOf(write, digest)
-		c.Reads = slices.DeleteFunc(c.Reads, func(read change.Ref) bool {
-			_, shared := slices.BinarySearchFunc(all.reads, read, compareRefs)
-			return shared
-		})
-		for _, read := range all.reads {
-			if read.Version != m.head || read.Key != write.Key || write.Overwrite { // that one is implied
-				c.Reads = append(c.Reads, read)
-			}
-		}
-		c.Txn, c.Members, digest = id, len(t.Writes), change.Digest{}
+		joint.Join(c, m.head)
+		digest = change.Digest{}
 		m.delta, j.delta, j.hasDelta = j.delta, m.delta, m.hasDelta
 		if err := j.append(c, write); err != nil {
 			return 0, nil, err
 		}
 	}
-	return id.Commit, nil, nil
+	return joint.ID.Commit, nil, nil
 }
 
 // NewestRead returns the highest version or moment that a write declares.
@@ -188,11 +199,8 @@ func NewestRead(w *recantpb.Write) (newest hlc.Timestamp) {
 
 // transact gives a transaction its result. An error ends the fragment, and so undoes any changes that it has made.
 func (j *judge) transact(t *recantpb.TransactRequest, leastKey string, ids requestIDs, shards uint32, result *recantpb.WriteResult) (err error) {
-	partitions := j.writer.Partitioning().Prefixes
-	id := change.TxnID{Shard: partitions.ShardOf(leastKey, shards)}
-	if result.Error = CheckTogether(t, partitions.Of); result.Error == nil {
-		id.Commit, result.Error, err = j.transactOnce(t, leastKey, ids, id.Shard)
-	}
+	id := change.TxnID{Shard: j.writer.Partitioning().Prefixes.ShardOf(leastKey, shards)}
+	id.Commit, result.Error, err = j.transactOnce(t, leastKey, ids, id.Shard)
 	if id.Commit == 0 || err != nil {
 		return err
 	}

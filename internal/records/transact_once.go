@@ -28,11 +28,9 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 	}
 	first, head := t.Writes[0], all.members[0].head
 	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.wasEverSuspended) {
-		switch earlier, err := j.outcomes.Find(leastKey, ids.outcome); {
+		switch earlier, err := j.earlierOutcome(leastKey, ids.outcome, digest.Body); {
 		case err != nil:
 			return 0, nil, err
-		case earlier != nil && earlier.Body != digest.Body:
-			return 0, recantpb.Invalidf("this idempotency key was already used for a different request about %q; %s", leastKey, askAgain), nil
 		case earlier != nil:
 			return earlier.Version, earlier.Refusal, nil
 		case singleUse && head > hlc.Timestamp(first.IfVersion) && (first.IfVersion != 0 || createsOnly(first)):
@@ -50,6 +48,15 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 		err = j.outcomes.Add(leastKey, ids.outcome, Outcome{Version: commit, Refusal: rejection, Body: digest.Body})
 	}
 	return commit, rejection, err
+}
+
+// earlierOutcome returns what an earlier attempt got, or a refusal if that was another transaction, or nil if there was none.
+func (j *judge) earlierOutcome(key string, request uint64, body uint32) (*Outcome, error) {
+	earlier, err := j.outcomes.Find(key, request)
+	if earlier != nil && earlier.Body != body {
+		earlier = &Outcome{Refusal: recantpb.Invalidf("this idempotency key was already used for a different request about %q; %s", key, askAgain)}
+	}
+	return earlier, err
 }
 
 // madeBy returns the version after the one that a write expects, if a certain request made it.

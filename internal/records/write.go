@@ -217,18 +217,26 @@ func (s *Records) judgeItem(r *replica.Replica, j *judge, req *wire.Writes, i in
 	}
 	if req.Transactions != nil {
 		for key := range req.Transactions[i].Keys() {
-			if err := s.router.CheckWritable(r, j.writer, key); err != nil {
+			if err := s.checkKey(r, j.writer, key); err != nil {
 				return err
 			}
 		}
 		return j.transact(req.Transactions[i], write.Key, ids, s.router.Layout().Shards, result)
 	}
-	if err := s.router.CheckWritable(r, j.writer, write.Key); err != nil {
+	if err := s.checkKey(r, j.writer, write.Key); err != nil {
 		return err
 	}
 	version, rejection, err := j.write(write, ids)
 	result.Version, result.Error, j.previous = uint64(version), rejection, uint64(version)
 	return err
+}
+
+// checkKey returns an error unless a key is r's to judge, now.
+func (s *Records) checkKey(r *replica.Replica, w *store.Writer, key string) error {
+	if err := w.CheckUnlocked(key); err != nil {
+		return err
+	}
+	return s.router.CheckWritable(r, w, key)
 }
 
 // scatteredKeys cost less than the messages and syncs that would carry them alone.
@@ -245,6 +253,27 @@ func isCallersWrite(w *recantpb.Write) bool { return !strings.HasPrefix(w.Key, r
 
 // propose judges the writes and proposes their effects. What is left is the wait for the commit.
 func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Writes, batch store.Batch, priority replica.Priority, prefetch func()) writeRest {
+	rest, err := s.tryToPropose(ctx, r, req, batch, priority, prefetch)
+	if store.Delayed(err) { // a key is locked, or a repeat's first result is older than what is kept here
+		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
+			var rest writeRest
+			err := store.Fetching(ctx, func() (err error) {
+				rest, err = s.tryToPropose(ctx, r, req, batch, priority, func() {})
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
+			return rest.Run()
+		}}
+	}
+	if err != nil {
+		return route.Failed[*recantpb.WriteResponse](err)
+	}
+	return rest
+}
+
+func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wire.Writes, batch store.Batch, priority replica.Priority, prefetch func()) (writeRest, error) {
 	results := make([]recantpb.WriteResult, len(req.Writes))
 	resp := &recantpb.WriteResponse{Results: make([]*recantpb.WriteResult, 0, len(results))}
 	if priority == replica.Foreground && !slices.ContainsFunc(req.Writes, isCallersWrite) {
@@ -267,7 +296,9 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 				fetched++
 				batch.FetchValue(fetched)
 			}
-			if err := s.judgeItem(r, j, req, i, &results[i]); err != nil {
+			if err := s.judgeItem(r, j, req, i, &results[i]); i > 0 && store.IsLocked(err) {
+				break // the next round waits for it
+			} else if err != nil {
 				return err
 			}
 			resp.Results = append(resp.Results, &results[i])
@@ -290,21 +321,13 @@ func (s *Records) propose(ctx context.Context, r *replica.Replica, req *wire.Wri
 			results[i].OutOfTurn = s.turns.noteWrite(write.Key)
 		}
 	}
-	if fetch := store.Unfetched(err); fetch != nil && ctx.Err() == nil { // a repeat's first result may be older than what is kept here
-		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
-			if err := fetch(); err != nil {
-				return nil, err
-			}
-			return s.propose(ctx, r, req, batch, priority, func() {}).Run()
-		}}
-	}
 	if err != nil {
-		return route.Failed[*recantpb.WriteResponse](err)
+		return writeRest{}, err
 	}
 	if !req.Bulk {
 		s.judged.noteProposal(proposal, req.Writes, resp.Results)
 	}
-	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}
+	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}, nil
 }
 
 // actorAndVia returns who a write is recorded under.

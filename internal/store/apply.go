@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // applier is the state that only Apply uses.
@@ -23,6 +24,7 @@ type applier struct {
 	rowKey    []byte
 	chainRows []chainRow
 	terms     []blockTerm
+	newLocks  []*locks.Lock
 }
 
 // chainRow is the hash chain before a block that an entry starts.
@@ -49,6 +51,9 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	var lent *lenders
 	if err == nil {
 		lent, err = lendersIn(steps)
+	}
+	if err == nil {
+		g.newLocks, err = parseLocks(steps)
 	}
 	if err != nil {
 		return fmt.Errorf("group %d, entry %d: %w", g.id, index, err)
@@ -148,6 +153,14 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			g.setHead(s, hashes[0])
 			hashes = hashes[1:]
 		case stepSetRow:
+			if s.table == Locks {
+				g.locks.Put(g.newLocks[0])
+				g.newLocks = g.newLocks[1:]
+				continue
+			}
+			if s.table == Commits {
+				g.hasCommits.Store(true)
+			}
 			rowKey := s.table.rowKey(key)
 			if g.noteLate(s); s.table == Retries {
 				g.dirty.Scatter(rowKey, viewString(s.value))

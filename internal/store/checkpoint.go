@@ -183,6 +183,7 @@ func (g *Group) freeze() *frozenGroup {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.freezeLocks()
 	g.frozen, g.dirty = g.dirty, kv.NewLayer()
 	g.frozenIndex, g.dirtyIndex = g.dirtyIndex, newRecentIndex()
 	return f

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/internal/store/kv"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // The columns of a group's history. Every change has a record in the first two.
@@ -60,6 +62,8 @@ type Group struct {
 	knownShare atomic.Pointer[share]
 	// partitioning is the PartitionsRow, decoded.
 	partitioning atomic.Pointer[Partitioning]
+	// hasCommits says that the Commits table has a row.
+	hasCommits atomic.Bool
 	// folderMu is held by inFolder, and by Drop as it deletes the folder.
 	folderMu sync.Mutex
 
@@ -84,6 +88,9 @@ type Group struct {
 	// suspensions is that whole table, which every write consults.
 	suspensions map[string]string
 	headSeeds   headSeeds
+	// locks is that whole table. hasLockRows says that the last freeze found some.
+	locks       locks.Table
+	hasLockRows bool
 	// trusted is the Writer whose cached values may be read. It is the last one made, for as long as
 	// the entries applied are of the term in which it was made, and so are its own. It needs only mu.
 	trusted writerID
@@ -170,7 +177,7 @@ func (g *Group) adopt(state *groupState) error {
 		g.suspensions[rows.Key[len(prefix):]] = rows.Value
 	}
 	g.partitioning.Store(ParsePartitioning([]byte(g.suspensions[PartitionsRow])))
-	return rows.Err()
+	return cmp.Or(rows.Err(), g.adoptTransactions(rows))
 }
 
 // Applied returns the position of the last entry that reads can see.

@@ -105,6 +105,12 @@ func appendAfterReads(dst []byte, c *change.Change) []byte {
 	if c.Txn.Commit != 0 {
 		dst = codec.AppendUvarints(append(dst, metaTxn), uint64(c.Members), uint64(c.Txn.Shard), uint64(c.Version-c.Txn.Commit))
 	}
+	if len(c.Others) > 0 || c.Attempt != 0 {
+		dst = codec.AppendUvarints(dst, c.Attempt, uint64(c.JointReads), uint64(len(c.Others)))
+		for _, key := range c.Others {
+			dst = codec.AppendBytes(dst, key)
+		}
+	}
 	return dst
 }
 
@@ -151,6 +157,12 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte, from *le
 			r.Fail()
 		}
 		c.Members, c.Txn.Shard, c.Txn.Commit = int(r.Uvarint()), uint32(r.Uvarint()), cmp.Or(readOlder(&r, version), version)
+	}
+	if c.Others, c.Attempt, c.JointReads = nil, 0, 0; r.More() {
+		c.Attempt, c.JointReads, c.Others = r.Uvarint(), int(min(r.Uvarint(), borrowedReads)), make([]string, r.Count())
+		for i := range c.Others {
+			c.Others[i] = viewString(r.Bytes())
+		}
 	}
 	if !r.Done() {
 		return codec.Damaged("the change record for %v is malformed", version)

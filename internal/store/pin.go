@@ -79,6 +79,15 @@ func (g *Group) viewWithin(entry []byte, steps []step, at hlc.Timestamp) (*kv.Cu
 			written.Drop(s.table.prefix(), string(s.key))
 		}
 	}
+	newLocks, err := parseLocks(before)
+	if err != nil {
+		return nil, err
+	}
+	held := g.locks.Clone()
+	for _, l := range newLocks {
+		held.Put(l)
+	}
+	layLocks(written, &held)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.store.db.NewCursor(g.space(), written, g.dirty.Clone(), g.frozen)

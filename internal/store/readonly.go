@@ -46,14 +46,15 @@ func (w *Writer) ReadOnly() (bool, error) {
 	return saysReadOnly(viewString(row)), err
 }
 
-// checkWritable lets a read-only cluster be reopened, and meanwhile look after its nodes.
+// checkWritable lets a read-only cluster be reopened, and meanwhile look after its nodes and finish what has committed.
 func (w *Writer) checkWritable(c *change.Change) error {
 	if w.writable && len(w.open.changes) > 0 {
 		return nil
 	}
 	readOnly, err := w.ReadOnly()
 	w.writable = err == nil && !readOnly
-	if w.writable || err != nil || strings.HasPrefix(c.Key, ReadOnlyPrefix) || IsAboutNodes(c.Key, c.Actor, c.Via) {
+	committed := c.Txn.Commit != 0 && c.Txn.Commit < w.Upcoming()
+	if w.writable || err != nil || committed || strings.HasPrefix(c.Key, ReadOnlyPrefix) || IsAboutNodes(c.Key, c.Actor, c.Via) {
 		return err
 	}
 	return ErrReadOnly

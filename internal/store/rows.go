@@ -39,6 +39,14 @@ const (
 	Signed
 )
 
+// The tables of transactions, since format 3.
+const (
+	// Locks has a row for each lock. Row and Rows do not show them.
+	Locks Table = iota + 16
+	// Commits says how far versions are above their commit times, and which attempts may no longer commit.
+	Commits
+)
+
 // restorable reports whether a table's rows mean the same in a cluster that is restored from a backup.
 func (t Table) restorable() bool { return t != Archive && t != Signed }
 

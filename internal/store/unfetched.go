@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -81,15 +83,27 @@ func Unfetched(err error) (fetch func() error) {
 	return nil
 }
 
-// Fetching runs a transaction that may need archived history, as one that reverts an old change does, until it has all of that.
+// Delayed reports whether a fragment has failed for something that Fetching waits for.
+func Delayed(err error) bool {
+	return IsLocked(err) || Unfetched(err) != nil
+}
+
+// Fetching runs a fragment until it has any archived history that it needs, as one that reverts an old change may, and finds
+// none of its keys locked. No transaction gets a key that it has waited for before it does.
 func Fetching(ctx context.Context, transact func() error) error {
 	for {
 		err := transact()
-		fetch := Unfetched(err)
-		if fetch == nil || ctx.Err() != nil {
+		if !Delayed(err) || ctx.Err() != nil {
 			return err
 		}
-		if err := fetch(); err != nil {
+		if l, isLocked := errors.AsType[locked](err); isLocked {
+			ticket := locks.Ticket{ID: rand.Uint64()}
+			defer l.keeper.Leave(ticket)
+			_, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}})
+		} else {
+			err = Unfetched(err)()
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // Writer is the leader's view of a group: the applied state, and over it the Writer's own
@@ -31,6 +32,11 @@ type Writer struct {
 	heads   map[keyHash]hlc.Timestamp
 	rows    map[rowID]pendingRow // of pending
 	newRows map[rowID][]byte     // of open
+
+	// locks has those of open too, and undoLocks takes these back. lags are the rows of Commits that open will write.
+	locks     *locks.Keeper
+	undoLocks []func()
+	lags      []lags
 
 	// work is the bytes of history and values that have been read since Begin.
 	work int
@@ -68,7 +74,7 @@ type pendingRow struct {
 // NewWriter returns a Writer with no fragments of its own.
 func (g *Group) NewWriter() *Writer {
 	w := &Writer{
-		group: g, open: fragment{bytes: make([]byte, fragmentHeaderBytes)},
+		group: g, locks: g.newKeeper(), open: fragment{bytes: make([]byte, fragmentHeaderBytes)},
 		seeds: g.seeds(), heads: map[keyHash]hlc.Timestamp{}, rows: map[rowID]pendingRow{}, newRows: map[rowID][]byte{},
 	}
 	w.reader.source = w
@@ -187,6 +193,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 		w.Tick()
 	}
 	stamp = w.taken
+	w.writeLags()
 	format := w.Format()
 	finished := func(fragment []byte) []byte {
 		finishFragment(fragment, stamp)
@@ -225,6 +232,9 @@ func (w *Writer) Discard() {
 			delete(w.heads, c.key)
 		}
 	}
+	for _, undo := range slices.Backward(w.undoLocks) {
+		undo()
+	}
 	w.reader.forget() // its versions may be given out again
 	w.resetOpen()
 }
@@ -232,6 +242,7 @@ func (w *Writer) Discard() {
 func (w *Writer) resetOpen() {
 	w.current.isOpen = false
 	clear(w.newRows)
+	w.undoLocks, w.lags = nil, w.lags[:0]
 	w.open.bytes, w.open.changes, w.taken = w.open.bytes[:fragmentHeaderBytes], w.open.changes[:0], 0
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/internal/system/term"
@@ -64,6 +63,6 @@ func (s *Suspensions) enforceReadOnly(ctx context.Context, _ *term.Term, value [
 	return err
 }
 
-func handleReadOnly(ctx context.Context, r *replica.Replica, state *recantpb.ReadOnlyState) (*pb.Stamp, error) {
-	return &pb.Stamp{}, table.Obey(ctx, r, table.SuspensionRow(""), hlc.Timestamp(state.Version), func(w *store.Writer) { w.SetReadOnly(state.ReadOnly) })
+func (s *Suspensions) handleReadOnly(ctx context.Context, r *replica.Replica, state *recantpb.ReadOnlyState) (*pb.Stamp, error) {
+	return &pb.Stamp{}, s.obey(ctx, r, "", hlc.Timestamp(state.Version), func(w *store.Writer) { w.SetReadOnly(state.ReadOnly) })
 }

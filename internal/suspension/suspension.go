@@ -37,9 +37,9 @@ type Suspensions struct {
 // New registers the node's handlers and their tasks.
 func New(rt *route.Router, recs *records.Records, sys *system.Records, terms *term.Runner) *Suspensions {
 	s := &Suspensions{rt: rt, records: recs, system: sys}
-	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, handleSuspend)
+	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, s.handleSuspend)
 	terms.Watch(suspensionPrefix, s.enforce)
-	s.readOnly = route.Register(rt, "backup.ReadOnly", route.Leader, handleReadOnly)
+	s.readOnly = route.Register(rt, "backup.ReadOnly", route.Leader, s.handleReadOnly)
 	terms.Watch(s.readOnlyKey(), s.enforceReadOnly)
 	return s
 }
@@ -108,14 +108,22 @@ func (s *Suspensions) enforce(ctx context.Context, _ *term.Term, value []byte, v
 	return s.spread(ctx, recorded)
 }
 
-func handleSuspend(ctx context.Context, r *replica.Replica, req *recantpb.Suspension) (*pb.Stamp, error) {
+func (s *Suspensions) handleSuspend(ctx context.Context, r *replica.Replica, req *recantpb.Suspension) (*pb.Stamp, error) {
 	value := []byte{0}
 	if req.GetSuspended() {
 		value[0] = 1
 	}
-	return &pb.Stamp{}, table.Obey(ctx, r, table.SuspensionRow(req.GetActor()), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
+	return &pb.Stamp{}, s.obey(ctx, r, req.GetActor(), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
 		w.SetRow(store.Suspensions, req.GetActor(), value)
 	})
+}
+
+// obey also waits for the transactions that the group had agreed to before the order, as nothing stops those.
+func (s *Suspensions) obey(ctx context.Context, r *replica.Replica, actor string, order hlc.Timestamp, set func(*store.Writer)) error {
+	if err := table.Obey(ctx, r, table.SuspensionRow(actor), order, set); err != nil {
+		return err
+	}
+	return s.rt.ReachPresent(ctx, r, nil)
 }
 
 // ListSuspensions returns the actors that are suspended now, in order.

@@ -111,7 +111,7 @@ func (s *Records) handleDated(ctx context.Context, r *replica.Replica, req *pb.D
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
+	if err := s.rt.ReachStamp(ctx, r, hlc.Timestamp(req.GetAsOf())); err != nil {
 		return nil, err
 	}
 	if err := s.datingOf(req.GetFolder()).fill(ctx, r, false); err != nil {

@@ -79,7 +79,10 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 	}
 	scans := 0
 	for _, t := range req.Transactions {
-		if scans += len(t.Writes) * (len(t.Scans) + len(t.ReadSets)); len(t.ReadSets) > 0 {
+		for _, w := range t.Writes {
+			scans += len(t.Scans) + len(t.ReadSets) + len(t.Writes)*(len(w.Scans)+len(w.ReadSets))
+		}
+		if len(t.ReadSets) > 0 {
 			writes = append(writes, &recantpb.Write{ReadSets: t.ReadSets})
 		}
 	}
@@ -97,8 +100,8 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 // copiedScanBytes is what each write's copy of a transaction's scan takes.
 const copiedScanBytes = 128
 
-// prepareTransaction does to each write what prepare does, and gives it the transaction's run, reason and scans. It
-// leaves the other reads that they share in t.Reads, and returns the newest version that any declares.
+// prepareTransaction does to each write what prepare does, and gives it the transaction's run and reason. What one write
+// declares, all do: each gets all the scans, and t.Reads all the reads. It returns the newest version among those.
 func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Timestamp, _ error) {
 	shared := recantpb.Write{Reads: t.Reads, Scans: t.Scans, ReadSets: t.ReadSets}
 	if err := cmp.Or(
@@ -111,7 +114,6 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 	}
 	for i, w := range t.Writes {
 		w.Run, w.Reason = cmp.Or(w.Run, t.Run), cmp.Or(w.Reason, t.Reason)
-		w.Scans = append(slices.Clip(w.Scans), shared.Scans...)
 		if err := cmp.Or(
 			c.prepare(w),
 			require(!w.IfPrevious && w.Turn == 0 && len(w.IdempotencyKey) == 0, "a write in a transaction takes no if_previous, turn or idempotency key of its own"),
@@ -119,48 +121,30 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		); err != nil {
 			return 0, forKey(w.Key, err)
 		}
-		newest = max(newest, records.NewestRead(w))
-	}
-	if err := checkReadCounts(t.Writes, shared.Reads); err != nil {
-		return 0, err
+		if err := c.shareReads(w, &shared); err != nil {
+			return 0, forKey(w.Key, about("with the rest of its transaction", err))
+		}
 	}
 	for _, check := range t.Checks {
 		if err := cmp.Or(c.checkKey(check.Key), require(!recantpb.IsSystemKey(check.Key), "a system record cannot be checked")); err != nil {
 			return 0, forKey(check.Key, err)
 		}
 	}
-	// Only the leader is sure to know whether their prefixes are partitioned.
-	if apart := records.CheckTogether(t, recantpb.BracedPart); apart != nil {
-		return 0, apart
+	for _, w := range t.Writes {
+		w.Reads, w.Scans = nil, shared.Scans
 	}
 	t.Reads, t.Scans, t.ReadSets, t.Run, t.Reason = shared.Reads, nil, nil, "", ""
-	return max(newest, records.NewestRead(&shared)), nil
+	return records.NewestRead(&shared), nil
 }
 
-// checkReadCounts holds what each write declares, together with the reads that they share, to the limit of one write.
-func checkReadCounts(writes []*recantpb.Write, shared []*recantpb.Ref) error {
-	var isShared map[change.Ref]bool // only where repeats could make the difference
-	for _, w := range writes {
-		count := len(shared) + len(w.Reads) + len(w.Scans)
-		if count <= recantpb.MaxReads {
-			continue
-		}
-		if isShared == nil {
-			isShared = make(map[change.Ref]bool, len(shared))
-			for _, read := range shared {
-				isShared[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] = true
-			}
-		}
-		for _, read := range w.Reads {
-			if isShared[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] {
-				count--
-			}
-		}
-		if err := checkCount("reads and scans of the write and its transaction", count, recantpb.MaxReads); err != nil {
-			return forKey(w.Key, err)
-		}
+// shareReads adds what a write declares to what its transaction does, and holds the whole to the limits of one write.
+func (c Caller) shareReads(w, shared *recantpb.Write) error {
+	if len(w.Reads)+len(w.Scans) == 0 {
+		return nil
 	}
-	return nil
+	shared.Reads = change.RefProtos(change.SortRefs(change.AppendRefs(change.AppendRefs(nil, shared.Reads), w.Reads)))
+	shared.Scans = slices.Concat(shared.Scans, w.Scans)
+	return c.prepareReads(shared)
 }
 
 // forKey leaves out a key that could not be sent back.

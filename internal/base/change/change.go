@@ -61,6 +61,11 @@ type Change struct {
 	// Txn is the transaction that made it, if one did, and Members how many changes that made in all.
 	Txn     TxnID
 	Members int
+	// The rest is set only on a transaction's first change. Others are the other keys that it wrote.
+	Others []string
+	// Attempt is the one that committed, if it was across groups. The last JointReads of Reads are then those of all its changes.
+	Attempt    uint64
+	JointReads int
 }
 
 // ReadPrev reports whether the change was built on the version that it replaced.

@@ -11,14 +11,13 @@ import (
 
 // TxnID names a transaction by where it was decided. The zero TxnID names none.
 type TxnID struct {
-	// Commit is the moment at which all its changes take effect. The first of them has that version, and the
-	// others follow it directly in their group's history, within MaxTxnSpan.
+	// Commit is the moment at which all its changes take effect. The first of them has that version, and the others have later ones.
 	Commit hlc.Timestamp
 	// Shard holds the change whose version is Commit.
 	Shard uint32
 }
 
-// MaxTxnSpan bounds how far a change's version is above its commit time. Not every number is a version.
+// MaxTxnSpan bounds how far a change's version is above its commit time, within a partition. Not every number is a version.
 const MaxTxnSpan hlc.Timestamp = 16 * recantpb.MaxTransactionWrites
 
 // String returns the ID as callers see it, or "" for none.

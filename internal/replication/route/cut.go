@@ -2,19 +2,12 @@ package route
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
-
-// lagPatience is how long a follower may take to apply what its leader has, before another replica is asked.
-const lagPatience = 250 * time.Millisecond
-
-var errBehind = errors.New("the replica is behind")
 
 // Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
 // the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
@@ -59,37 +52,6 @@ func Cut[Req Message, Resp Stamped](ctx context.Context, rt *Router, m *Method[R
 	}
 	rt.Clock().Observe(cut)
 	return cut, stamps, err
-}
-
-// Reach waits, inside a handler, until r holds every change that its group will ever have at or
-// below t. Versions rise along the log, so that is when it has applied a stamp of at least t.
-// t must come from Now or have been admitted by the clock.
-func (rt *Router) Reach(ctx context.Context, r *replica.Replica, t hlc.Timestamp) error {
-	if r.Store().Applied().Stamp >= t {
-		return nil
-	}
-	if !r.Following() {
-		return errBehind
-	}
-	defer rt.host.Budget.Hurry()()
-	if _, err := rt.barrier.Call(ctx, r.ID(), &wire.Stamp{At: uint64(t)}); errors.Is(err, ErrDivided) {
-		return errBehind // the caller asks again until it has heard of the split
-	} else if err != nil {
-		return err
-	}
-	for giveUp := time.After(rt.host.Peers.Stretch(lagPatience, 2)); ; {
-		changed := r.Changed()
-		if r.Store().Applied().Stamp >= t {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-giveUp:
-			return errBehind
-		}
-	}
 }
 
 func always[Req any](Req) bool { return true }

@@ -32,7 +32,7 @@ type Source[Row any] struct {
 type Merge[Row any] struct {
 	Compare func(a, b Row) int
 	Size    func(Row) int
-	// KeepEqual keeps equal rows, which must come in one batch, on one page. If they are its first, it may pass its limits.
+	// KeepEqual keeps equal rows, of which a source must give all in one batch, on one page. If they are its first, it may pass its limits.
 	KeepEqual bool
 	// Fetch gives each source its next batch, which may be empty.
 	Fetch func(ctx context.Context, sources []*Source[Row]) error

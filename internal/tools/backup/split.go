@@ -4,8 +4,7 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/rollback"
+	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -34,18 +33,19 @@ func (h heirs) splitHistory(changes []*store.Packed) ([][]*store.Packed, error) 
 	return parts, nil
 }
 
-// rowSplitter turns each of a group's pages of rows, in order, into a page for each heir. The package that
-// keeps a table knows how it divides.
+// rowSplitter turns each of a group's pages of rows, in order, into a page for each heir.
 type rowSplitter struct {
-	pages     [][]byte
-	heirs     heirs
-	rollbacks *rollback.Splitter
-	strayKey  string
+	pages    [][]byte
+	heirs    heirs
+	divide   store.RowDivider
+	strayKey string
 }
 
 func (h heirs) newRowSplitter() *rowSplitter {
 	s := &rowSplitter{heirs: h, pages: make([][]byte, len(h.groups))}
-	s.rollbacks = rollback.NewSplitter(len(h.groups), s.heirOf, s.adder(store.Rollbacks))
+	s.divide = node.DivideRows(len(h.groups), s.heirOf, func(heir int, t store.Table, row store.Row) {
+		s.pages[heir] = store.AppendRow(s.pages[heir], t, row)
+	})
 	return s
 }
 
@@ -58,32 +58,12 @@ func (s *rowSplitter) heirOf(key string) int {
 	return heir
 }
 
-func (s *rowSplitter) adder(t store.Table) func(heir int, row store.Row) {
-	return func(heir int, row store.Row) { s.pages[heir] = store.AppendRow(s.pages[heir], t, row) }
-}
-
 func (s *rowSplitter) split(page []byte) ([][]byte, error) {
 	if len(s.pages) == 1 {
 		return [][]byte{page}, nil
 	}
 	s.pages = make([][]byte, len(s.pages))
-	err := store.EachRow(page, func(t store.Table, row store.Row) error {
-		switch t {
-		case store.Retries, store.Suspensions:
-			if key, ok := records.KeyOfRetryRow(row); ok && t == store.Retries {
-				s.adder(t)(s.heirOf(key), row)
-				return nil
-			}
-			for heir := range s.pages {
-				s.adder(t)(heir, row)
-			}
-		case store.Rollbacks:
-			return s.rollbacks.Split(row)
-		default:
-			return fmt.Errorf("this build cannot divide table %d", t)
-		}
-		return nil
-	})
+	err := store.EachRow(page, s.divide)
 	if err == nil && s.strayKey != "" {
 		err = fmt.Errorf("it has a row for %q, which is another group's key", s.strayKey)
 	}

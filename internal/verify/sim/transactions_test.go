@@ -55,8 +55,21 @@ func accountsOf(customers ...int) (keys []string) {
 
 var allAccounts = accountsOf(0, 1, 2, 3, 4)
 
-func (s *scenario) openBank() *bank {
-	s.must(declare(s.machines[0], "bank/"))
+// placing says whether each customer's records are in one partition.
+type placing string
+
+const inPartitions, acrossGroups placing = "in partitions", "across groups"
+
+func inEachPlacing(t *testing.T, test func(*testing.T, placing)) {
+	for _, p := range []placing{inPartitions, acrossGroups} {
+		t.Run(string(p), func(t *testing.T) { test(t, p) })
+	}
+}
+
+func (s *scenario) openBank(p placing) *bank {
+	if p == inPartitions {
+		s.must(declare(s.machines[0], "bank/"))
+	}
 	return &bank{scenario: s, committed: map[string]string{}}
 }
 
@@ -223,9 +236,11 @@ func (b *bank) requireKept(via *machine) (ids []string) {
 	return ids
 }
 
-func TestTheBooksBalanceAtEveryMoment(t *testing.T) {
+func TestTheBooksBalanceAtEveryMoment(t *testing.T) { inEachPlacing(t, balanceAtEveryMoment) }
+
+func balanceAtEveryMoment(t *testing.T, p placing) {
 	runScenario(t, withGroups(oneGroup(1), 1, 4), func(s *scenario) {
-		b := s.openBank()
+		b := s.openBank(p)
 		stop := b.trade(1)
 		time.Sleep(2 * time.Second)
 		stop()
@@ -233,7 +248,10 @@ func TestTheBooksBalanceAtEveryMoment(t *testing.T) {
 	})
 }
 
-func TestTransactionSeeds(t *testing.T) {
+func TestTransactionSeeds(t *testing.T) { transactionSeeds(t, inPartitions) }
+func TestAcrossSeeds(t *testing.T)      { transactionSeeds(t, acrossGroups) }
+
+func transactionSeeds(t *testing.T, p placing) {
 	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+14)/15; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -241,7 +259,7 @@ func TestTransactionSeeds(t *testing.T) {
 			faults := shuffled(rng, allFaults)[:pick(rng, 3, 5, 8, len(allFaults))]
 			simulate(t, randomShape(rng, seed), func(w *world) {
 				w.logf("%+v, with %v", w.shape, faults)
-				b := (&scenario{world: w}).openBank()
+				b := (&scenario{world: w}).openBank(p)
 				stop := b.trade(seed)
 				time.Sleep(2 * time.Second)
 				w.splitInto(8)
@@ -268,7 +286,7 @@ func TestTransactionSeeds(t *testing.T) {
 func TestTheBooksBalanceAfterARecoveryWithLoss(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
-		b, left, lost := s.openBank(), s.machines[2], s.except(s.machines[2])
+		b, left, lost := s.openBank(inPartitions), s.machines[2], s.except(s.machines[2])
 		stop := b.trade(1)
 		time.Sleep(2*time.Second + 5*time.Millisecond)
 		left.kill()
@@ -291,9 +309,13 @@ func TestTheBooksBalanceAfterARecoveryWithLoss(t *testing.T) {
 }
 
 func TestTheBooksBalanceInABackupThatWasTakenUnderLoad(t *testing.T) {
+	inEachPlacing(t, balanceInABackup)
+}
+
+func balanceInABackup(t *testing.T, p placing) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(1), 1, 2), func(s *scenario) {
-		b, m := s.openBank(), s.machines[0]
+		b, m := s.openBank(p), s.machines[0]
 		stop := b.trade(1)
 		time.Sleep(time.Second)
 		s.splitInto(4)

@@ -7,11 +7,14 @@ import (
 )
 
 func testTransactions(c caller) {
-	c.runAll(map[string]func(caller){
-		"all or nothing": partitioned(allOrNothing), "one outcome": partitioned(oneOutcome), "one partition": partitioned(onlyInOnePartition),
-		"limits": partitioned(transactionLimits), "pages": partitioned(pagesEndBetweenTransactions), "rollback": partitioned(rollbackOfMembers),
-		"reads": partitioned(ownAndSharedReadsHaveOneLimit),
-	})
+	tests := map[string]func(caller){"any keys": partitioned(anyKeysTogether), "rollback": partitioned(rollbackOfMembers)}
+	for name, test := range map[string]func(caller){
+		"all or nothing": allOrNothing, "one outcome": oneOutcome, "limits": transactionLimits, "pages": pagesEndBetweenTransactions,
+		"reads": ownAndSharedReadsHaveOneLimit,
+	} {
+		tests[name], tests[name+" across groups"] = partitioned(test), test
+	}
+	c.runAll(tests)
 }
 
 func partitioned(test func(caller)) func(caller) {
@@ -105,11 +108,17 @@ func oneOutcome(c caller) {
 	c.transact(absent, writes[0]).ok()
 }
 
-func onlyInOnePartition(c caller) {
-	put := func(short string) object { return object{"op": "put", "key": c.name(short), "value": 1} }
+func anyKeysTogether(c caller) {
+	put := func(short string) object {
+		return object{"op": "put", "key": c.name(short), "value": 1, "overwrite": true}
+	}
 	for i := range 12 { // some of these share a group
-		for _, pair := range [][2]string{{"p/{c1}/a", "p/{d%d}/a"}, {"p/{c1}/a", "q/{c1}/%d"}, {"q/{c1}/a", "q/{c1}/%d"}, {"p/a", "p/%d"}} {
-			c.transact(object{}, put(pair[0]), put(fmt.Sprintf(pair[1], i))).fails("invalid")
+		for _, pair := range [][2]string{{"p/{c1}/a", "p/{d%d}/a"}, {"p/{c1}/a", "u/{c1}/%d"}, {"u/{c1}/a", "u/{c1}/%d"}, {"p/a", "p/%d"}} {
+			made := c.commit(put(pair[0]), put(fmt.Sprintf(pair[1], i)))
+			for _, result := range made.Results {
+				same(c.T, "the version", decode[record](c.get(result.Key).ok()).Version, result.Version)
+			}
+			same(c.T, "its audit", c.txnsByPage(object{"txn": made.Txn}), [][]string{{made.Txn, made.Txn}})
 		}
 	}
 	c.commit(put("r/alone"))
@@ -145,6 +154,11 @@ func ownAndSharedReadsHaveOneLimit(c caller) {
 	c.transact(object{"reads": reads[600:]}, write).fails("too_large")
 	c.transact(object{"reads": reads[600:1000], "scans": []object{{"prefix": c.name("read/"), "as_of": version}}}, write).fails("too_large")
 	c.transact(object{"reads": reads[:1000]}, write).ok() // one that is in both counts once
+	write["reads"] = reads[:3]
+	made := c.commit(c.setting("b", 1), write)
+	for _, row := range decode[object](c.call("POST", "/v1/audit", object{"txn": made.Txn}).ok())["changes"].([]any) {
+		same(c.T, "reads of each member", len(row.(map[string]any)["reads"].([]any)), 3)
+	}
 }
 
 func pagesEndBetweenTransactions(c caller) {

@@ -1,0 +1,92 @@
+package locks
+
+import (
+	"iter"
+	"maps"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+// Table is a group's locks at one place in its log. The zero Table has none.
+type Table struct {
+	byAttempt map[uint64]*Lock
+	byKey     map[string]holders
+}
+
+type holders struct {
+	// writer is the stamp of the lock that is to write the key, or zero.
+	writer   hlc.Timestamp
+	checkers int
+}
+
+// Put makes l its attempt's lock, or ends that if l has no entries. It returns what would undo this.
+func (t *Table) Put(l *Lock) (undo *Lock) {
+	if t.byAttempt == nil {
+		t.byAttempt, t.byKey = map[uint64]*Lock{}, map[string]holders{}
+	}
+	if undo = t.byAttempt[l.Attempt]; undo == nil {
+		undo = &Lock{Attempt: l.Attempt}
+	}
+	t.hold(undo.Entries, 0, -1)
+	t.hold(l.Entries, l.Stamp, 1)
+	if t.byAttempt[l.Attempt] = l; len(l.Entries) == 0 {
+		delete(t.byAttempt, l.Attempt)
+	}
+	return undo
+}
+
+func (t *Table) hold(entries []Entry, writer hlc.Timestamp, moreCheckers int) {
+	for _, e := range entries {
+		h := t.byKey[e.Key]
+		if e.Shared {
+			h.checkers += moreCheckers
+		} else {
+			h.writer = writer
+		}
+		if t.byKey[e.Key] = h; h == (holders{}) {
+			delete(t.byKey, e.Key)
+		}
+	}
+}
+
+// Len returns the number of locks.
+func (t *Table) Len() int { return len(t.byAttempt) }
+
+// All yields the locks, in no order.
+func (t *Table) All() iter.Seq[*Lock] { return maps.Values(t.byAttempt) }
+
+// Clone returns a table that changes on its own.
+func (t *Table) Clone() Table { return Table{maps.Clone(t.byAttempt), maps.Clone(t.byKey)} }
+
+func (t *Table) excludes(e Entry) bool {
+	h := t.byKey[e.Key]
+	return h.writer != 0 || h.checkers > 0 && !e.Shared
+}
+
+// Scope is the keys that a reader needs: Keys or, if there are none, all that have Prefix.
+type Scope struct {
+	Keys   []string
+	Prefix string
+}
+
+// Oldest returns the stamp of the oldest lock that is to write a key in a scope, or hlc.Max.
+func (t *Table) Oldest(s Scope) hlc.Timestamp {
+	oldest := hlc.Max
+	switch {
+	case len(t.byKey) == 0:
+	case len(s.Keys) > 0:
+		for _, key := range s.Keys {
+			if h := t.byKey[key]; h.writer != 0 {
+				oldest = min(oldest, h.writer)
+			}
+		}
+	default:
+		for key, h := range t.byKey {
+			if h.writer != 0 && strings.HasPrefix(key, s.Prefix) {
+				oldest = min(oldest, h.writer)
+			}
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,322 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/store/locks"
+	"github.com/harbor-mutual/recant/internal/txn/txnpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxSetbacks bounds the lost calls and late decisions of one transaction. Waits for other transactions do not count.
+	maxSetbacks  = 8
+	setbackPause = 5 * time.Millisecond
+	// After so many attempts that found a key busy, a transaction queues for all its keys, and not only for those.
+	queueForAllAfter = 3
+	// An attempt's locks last for about so many exchanges between nodes.
+	attemptRounds = 6
+)
+
+var (
+	errBusy = errors.New("a key is in another transaction")
+	errLate = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the transaction's shards took too long to agree")
+)
+
+// run is the coordinator's work on one transaction.
+type run struct {
+	*Coordinator
+	*Transaction
+	isBulk bool
+	// written has the keys of the writes, the anchor first.
+	written []string
+	anchor  *Member
+	ticket  locks.Ticket
+	// contested are the keys that have been found busy.
+	contested                  []string
+	contests, lapses, setbacks int
+
+	// versions has those of the writes that are known to be made.
+	versions map[string]uint64
+	done     chan struct{}
+	result   Result
+}
+
+func (c *Coordinator) newRun(t *Transaction, bulk bool) *run {
+	r := &run{Coordinator: c, Transaction: t, isBulk: bulk, written: keysWritten(t.Members), versions: map[string]uint64{}, done: make(chan struct{})}
+	r.anchor = t.Members[max(slices.IndexFunc(t.Members, isWrite), 0)]
+	return r
+}
+
+func isWrite(m *Member) bool { return !m.Check }
+
+func keysWritten(members []*Member) []string {
+	keys := make([]string, 0, len(members))
+	for _, m := range members {
+		if isWrite(m) {
+			keys = append(keys, m.Key)
+		}
+	}
+	return keys
+}
+
+// part is the members that are in one group.
+type part struct {
+	*line
+	want *txnpb.Want
+}
+
+// plan sorts the members by group. The anchor comes first.
+func (r *run) plan() (parts []part) {
+	layout := r.router.Layout()
+	add := func(m *Member) {
+		g := layout.GroupOf(m.Key)
+		i := slices.IndexFunc(parts, func(p part) bool { return p.group == g })
+		if i < 0 {
+			i, parts = len(parts), append(parts, part{r.lineTo(g, r.isBulk), r.newWant()})
+		}
+		parts[i].want.Members = append(parts[i].want.Members, m)
+	}
+	add(r.anchor)
+	for _, m := range r.Members {
+		if m != r.anchor {
+			add(m)
+		}
+	}
+	return parts
+}
+
+func (r *run) newWant() *txnpb.Want {
+	return &txnpb.Want{Since: uint64(r.ticket.Since), Id: r.ticket.ID}
+}
+
+// commit makes attempts until one has a verdict.
+func (r *run) commit(ctx context.Context) Result {
+	r.ticket = locks.Ticket{Since: r.router.Clock().Now(), ID: rand.Uint64()}
+	for {
+		result, err := r.attempt(ctx, r.plan())
+		switch {
+		case err == nil:
+			return result
+		case errors.Is(err, errBusy):
+			r.contests++
+		case !r.mayRepeatAfter(err):
+			return failed(err)
+		}
+	}
+}
+
+// mayRepeatAfter pauses first. The router has already been patient with a group that is unavailable.
+func (r *run) mayRepeatAfter(err error) bool {
+	if errors.Is(err, route.ErrDivided) {
+		return true
+	}
+	e := recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
+	misplaced := e.Key != ""
+	r.setbacks++
+	return (isUnknown(e) || e == errLate || misplaced) && r.setbacks <= maxSetbacks && wait.Sleep(r.ctx, setbackPause<<r.setbacks)
+}
+
+func isUnknown(e *recantpb.Error) bool { return e.GetCode() == recantpb.Code_CODE_OUTCOME_UNKNOWN }
+
+// attempt returns an error only if this attempt will never commit.
+func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
+	if err := r.awaitKeys(ctx, parts); err != nil {
+		return Result{}, err
+	}
+	if r.isBulk {
+		weight := int64(min(len(r.Members), bulkMembers))
+		if err := r.bulk.Acquire(ctx, weight); err != nil {
+			return Result{}, err
+		}
+		defer r.bulk.Release(weight)
+	}
+	// One lapse may be an election's doing. More say that the cluster is slow.
+	patience := r.host.Peers.Stretch(usualPatience, attemptRounds) << min(max(r.lapses-1, 0), 4)
+	a := &txnpb.Attempt{
+		Kind: r.name, Id: max(rand.Uint64(), 1), Began: uint64(r.router.Clock().Now()), Anchor: r.anchor.Key,
+		PatienceMs: uint32(patience.Milliseconds()), Header: r.Header,
+	}
+	var verdict *txnpb.Verdict
+	vote, locked, err := r.prepare(a, parts[1:])
+	if err == nil {
+		if verdict, err = r.decide(a, parts[0], vote); isUnknown(recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)) {
+			return failed(err), nil // the locks must stay
+		}
+	}
+	if verdict.GetCommit() != 0 {
+		return r.finish(a, verdict), nil
+	}
+	for _, p := range locked { // if this is lost, the group asks
+		p.send(finishing(a, &txnpb.Verdict{}, nil))
+	}
+	return Result{Err: verdict.GetRefusal()}, err
+}
+
+// awaitKeys returns once the contested keys are free and nobody older wants them. It also hears from any group that may
+// be down, which would otherwise be found out with locks held in the others.
+func (r *run) awaitKeys(ctx context.Context, parts []part) error {
+	var wants map[cluster.GroupID]*txnpb.Want
+	for _, p := range parts {
+		var members []*Member
+		for _, m := range p.want.Members {
+			if r.contests >= queueForAllAfter || slices.Contains(r.contested, m.Key) {
+				members = append(members, &Member{Key: m.Key, Check: m.Check})
+			}
+		}
+		if members != nil || p.troubled.Load() {
+			if wants == nil {
+				wants = map[cluster.GroupID]*txnpb.Want{}
+			}
+			wants[p.group] = r.newWant()
+			wants[p.group].Members = members
+		}
+	}
+	for free := wants == nil; !free; {
+		replies, err := r.await.CallAll(ctx, wants)
+		if err != nil {
+			return err
+		}
+		free = true
+		for _, reply := range replies {
+			free = free && reply.Free
+		}
+	}
+	return ctx.Err()
+}
+
+// prepare returns the joined votes of some parts, and those that may now hold a lock.
+func (r *run) prepare(a *txnpb.Attempt, parts []part) (vote *Vote, locked []part, err error) {
+	sent := make([]*pending, len(parts))
+	for i, p := range parts {
+		sent[i] = p.send(&txnpb.Step{Op: txnpb.Op_OP_PREPARE, Attempt: a, Want: p.want})
+	}
+	vote = &Vote{Reads: slices.Clip(r.Reads), After: uint64(r.After)}
+	for i, p := range parts {
+		switch answer := sent[i].wait(); {
+		case answer.Error != nil:
+			if err = answer.Error; isUnknown(answer.Error) {
+				locked, err = append(locked, p), errLate
+			}
+		case answer.Busy != nil:
+			if r.contested = append(r.contested, answer.Busy...); err == nil {
+				err = errBusy
+			}
+		default:
+			if join(vote, answer.Vote); answer.Vote.Refusal == nil {
+				locked = append(locked, p)
+			}
+		}
+	}
+	if errors.Is(err, errBusy) && vote.Refusal != nil {
+		err = nil
+	}
+	return vote, locked, err
+}
+
+func join(vote, other *Vote) {
+	if vote.Refusal == nil {
+		vote.Refusal = other.Refusal
+	}
+	vote.Reads, vote.Bytes, vote.After = append(vote.Reads, other.Reads...), vote.Bytes+other.Bytes, max(vote.After, other.After)
+}
+
+// decide takes even a refusal to the anchor's group, as an earlier attempt may have had another outcome.
+func (r *run) decide(a *txnpb.Attempt, own part, vote *Vote) (*txnpb.Verdict, error) {
+	answer := own.send(&txnpb.Step{Op: txnpb.Op_OP_DECIDE, Attempt: a, Want: own.want, Vote: vote, Keys: r.written}).wait()
+	switch {
+	case isUnknown(answer.Error):
+		for {
+			switch asked := r.ask(a); {
+			case asked.Verdict.GetCommit() != 0:
+				return asked.Verdict, nil
+			case asked.Error == nil:
+				return nil, errLate
+			case !r.mayRepeatAfter(asked.Error):
+				return nil, answer.Error
+			}
+		}
+	case answer.Error != nil:
+		return nil, answer.Error
+	case answer.Busy != nil:
+		r.contested = append(r.contested, answer.Busy...)
+		return nil, errBusy
+	case answer.Verdict == nil:
+		r.lapses++
+		return nil, errLate
+	}
+	r.noteVersions(keysWritten(own.want.Members), answer.Versions)
+	return answer.Verdict, nil
+}
+
+// ask ends an attempt, unless it has committed.
+func (c *Coordinator) ask(a *txnpb.Attempt) *txnpb.Answer {
+	return c.lineTo(c.router.Layout().GroupOf(a.Anchor), false).send(&txnpb.Step{Op: txnpb.Op_OP_ASK, Attempt: a}).wait()
+}
+
+func finishing(a *txnpb.Attempt, verdict *txnpb.Verdict, keys []string) *txnpb.Step {
+	return &txnpb.Step{Op: txnpb.Op_OP_FINISH, Attempt: &txnpb.Attempt{Kind: a.Kind, Id: a.Id}, Verdict: verdict, Keys: keys}
+}
+
+// finish has every group write its members. The caller is answered only then, as a cut asks only the groups that it reads.
+func (r *run) finish(a *txnpb.Attempt, verdict *txnpb.Verdict) Result {
+	result := Result{ID: idOf(verdict), Versions: make([]uint64, len(r.Members))}
+	for {
+		err := r.finishParts(a, verdict)
+		if err == nil {
+			break
+		}
+		if !r.mayRepeatAfter(err) {
+			return Result{Err: recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+				"the transaction has committed as %s, but not all its shards have confirmed that (%v); send it again with the same idempotency key", result.ID, err)}
+		}
+	}
+	for i, m := range r.Members {
+		if isWrite(m) {
+			result.Versions[i] = r.versions[m.Key]
+		}
+	}
+	return result
+}
+
+// finishParts leaves out those whose versions are known.
+func (r *run) finishParts(a *txnpb.Attempt, verdict *txnpb.Verdict) (err error) {
+	var sent []*pending
+	for _, p := range r.plan() {
+		if keys := keysWritten(p.want.Members); len(keys) == 0 {
+			p.send(finishing(a, verdict, nil))
+		} else if r.versions[keys[0]] == 0 {
+			sent = append(sent, p.send(finishing(a, verdict, keys)))
+		}
+	}
+	for _, s := range sent {
+		switch answer := s.wait(); {
+		case answer.Error != nil:
+			err = answer.Error
+		case answer.Busy == nil:
+			r.noteVersions(s.step.Keys, answer.Versions)
+		case err == nil: // the attempt that committed has yet to be finished
+			err = errLate
+		}
+	}
+	return err
+}
+
+func (r *run) noteVersions(keys []string, versions []uint64) {
+	for i, version := range versions {
+		r.versions[keys[i]] = version
+	}
+}
+
+func idOf(v *txnpb.Verdict) change.TxnID {
+	return change.TxnID{Commit: hlc.Timestamp(v.Commit), Shard: v.Shard}
+}

@@ -1,0 +1,153 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
+	"github.com/harbor-mutual/recant/internal/txn/txnpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// serveSteps puts as many steps as it has time for in one fragment. One that fails does not take the others with it.
+func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Steps) (*txnpb.Answers, error) {
+	steps := req.Steps
+	c := h.kinds[steps[0].Attempt.Kind]
+	if c == nil {
+		return nil, fmt.Errorf("this build has no transactions of the kind %q", steps[0].Attempt.Kind)
+	}
+	h.prefetch(r.Store(), steps)
+	var answers []*txnpb.Answer
+	dropped := make([]error, len(steps))
+	for priority := replica.Foreground; ; {
+		began, failedAt := false, -1
+		err := store.Fetching(ctx, func() error {
+			began, failedAt, answers = false, -1, answers[:0]
+			return c.kind.Update(ctx, r, priority, func(w *store.Writer, judge Judge) error {
+				f := fragment{router: h.router, replica: r, writer: w, judge: judge}
+				for began = true; len(answers) < len(steps) && w.HasTimeAfter(len(answers)); {
+					answer, err := f.take(steps[len(answers)], dropped[len(answers)])
+					if err != nil {
+						failedAt = len(answers)
+						return err
+					}
+					answers = append(answers, answer)
+				}
+				return nil
+			})
+		})
+		switch {
+		case err == nil:
+			return &txnpb.Answers{Answers: withVerdicts(r.Store(), steps, answers)}, nil
+		case errors.Is(err, replica.ErrNotLeader):
+			return nil, err
+		case failedAt >= 0:
+			dropped[failedAt] = err
+		case !began && priority == replica.Foreground && slices.ContainsFunc(steps, freesLocks): // a full disk must not keep keys locked
+			priority = replica.Essential
+			for i, step := range steps {
+				if !freesLocks(step) {
+					dropped[i] = err
+				}
+			}
+		default:
+			return nil, err
+		}
+	}
+}
+
+func freesLocks(s *txnpb.Step) bool { return s.Op == txnpb.Op_OP_FINISH || s.Op == txnpb.Op_OP_ASK }
+
+func failure(err error) *txnpb.Answer {
+	return &txnpb.Answer{Error: recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)}
+}
+
+// prefetch reads ahead, so that the write lock is not held while the disk works.
+func (h *Hub) prefetch(g *store.Group, steps []*txnpb.Step) {
+	var keys []string
+	for _, step := range steps {
+		for _, m := range step.Want.GetMembers() {
+			keys = append(keys, m.Key)
+		}
+	}
+	h.host.Budget.NoteWrites(len(keys))
+	for some := range slices.Chunk(keys, store.PrefetchBatch) {
+		if cold := g.Batch(some).ColdToWrite(); cold != nil {
+			cold()
+		}
+	}
+}
+
+// withVerdicts answers the questions among some steps. Their fence has committed, and so has any decision before it.
+func withVerdicts(g *store.Group, steps []*txnpb.Step, answers []*txnpb.Answer) []*txnpb.Answer {
+	for i, answer := range answers {
+		if steps[i].Op == txnpb.Op_OP_ASK && answer.Error == nil {
+			var err error
+			if answer.Verdict, err = verdictOn(g, steps[i].Attempt); err != nil {
+				answers[i] = failure(err)
+			}
+		}
+	}
+	return answers
+}
+
+// verdictOn looks for an attempt in its anchor's history.
+func verdictOn(g *store.Group, a *txnpb.Attempt) (*txnpb.Verdict, error) {
+	began := hlc.Timestamp(a.Began)
+	for found, err := range g.KeyVersions(a.Anchor, store.Range{After: began, UpTo: began.Add(decideWithin)}) {
+		if err != nil {
+			return nil, err
+		}
+		if c, err := g.ChangeWithoutReads(found.Version); err != nil {
+			return nil, err
+		} else if c.Attempt != a.Id {
+			continue
+		}
+		c, err := g.Change(found.Version)
+		if err != nil {
+			return nil, err
+		}
+		return verdictOf(c.Joint()), nil
+	}
+	return &txnpb.Verdict{}, nil
+}
+
+// serveAwait queues for some keys. With none, it only shows that the group has a majority.
+func serveAwait(ctx context.Context, r *replica.Replica, want *txnpb.Want) (*txnpb.Waited, error) {
+	if len(want.Members) == 0 {
+		_, err := r.Confirm(ctx)
+		return &txnpb.Waited{Free: true}, err
+	}
+	keeper, err := keeperOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	free, err := keeper.Await(ctx, ticketOf(want), entriesOf(want))
+	return &txnpb.Waited{Free: free}, err
+}
+
+func keeperOf(ctx context.Context, r *replica.Replica) (keeper *locks.Keeper, err error) {
+	err = r.Peek(ctx, func(w *store.Writer, _ uint64) error {
+		keeper = w.Locks()
+		return nil
+	})
+	return keeper, err
+}
+
+func ticketOf(want *txnpb.Want) locks.Ticket {
+	return locks.Ticket{Since: hlc.Timestamp(want.Since), ID: want.Id}
+}
+
+// entriesOf leaves out the bodies.
+func entriesOf(want *txnpb.Want) []locks.Entry {
+	entries := make([]locks.Entry, len(want.Members))
+	for i, m := range want.Members {
+		entries[i] = locks.Entry{Key: m.Key, Shared: m.Check}
+	}
+	return entries
+}

@@ -6,7 +6,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Transaction is writes that are applied together or not at all. The keys of its writes and checks must be in one partition.
+// Transaction is writes that are applied together or not at all.
 type Transaction struct {
 	// Writes each need an Op, and take no IdempotencyKey.
 	Writes []Write
@@ -95,8 +95,8 @@ func transactionMessages(transactions []Transaction, actor string) []*recantpb.T
 	return messages
 }
 
-// Partition has the keys under a prefix placed by their {braced} part alone, so that a transaction can have all those
-// with the same part. The prefix must never have had a record. It is for an operator, and is safe to repeat.
+// Partition has the keys under a prefix placed by their {braced} part alone, so that a transaction among those with
+// the same part takes one commit. The prefix must never have had a record. It is for an operator, and is safe to repeat.
 func (c *Client) Partition(ctx context.Context, prefix string) error {
 	_, err := c.service.DeclarePartition(ctx, &recantpb.DeclarePartitionRequest{Prefix: prefix})
 	return err

@@ -17,7 +17,7 @@ import (
 
 // Transact runs fn, and then applies all that it saved or nothing. Every record that it read at present must be
 // unchanged by then, and is declared on every save. Otherwise fn runs again, for up to RetryFor. So it does
-// if it fails after reading records that have since changed. Those records and the saves must be in one partition.
+// if it fails after reading records that have since changed.
 func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, error) {
 	retry, turn, lostOn := c.newRetrier(), time.Duration(0), ""
 	for {
@@ -140,7 +140,7 @@ func (tx *Tx) value(key string) []byte {
 	return tx.seen[key].Value
 }
 
-// GetAsOf is [Client.GetAsOf]. What it reads is declared and not checked, so it may be in any partition.
+// GetAsOf is [Client.GetAsOf]. What it reads is declared and not checked.
 func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 	record, err := tx.reader.client.GetAsOf(tx.reader.ctx, key, asOf)
 	if err == nil || CodeOf(err) == CodeNotFound {
@@ -149,7 +149,7 @@ func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 	return record, err
 }
 
-// Peek is GetAsOf for the present, such as for a table of rates outside the partition.
+// Peek is GetAsOf for the present, such as for a table of rates whose change need not make the function run again.
 func (tx *Tx) Peek(key string) (Record, error) { return tx.GetAsOf(key, 0) }
 
 // Scan is [Editor.Scan], and must begin before any save in its range. The records that it yields are checked, and

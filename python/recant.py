@@ -636,7 +636,7 @@ class Client:
         """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
 
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
-        is called again, even if it raised an exception. Those records and the saves must be in one partition.
+        is called again, even if it raised an exception.
         """
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         while True:
@@ -1018,7 +1018,7 @@ class Transaction:
         return [copy.deepcopy(self._saved.get(key) or self._seen[key]) for key in keys]
 
     def peek(self, key: str, *, as_of: str | None = None) -> Record:
-        """Do as Client.get does. The read is declared and not checked, so the key may be outside the partition."""
+        """Do as Client.get does. The read is declared and not checked, so its change does not make the function run again."""
         try:
             record = self._client.get(key, as_of=as_of)
         except Error as error:

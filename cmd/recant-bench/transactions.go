@@ -51,7 +51,13 @@ func transactionsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, 
 	count := flags.Int("customers", 50_000, "customers, each with four records")
 	duration := flags.Duration("duration", 8*time.Second, "the length of a run")
 	rounds := flags.Int("rounds", 3, "how often plain writes and transactions take turns")
+	across := flags.Bool("across", false, "declare no partition, so that each customer's records lie in different groups")
 	return func(ctx context.Context, c *cluster, out io.Writer) error {
+		if !*across {
+			if err := c.admin.Partition(ctx, "quote/"); err != nil {
+				return err
+			}
+		}
 		customers, err := loadCustomers(ctx, c, *count)
 		if err != nil {
 			return err
@@ -124,9 +130,6 @@ func contend(ctx context.Context, c *cluster, customers []customer, d time.Durat
 }
 
 func loadCustomers(ctx context.Context, c *cluster, count int) ([]customer, error) {
-	if err := c.admin.Partition(ctx, "quote/"); err != nil {
-		return nil, err
-	}
 	customers, seed := make([]customer, count), rand.Uint64()
 	key := func(i int) string { return fmt.Sprintf("quote/{c%08d}/%d", i/customerRecords, i%customerRecords) }
 	versions, err := c.load(ctx, count*customerRecords, func(i int) client.Write {

@@ -77,21 +77,22 @@ func (a *app) historyCommand() *cobra.Command {
 	})
 }
 
-// commitBound turns a bound on one record's versions into the bound on commit times that an audit takes.
+// commitBound turns a bound on one record's versions into the bound on commit times that an audit takes. Only the last
+// change that commits before the bound can have a version past it. That is looked for up to 17 s back.
 func commitBound(ctx context.Context, c *client.Client, key string, bound uint64) (uint64, error) {
-	const lag = uint64(change.MaxTxnSpan)
-	if bound <= lag || recantpb.BracedPart(key) == "" {
-		return bound, nil
-	}
-	for made, err := range c.Audit(ctx, &recantpb.AuditRequest{Keys: []string{key}, From: bound - lag, To: bound}) {
-		if err != nil {
-			return 0, err
-		} else if made.Version >= bound {
-			id, err := change.ParseTxnID(made.Txn)
-			return uint64(id.Commit), err
+	var last *recantpb.Change
+	for back := uint64(1 << 26); last == nil && back <= 1<<34 && back < bound; back <<= 4 {
+		for made, err := range c.Audit(ctx, &recantpb.AuditRequest{Keys: []string{key}, From: bound - back, To: bound}) {
+			if last = made; err != nil {
+				return 0, err
+			}
 		}
 	}
-	return bound, nil
+	if last == nil || last.Version < bound {
+		return bound, nil
+	}
+	id, err := change.ParseTxnID(last.Txn)
+	return uint64(id.Commit), err
 }
 
 func (a *app) auditCommand() *cobra.Command {

@@ -15,7 +15,7 @@ func (a *app) transactCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "transact FILE", Short: "Apply several writes together, or none of them", Args: takes(1, 1),
 		Long: `Apply several writes together, or none of them, and print their versions. FILE, or - for standard input,
-is the body of POST /v1/transact. Its keys must be in one partition: see "recant partition".`,
+is the body of POST /v1/transact.`,
 		Example: `  recant transact transfer.json`,
 	}
 	return a.changing(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -20,7 +20,7 @@ async function pageBackFrom(key, version) {
   const changes = [];
   for (let span = 0n; version && changes.length < PAGE_ROWS; ) {
     const end = nanosOf(version);
-    const start = nanosOf(await commitOf(key, version));
+    const start = nanosOf(await commitOf(key, version, end));
     const page = await fetchChanges({ keys: [key], from: rfc3339(start > span ? start - span : 1n), to: rfc3339(end + 1n) });
     if (page.cursor && span > 0n) {
       span /= 16n;
@@ -33,16 +33,18 @@ async function pageBackFrom(key, version) {
   return { changes, cursor: version };
 }
 
-/** How far a version can be above the commit time of its transaction. */
-const MOST_COMMIT_LAG = 2048n;
+/** A version is further than this above its commit time only after an outage. */
+const LONG_COMMIT_LAG = 1n << 34n;
 
-/** An audit's bounds go by commit times. This resolves to that of a key's version, and to any other bound as it is. */
-async function commitOf(key, version) {
-  if (!key.includes('{') || !/^[0-9a-f]{16}$/.test(version)) return version;
+/** An audit's bounds go by commit times. This resolves to that of a key's version, if it is within reach, and to any other bound as it is. */
+async function commitOf(key, version, reach = LONG_COMMIT_LAG) {
+  if (!/^[0-9a-f]{16}$/.test(version)) return version;
   const end = nanosOf(version);
-  let page = {};
-  do page = await fetchChanges({ keys: [key], from: rfc3339(end - MOST_COMMIT_LAG), to: rfc3339(end + 1n) }, page.cursor);
-  while (page.cursor);
+  let page = { changes: [] };
+  for (let back = 1n << 26n; page.changes.length === 0 && back <= reach && back < end; back <<= 4n) {
+    do page = await fetchChanges({ keys: [key], from: rfc3339(end - back), to: rfc3339(end + 1n) }, page.cursor);
+    while (page.cursor);
+  }
   return page.changes.find((change) => change.version === version)?.txn?.slice(0, 16) ?? version;
 }
 

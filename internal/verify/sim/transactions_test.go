@@ -320,22 +320,9 @@ func balanceInABackup(t *testing.T, p placing) {
 		time.Sleep(time.Second)
 		s.splitInto(4)
 		s.awaitGroups(4)
-		place, err := shelf.Open(t.TempDir(), shelf.S3Config{})
-		s.must(err)
-		taken, err := callService(m, recantpb.NewBackupsClient, func(c recantpb.BackupsClient, ctx context.Context, full bool, _ ...grpc.CallOption) (*backup.Backup, error) {
-			return backup.Take(ctx, c, place, full, &backup.Progress{})
-		}, false)
-		s.must(err)
+		taken := s.backUpVia(m)
 		stop()
-		m.stop()
-
-		was, dir := s.layout.Nodes[0], t.TempDir()
-		nodes := []cluster.Node{{Name: was.Name, HTTP: was.HTTP, GRPC: was.GRPC, Peer: was.Peer}}
-		s.layout, s.token, err = taken.Restore(s.t.Context(), node.InitOptions{Dir: dir, Nodes: nodes, Replicas: 1}, &backup.Progress{})
-		s.must(err)
-		m.disk = simdisk.New(1, vfs.Default, filepath.Join(dir, m.name))
-		m.start()
-		s.awaitHealth()
+		s.restoreAll(taken, 0)
 		for line, text := range b.committed {
 			if id, _ := change.ParseTxnID(text); id.Commit > taken.Cut() {
 				delete(b.committed, line)
@@ -347,4 +334,31 @@ func balanceInABackup(t *testing.T, p placing) {
 		stop()
 		b.requireKept(m)
 	})
+}
+
+func (s *scenario) backUpVia(m *machine) *backup.Backup {
+	place, err := shelf.Open(s.t.TempDir(), shelf.S3Config{})
+	s.must(err)
+	taken, err := callService(m, recantpb.NewBackupsClient, func(c recantpb.BackupsClient, ctx context.Context, full bool, _ ...grpc.CallOption) (*backup.Backup, error) {
+		return backup.Take(ctx, c, place, full, &backup.Progress{})
+	}, false)
+	s.must(err)
+	return taken
+}
+
+// restoreAll replaces the cluster with one that is restored into so many groups or, with zero, as many as it had.
+func (s *scenario) restoreAll(taken *backup.Backup, groups int) {
+	options := node.InitOptions{Dir: s.t.TempDir(), Replicas: s.replicas, Groups: groups}
+	for i, was := range s.layout.Nodes {
+		s.machines[i].stop()
+		options.Nodes = append(options.Nodes, cluster.Node{Name: was.Name, HTTP: was.HTTP, GRPC: was.GRPC, Peer: was.Peer})
+	}
+	var err error
+	s.layout, s.token, err = taken.Restore(s.t.Context(), options, &backup.Progress{})
+	s.must(err)
+	for _, m := range s.machines {
+		m.disk = simdisk.New(1, vfs.Default, filepath.Join(options.Dir, m.name))
+		m.start()
+	}
+	s.awaitHealth()
 }

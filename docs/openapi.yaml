@@ -91,7 +91,7 @@ paths:
     post:
       operationId: transact
       tags: [records]
-      summary: Apply all the writes or none, within one partition
+      summary: Apply all the writes or none
       parameters:
         - $ref: "#/components/parameters/actor_header"
         - $ref: "#/components/parameters/idempotency"
@@ -1582,6 +1582,17 @@ components:
         alterations: {type: array, items: {$ref: "#/components/schemas/Alteration"}}
         unchecked: {type: array, items: {$ref: "#/components/schemas/UncheckedReplica"}}
         gaps: {$ref: "#/components/schemas/Gaps"}
+        torn:
+          description: The first 10,000 transactions of which those gaps have taken some changes and left others.
+          type: array
+          items:
+            type: object
+            required: [txn, changes, kept]
+            properties:
+              txn: {type: string}
+              changes: {type: integer}
+              kept: {type: integer}
+        torn_count: {type: integer, format: int64}
     Export:
       type: object
       properties:

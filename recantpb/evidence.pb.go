@@ -264,7 +264,10 @@ type Verification struct {
 	Alterations []*Alteration       `protobuf:"bytes,5,rep,name=alterations,proto3" json:"alterations,omitempty"`
 	Unchecked   []*UncheckedReplica `protobuf:"bytes,6,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// Those that begin before the cut. They may account for alterations.
-	Gaps          []*Gap `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The first 10,000 transactions that those gaps have torn, and the number of all.
+	Torn          []*TornTransaction `protobuf:"bytes,41,rep,name=torn,proto3" json:"torn,omitempty"`
+	TornCount     uint64             `protobuf:"varint,42,opt,name=torn_count,json=tornCount,proto3" json:"torn_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +351,82 @@ func (x *Verification) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Verification) GetTorn() []*TornTransaction {
+	if x != nil {
+		return x.Torn
+	}
+	return nil
+}
+
+func (x *Verification) GetTornCount() uint64 {
+	if x != nil {
+		return x.TornCount
+	}
+	return 0
+}
+
+// TornTransaction is one of which a recovery has lost some changes and kept others.
+type TornTransaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// How many changes it made, and how many are left.
+	Changes       uint32 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	Kept          uint32 `protobuf:"varint,3,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TornTransaction) Reset() {
+	*x = TornTransaction{}
+	mi := &file_recantpb_evidence_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TornTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TornTransaction) ProtoMessage() {}
+
+func (x *TornTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_evidence_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TornTransaction.ProtoReflect.Descriptor instead.
+func (*TornTransaction) Descriptor() ([]byte, []int) {
+	return file_recantpb_evidence_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TornTransaction) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *TornTransaction) GetChanges() uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *TornTransaction) GetKept() uint32 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
 // Alteration is where one replica first departs from a checkpoint.
 type Alteration struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +450,7 @@ type Alteration struct {
 
 func (x *Alteration) Reset() {
 	*x = Alteration{}
-	mi := &file_recantpb_evidence_proto_msgTypes[6]
+	mi := &file_recantpb_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +462,7 @@ func (x *Alteration) String() string {
 func (*Alteration) ProtoMessage() {}
 
 func (x *Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_evidence_proto_msgTypes[6]
+	mi := &file_recantpb_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +475,7 @@ func (x *Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alteration.ProtoReflect.Descriptor instead.
 func (*Alteration) Descriptor() ([]byte, []int) {
-	return file_recantpb_evidence_proto_rawDescGZIP(), []int{6}
+	return file_recantpb_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Alteration) GetNode() string {
@@ -473,7 +552,7 @@ type UncheckedReplica struct {
 
 func (x *UncheckedReplica) Reset() {
 	*x = UncheckedReplica{}
-	mi := &file_recantpb_evidence_proto_msgTypes[7]
+	mi := &file_recantpb_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +564,7 @@ func (x *UncheckedReplica) String() string {
 func (*UncheckedReplica) ProtoMessage() {}
 
 func (x *UncheckedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_evidence_proto_msgTypes[7]
+	mi := &file_recantpb_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +577,7 @@ func (x *UncheckedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncheckedReplica.ProtoReflect.Descriptor instead.
 func (*UncheckedReplica) Descriptor() ([]byte, []int) {
-	return file_recantpb_evidence_proto_rawDescGZIP(), []int{7}
+	return file_recantpb_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UncheckedReplica) GetNode() string {
@@ -549,7 +628,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_recantpb_evidence_proto_msgTypes[8]
+	mi := &file_recantpb_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +640,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_evidence_proto_msgTypes[8]
+	mi := &file_recantpb_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +653,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_evidence_proto_rawDescGZIP(), []int{8}
+	return file_recantpb_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExportRequest) GetActors() []string {
@@ -697,7 +776,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_recantpb_evidence_proto_msgTypes[9]
+	mi := &file_recantpb_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +788,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_evidence_proto_msgTypes[9]
+	mi := &file_recantpb_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +801,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_recantpb_evidence_proto_rawDescGZIP(), []int{9}
+	return file_recantpb_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportPage) GetLines() []byte {
@@ -771,7 +850,7 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x95\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xe4\x02\n" +
 	"\fVerification\x12\x16\n" +
 	"\x06intact\x18\x01 \x01(\bR\x06intact\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12\x18\n" +
@@ -779,7 +858,14 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\x10replicas_checked\x18\x04 \x01(\rR\x0freplicasChecked\x127\n" +
 	"\valterations\x18\x05 \x03(\v2\x15.recant.v1.AlterationR\valterations\x129\n" +
 	"\tunchecked\x18\x06 \x03(\v2\x1b.recant.v1.UncheckedReplicaR\tunchecked\x12\"\n" +
-	"\x04gaps\x18( \x03(\v2\x0e.recant.v1.GapR\x04gaps\"\xda\x01\n" +
+	"\x04gaps\x18( \x03(\v2\x0e.recant.v1.GapR\x04gaps\x12.\n" +
+	"\x04torn\x18) \x03(\v2\x1a.recant.v1.TornTransactionR\x04torn\x12\x1d\n" +
+	"\n" +
+	"torn_count\x18* \x01(\x04R\ttornCount\"Q\n" +
+	"\x0fTornTransaction\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\rR\achanges\x12\x12\n" +
+	"\x04kept\x18\x03 \x01(\rR\x04kept\"\xda\x01\n" +
 	"\n" +
 	"Alteration\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -837,7 +923,7 @@ func file_recantpb_evidence_proto_rawDescGZIP() []byte {
 	return file_recantpb_evidence_proto_rawDescData
 }
 
-var file_recantpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_recantpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_recantpb_evidence_proto_goTypes = []any{
 	(*GetSigningKeyRequest)(nil),    // 0: recant.v1.GetSigningKeyRequest
 	(*SigningKey)(nil),              // 1: recant.v1.SigningKey
@@ -845,30 +931,32 @@ var file_recantpb_evidence_proto_goTypes = []any{
 	(*SignedCheckpoint)(nil),        // 3: recant.v1.SignedCheckpoint
 	(*VerifyRequest)(nil),           // 4: recant.v1.VerifyRequest
 	(*Verification)(nil),            // 5: recant.v1.Verification
-	(*Alteration)(nil),              // 6: recant.v1.Alteration
-	(*UncheckedReplica)(nil),        // 7: recant.v1.UncheckedReplica
-	(*ExportRequest)(nil),           // 8: recant.v1.ExportRequest
-	(*ExportPage)(nil),              // 9: recant.v1.ExportPage
-	(*Gap)(nil),                     // 10: recant.v1.Gap
+	(*TornTransaction)(nil),         // 6: recant.v1.TornTransaction
+	(*Alteration)(nil),              // 7: recant.v1.Alteration
+	(*UncheckedReplica)(nil),        // 8: recant.v1.UncheckedReplica
+	(*ExportRequest)(nil),           // 9: recant.v1.ExportRequest
+	(*ExportPage)(nil),              // 10: recant.v1.ExportPage
+	(*Gap)(nil),                     // 11: recant.v1.Gap
 }
 var file_recantpb_evidence_proto_depIdxs = []int32{
-	6,  // 0: recant.v1.Verification.alterations:type_name -> recant.v1.Alteration
-	7,  // 1: recant.v1.Verification.unchecked:type_name -> recant.v1.UncheckedReplica
-	10, // 2: recant.v1.Verification.gaps:type_name -> recant.v1.Gap
-	10, // 3: recant.v1.ExportPage.gaps:type_name -> recant.v1.Gap
-	0,  // 4: recant.v1.Evidence.GetSigningKey:input_type -> recant.v1.GetSigningKeyRequest
-	2,  // 5: recant.v1.Evidence.CreateCheckpoint:input_type -> recant.v1.CreateCheckpointRequest
-	4,  // 6: recant.v1.Evidence.Verify:input_type -> recant.v1.VerifyRequest
-	8,  // 7: recant.v1.Evidence.Export:input_type -> recant.v1.ExportRequest
-	1,  // 8: recant.v1.Evidence.GetSigningKey:output_type -> recant.v1.SigningKey
-	3,  // 9: recant.v1.Evidence.CreateCheckpoint:output_type -> recant.v1.SignedCheckpoint
-	5,  // 10: recant.v1.Evidence.Verify:output_type -> recant.v1.Verification
-	9,  // 11: recant.v1.Evidence.Export:output_type -> recant.v1.ExportPage
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	7,  // 0: recant.v1.Verification.alterations:type_name -> recant.v1.Alteration
+	8,  // 1: recant.v1.Verification.unchecked:type_name -> recant.v1.UncheckedReplica
+	11, // 2: recant.v1.Verification.gaps:type_name -> recant.v1.Gap
+	6,  // 3: recant.v1.Verification.torn:type_name -> recant.v1.TornTransaction
+	11, // 4: recant.v1.ExportPage.gaps:type_name -> recant.v1.Gap
+	0,  // 5: recant.v1.Evidence.GetSigningKey:input_type -> recant.v1.GetSigningKeyRequest
+	2,  // 6: recant.v1.Evidence.CreateCheckpoint:input_type -> recant.v1.CreateCheckpointRequest
+	4,  // 7: recant.v1.Evidence.Verify:input_type -> recant.v1.VerifyRequest
+	9,  // 8: recant.v1.Evidence.Export:input_type -> recant.v1.ExportRequest
+	1,  // 9: recant.v1.Evidence.GetSigningKey:output_type -> recant.v1.SigningKey
+	3,  // 10: recant.v1.Evidence.CreateCheckpoint:output_type -> recant.v1.SignedCheckpoint
+	5,  // 11: recant.v1.Evidence.Verify:output_type -> recant.v1.Verification
+	10, // 12: recant.v1.Evidence.Export:output_type -> recant.v1.ExportPage
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_evidence_proto_init() }
@@ -883,7 +971,7 @@ func file_recantpb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_evidence_proto_rawDesc), len(file_recantpb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

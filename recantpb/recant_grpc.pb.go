@@ -84,7 +84,7 @@ type RecantClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Transact applies all its writes or none. Its keys must be in one partition.
+	// Transact applies all its writes or none.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error)
 	// Stream carries batches of gets, writes and transactions. Replies come in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error)
@@ -633,7 +633,7 @@ type RecantServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Write applies each item on its own. Items for one key apply in order.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
-	// Transact applies all its writes or none. Its keys must be in one partition.
+	// Transact applies all its writes or none.
 	Transact(context.Context, *TransactRequest) (*TransactResponse, error)
 	// Stream carries batches of gets, writes and transactions. Replies come in any order.
 	Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error

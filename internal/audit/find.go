@@ -44,6 +44,7 @@ type finding struct {
 	commit, version hlc.Timestamp
 	key             string
 	txn             change.TxnID
+	members         int
 	row             *recantpb.Change
 }
 
@@ -125,7 +126,7 @@ func (f *finder) consider(c *change.Change) error {
 		return nil
 	}
 	// The key is a part of its record, which may hold a megabyte of reads.
-	one, size := finding{commit: c.Commit(), version: c.Version, key: strings.Clone(c.Key), txn: c.Txn}, len(c.Key)
+	one, size := finding{commit: c.Commit(), version: c.Version, key: strings.Clone(c.Key), txn: c.Txn, members: c.Members}, len(c.Key)
 	if f.bareBytes < int(f.req.RowBytes) {
 		one.row = c.Proto(nil)
 		size = one.row.SizeVT()
@@ -141,6 +142,7 @@ func (f *finder) report(ctx context.Context, matches *wire.AuditMatches) error {
 	for i, one := range f.found {
 		if matches.Versions[i], matches.Keys[i] = uint64(one.version), one.key; one.txn.Commit != 0 {
 			matches.Txns = append(append(matches.Txns, make([]string, i-len(matches.Txns))...), one.txn.String())
+			matches.Members = append(append(matches.Members, make([]uint32, i-len(matches.Members))...), uint32(one.members))
 		}
 		if one.row != nil && withRows == i {
 			withRows++

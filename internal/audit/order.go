@@ -14,16 +14,19 @@ import (
 // have one place, so no cut, bound or cursor falls among them.
 type place struct {
 	at uint64
-	// name is the key, or else a byte that no key has and the transaction's ID.
+	// name is the key, or else txnMark and the transaction's ID.
 	name string
 }
+
+// txnMark is a byte that no key has.
+const txnMark = "\xff"
 
 func placeOf(version uint64, key, txn string) place {
 	if txn == "" {
 		return place{version, key}
 	}
 	id, _ := change.ParseTxnID(txn) // a node has written it
-	return place{uint64(id.Commit), "\xff" + txn}
+	return place{uint64(id.Commit), txnMark + txn}
 }
 
 func (p place) compare(other place) int {

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -21,6 +22,8 @@ type match struct {
 	place
 	version uint64
 	key     string
+	// members counts the changes of its transaction, if it has one.
+	members uint32
 	group   cluster.GroupID
 	row     *recantpb.Change
 }
@@ -92,10 +95,21 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 
 // sortMembers puts each transaction's changes in the order of their versions, whichever of their groups answered first.
 func sortMembers(matches []match) {
-	for start, end := 0, 1; start < len(matches); end++ {
-		if end == len(matches) || matches[end].place != matches[start].place {
-			slices.SortFunc(matches[start:end], func(a, b match) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.key, b.key)) })
-			start = end
+	for members := range byPlace(matches) {
+		slices.SortFunc(members, func(a, b match) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.key, b.key)) })
+	}
+}
+
+// byPlace yields each transaction's matches together, and any other alone.
+func byPlace(matches []match) iter.Seq[[]match] {
+	return func(yield func([]match) bool) {
+		for start, end := 0, 1; start < len(matches); end++ {
+			if end == len(matches) || matches[end].place != matches[start].place {
+				if !yield(matches[start:end]) {
+					return
+				}
+				start = end
+			}
 		}
 	}
 }
@@ -113,7 +127,7 @@ func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []matc
 	for i, version := range part.GetVersions() {
 		m := match{place: place{version, part.Keys[i]}, version: version, key: part.Keys[i], group: g}
 		if i < len(part.Txns) {
-			m.place = placeOf(version, part.Keys[i], part.Txns[i])
+			m.place, m.members = placeOf(version, part.Keys[i], part.Txns[i]), part.Members[i]
 		}
 		if i < len(part.Rows) {
 			m.row = part.Rows[i]

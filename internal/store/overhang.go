@@ -104,11 +104,11 @@ func (g *Group) Overhang(moment hlc.Timestamp) (ranges []Range, _ error) {
 			}
 		}
 	}
-	return joined(ranges), nil
+	return Joined(ranges), nil
 }
 
-// joined sorts some ranges, and makes one of those that meet.
-func joined(ranges []Range) (apart []Range) {
+// Joined sorts some ranges, and makes one of those that meet.
+func Joined(ranges []Range) (apart []Range) {
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.After, b.After) })
 	for _, r := range ranges {
 		if last := len(apart) - 1; last >= 0 && r.After <= apart[last].UpTo {

@@ -56,8 +56,15 @@ func (w *Writer) Partitioning() *Partitioning {
 	return w.group.partitioning.Load()
 }
 
-// AnyKey returns a key under a prefix that had ever existed at Begin, or "".
+// AnyKey returns a key under a prefix that is locked or had ever existed at Begin, or "".
 func (w *Writer) AnyKey(prefix string) (string, error) {
+	for l := range w.locks.OlderThan(0) {
+		for _, e := range l.Entries {
+			if strings.HasPrefix(e.Key, prefix) {
+				return e.Key, nil
+			}
+		}
+	}
 	for _, f := range w.pending {
 		steps, _, err := parseEntry(f.bytes, 0)
 		if err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/internal/txn/txnpb"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (

@@ -46,7 +46,15 @@ func (s *Service) Verify(ctx context.Context, c Caller, req *recantpb.VerifyRequ
 		if err := cmp.Or(c.checkUnlimited("verifying history"), checkCheckpointSize(req.Checkpoint)); err != nil {
 			return nil, err
 		}
-		return s.deps.Evidence.Verify(ctx, c.author(), req)
+		v, err := s.deps.Evidence.Verify(ctx, c.author(), req)
+		if err != nil || len(v.GetGaps()) == 0 {
+			return v, err
+		}
+		if err := s.deps.Audits.AddTorn(ctx, c.author(), v); err != nil {
+			reason := "torn transactions could not be listed: " + recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
+			v.Intact, v.Unchecked = false, append(v.Unchecked, &recantpb.UncheckedReplica{Node: "any node", Shards: "the gaps", Reason: reason})
+		}
+		return v, nil
 	})
 }
 

@@ -30,6 +30,7 @@ type Audits interface {
 	Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error)
 	Feed(ctx context.Context, by records.Author, req *recantpb.FeedRequest) (*recantpb.AuditResponse, error)
 	Summarize(ctx context.Context, by records.Author, req *recantpb.SummarizeRequest) (*recantpb.Summary, error)
+	AddTorn(ctx context.Context, by records.Author, v *recantpb.Verification) error
 }
 
 var (

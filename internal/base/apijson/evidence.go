@@ -103,7 +103,20 @@ func verificationForm(v *recantpb.Verification) any {
 		Alterations     []any           `json:"alterations"`
 		Unchecked       []any           `json:"unchecked"`
 		Gaps            []*recantpb.Gap `json:"gaps,omitempty"`
-	}{v.Intact, version(v.Cut), instant(v.Cut), v.Changes, v.ReplicasChecked, mapped(v.Alterations, alterationForm), mapped(v.Unchecked, uncheckedForm), v.Gaps}
+		Torn            []any           `json:"torn,omitempty"`
+		TornCount       uint64          `json:"torn_count,omitzero"`
+	}{
+		v.Intact, version(v.Cut), instant(v.Cut), v.Changes, v.ReplicasChecked, mapped(v.Alterations, alterationForm), mapped(v.Unchecked, uncheckedForm),
+		v.Gaps, mapped(v.Torn, tornForm), v.TornCount,
+	}
+}
+
+func tornForm(t *recantpb.TornTransaction) any {
+	return struct {
+		Txn     string `json:"txn"`
+		Changes uint32 `json:"changes"`
+		Kept    uint32 `json:"kept"`
+	}{t.Txn, t.Changes, t.Kept}
 }
 
 func alterationForm(a *recantpb.Alteration) any {

@@ -596,7 +596,7 @@ func (x *AuditPart) GetTestify() bool {
 	return false
 }
 
-// AuditMatches has a key for each version, in ascending order.
+// AuditMatches has a key for each version, in history's order.
 type AuditMatches struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
@@ -607,7 +607,9 @@ type AuditMatches struct {
 	GaveUp    bool               `protobuf:"varint,5,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	Testimony uint64             `protobuf:"fixed64,21,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	// The transaction of each version, up to the last that has one. Since format 3.
-	Txns          []string `protobuf:"bytes,20,rep,name=txns,proto3" json:"txns,omitempty"`
+	Txns []string `protobuf:"bytes,20,rep,name=txns,proto3" json:"txns,omitempty"`
+	// For each of those, how many changes it made in all.
+	Members       []uint32 `protobuf:"varint,22,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,7 +693,14 @@ func (x *AuditMatches) GetTxns() []string {
 	return nil
 }
 
-// AuditWants asks a group for the rows of some of its changes, in ascending order.
+func (x *AuditMatches) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// AuditWants asks a group for the rows of some of its changes, in history's order.
 type AuditWants struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -1154,7 +1163,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\trow_bytes\x18\a \x01(\rR\browBytes\x12\x1d\n" +
 	"\n" +
 	"dense_only\x18\b \x01(\bR\tdenseOnly\x12\x18\n" +
-	"\atestify\x18\x14 \x01(\bR\atestify\"\xca\x01\n" +
+	"\atestify\x18\x14 \x01(\bR\atestify\"\xe4\x01\n" +
 	"\fAuditMatches\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
@@ -1162,7 +1171,8 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x11.recant.v1.ChangeR\x04rows\x12\x17\n" +
 	"\agave_up\x18\x05 \x01(\bR\x06gaveUp\x12\x1c\n" +
 	"\ttestimony\x18\x15 \x01(\x06R\ttestimony\x12\x12\n" +
-	"\x04txns\x18\x14 \x03(\tR\x04txns\"\xd3\x01\n" +
+	"\x04txns\x18\x14 \x03(\tR\x04txns\x12\x18\n" +
+	"\amembers\x18\x16 \x03(\rR\amembers\"\xd3\x01\n" +
 	"\n" +
 	"AuditWants\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +

@@ -97,7 +97,7 @@ It exits with 1 if anything differs, or if a replica could not be checked.`,
 		if err != nil {
 			return err
 		}
-		if err := a.result(v, func() { a.printVerification(v) }); err != nil || v.Intact {
+		if err := a.result(v, func() { a.printVerification(v); a.printTorn(v) }); err != nil || v.Intact {
 			return err
 		}
 		return exitStatus(exitFailure)
@@ -130,6 +130,18 @@ func (a *app) printVerification(v *recantpb.Verification) {
 	for _, u := range v.Unchecked {
 		a.printf("Not checked: %s on %s: %s\n", u.Shards, u.Node, u.Reason)
 	}
+}
+
+func (a *app) printTorn(v *recantpb.Verification) {
+	if v.TornCount == 0 {
+		return
+	}
+	a.printf("TORN: a recovery has kept only a part of %s. `recant audit --txn ID` shows what is left of each:\n", counted(v.TornCount, "transaction"))
+	rows := [][]string{heading("txn", "changes", "kept")}
+	for _, t := range v.Torn {
+		rows = append(rows, []string{t.Txn, fmt.Sprint(t.Changes), fmt.Sprint(t.Kept)})
+	}
+	a.printTable(rows)
 }
 
 func (a *app) exportCommand() *cobra.Command {

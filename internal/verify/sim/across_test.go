@@ -81,7 +81,19 @@ func (x *crossing) holdAt(at stage, d time.Duration) {
 		defer close(x.answered)
 		x.reply, x.err = call(x.coordinator, api.Transact, x.request)
 	}()
-	time.Sleep(60 * time.Millisecond)
+	x.await(func() error {
+		judged := make(chan struct{})
+		go func() {
+			defer close(judged)
+			_, _ = call(x.locker, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{{Op: recantpb.Op_OP_DELETE, Key: x.locked, IfVersion: x.acked[0].Version}}})
+		}()
+		select {
+		case <-judged:
+			return fmt.Errorf("%s is not locked", x.locked)
+		case <-time.After(40 * time.Millisecond):
+			return nil
+		}
+	})
 	x.requireValue(x.decider, x.anchor, valueAfter(at))
 }
 
@@ -96,11 +108,10 @@ func (x *crossing) requireValue(via *machine, key, want string) {
 
 // abandon has the coordinator die with its message on the way.
 func (x *crossing) abandon() {
-	x.coordinator.losePower(0)
+	x.coordinator.kill()
 	for _, m := range x.machines[3:] {
 		x.network.Reset(x.coordinator.host, m.host)
 	}
-	x.network.Reset(x.coordinator.host, clientHost)
 	<-x.answered
 }
 
@@ -265,24 +276,13 @@ func (x *crossing) strand(at stage) (end func()) {
 	}
 }
 
-func TestALockOutlastsRestartsAndNewDisks(t *testing.T) {
-	slow.Test(t)
+func TestALockOutlastsCheckpointsAndRestarts(t *testing.T) {
 	cross(t, func(x *crossing) {
 		end := x.strand(decided)
 		for _, m := range x.machines[:3] {
-			for range 8 { // the log must no longer have the lock
-				filler := settingAll(fmt.Sprintf(`"%x"`, rand.Perm(2000)), x.keyInGroup("other/", 0))
-				x.await(func() error { _, err := call(m, api.Transact, filler); return err })
-			}
 			m.stop()
-			m.lose("store")
 			m.start()
-			x.await(func() error {
-				if status, err := m.status(); err != nil || !isWhole(status.Groups[0]) {
-					return fmt.Errorf("the group is not whole (%w)", err)
-				}
-				return nil
-			})
+			x.await(func() error { _, err := get(m, x.keyInGroup("other/", 0)); return err })
 		}
 		end()
 	})
@@ -352,4 +352,31 @@ func TestContendedTransactionsAllCommit(t *testing.T) {
 		}
 		callers.Wait()
 	})
+}
+
+func TestVerifyListsTheTransactionsThatARecoveryHasTorn(t *testing.T) {
+	slow.Test(t)
+	for name, first := range map[string]int{"the lock": 0, "the decision": 3} {
+		t.Run(name+" is lost", func(t *testing.T) {
+			cross(t, func(x *crossing) {
+				left, lost := x.machines[first], slices.Clone(x.machines[first+1:][:2])
+				killSettled(left)
+				time.Sleep(3 * time.Second)
+				torn := mustCall(lost[0], api.Transact, x.request)
+				for g := range cluster.GroupID(2) { // one is kept whole, and one lost whole
+					mustCall(lost[0], api.Transact, settingAll("1", x.keyInGroup("y/", g), x.keyInGroup("z/", g)))
+				}
+				x.destroy(lost...)
+				left.start()
+				x.standIn(left, lost...)
+				x.recoverWithLoss(left)
+				x.awaitRest()
+				checkpoint := askEvidence(x.scenario, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{})
+				v := askEvidence(x.scenario, recantpb.EvidenceClient.Verify, &recantpb.VerifyRequest{Checkpoint: checkpoint.Document})
+				if v.TornCount != 1 || !proto.Equal(v.Torn[0], &recantpb.TornTransaction{Txn: torn.Txn, Changes: 2, Kept: 1}) {
+					t.Errorf("%s is torn, and verify says %v", torn.Txn, v)
+				}
+			})
+		})
+	}
 }

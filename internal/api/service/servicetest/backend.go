@@ -190,6 +190,8 @@ func (p parts) Feed(ctx context.Context, by records.Author, req *pb.FeedRequest)
 	return call(ctx, p, by, req, new(pb.AuditResponse))
 }
 
+func (parts) AddTorn(context.Context, records.Author, *pb.Verification) error { return nil }
+
 func (p parts) Summarize(ctx context.Context, by records.Author, req *pb.SummarizeRequest) (*pb.Summary, error) {
 	return call(ctx, p, by, req, new(pb.Summary))
 }

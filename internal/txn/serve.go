@@ -29,7 +29,8 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 		err := store.Fetching(ctx, func() error {
 			began, failedAt, answers = false, -1, answers[:0]
 			return c.kind.Update(ctx, r, priority, func(w *store.Writer, judge Judge) error {
-				f := fragment{router: h.router, replica: r, writer: w, judge: judge}
+				f := fragment{shards: h.router.Layout().Shards, writer: w, judge: judge}
+				f.checkPlace = func(key string) error { return h.router.CheckWritable(r, w, key) }
 				for began = true; len(answers) < len(steps) && w.HasTimeAfter(len(answers)); {
 					answer, err := f.take(steps[len(answers)], dropped[len(answers)])
 					if err != nil {

@@ -10,8 +10,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
-	"github.com/harbor-mutual/recant/internal/replication/replica"
-	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/internal/txn/txnpb"
@@ -26,10 +24,11 @@ const (
 
 // fragment takes steps, under a group's write lock.
 type fragment struct {
-	router  *route.Router
-	replica *replica.Replica
-	writer  *store.Writer
-	judge   Judge
+	shards uint32
+	// checkPlace returns an error unless a key is the group's.
+	checkPlace func(key string) error
+	writer     *store.Writer
+	judge      Judge
 	// knownFence is zero until the row has been read.
 	knownFence uint64
 }
@@ -37,10 +36,10 @@ type fragment struct {
 // take returns an error if the fragment must be discarded. The step then comes again as dropped.
 func (f *fragment) take(s *txnpb.Step, dropped error) (*txnpb.Answer, error) {
 	for _, m := range s.Want.GetMembers() {
-		dropped = cmp.Or(dropped, f.router.CheckWritable(f.replica, f.writer, m.Key))
+		dropped = cmp.Or(dropped, f.checkPlace(m.Key))
 	}
 	if s.Op == txnpb.Op_OP_ASK { // another group would know nothing of the attempt
-		dropped = cmp.Or(dropped, f.router.CheckWritable(f.replica, f.writer, s.Attempt.Anchor))
+		dropped = cmp.Or(dropped, f.checkPlace(s.Attempt.Anchor))
 	}
 	if dropped != nil {
 		return failure(dropped), nil
@@ -135,7 +134,7 @@ func (f *fragment) decide(s *txnpb.Step) (*txnpb.Answer, error) {
 		return &txnpb.Answer{}, nil
 	}
 	answer := &txnpb.Answer{}
-	joint.ID.Shard = f.router.Layout().ShardOf(a.Anchor)
+	joint.ID.Shard = w.Partitioning().Prefixes.ShardOf(a.Anchor, f.shards)
 	commit, refusal, err := f.judge.Decide(a.Header, s.Want.Members, vote, func() (_ hlc.Timestamp, err error) {
 		if len(s.Keys) > 0 {
 			joint.ID.Commit = w.Upcoming()

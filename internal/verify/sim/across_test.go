@@ -15,11 +15,14 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// crossing steers one transaction of two keys through twoTrios. The last three nodes decide it, and the first three lock.
+// crossing steers one transaction of two keys through three groups, each on its own three nodes. The first group locks.
+// Of the others, one decides, and one has the policy that every request needs.
 type crossing struct {
 	*scenario
 	// The coordinator leads no group, so its links can be slowed without slowing the leaders'.
 	coordinator, locker, decider *machine
+	deciders                     []*machine
+	deciding                     cluster.GroupID
 	anchor, locked               string
 	request                      *recantpb.TransactRequest
 	// answered is closed once reply and err are set.
@@ -40,11 +43,12 @@ func atEachStage(t *testing.T, test func(*crossing, stage)) {
 }
 
 func cross(t *testing.T, test func(*crossing)) {
-	runScenario(t, twoTrios(), func(s *scenario) {
-		x := &crossing{scenario: s, anchor: s.keyInGroup("x/a", 1), locked: s.keyInGroup("x/b", 0), answered: make(chan struct{})}
+	runScenario(t, withGroups(oneGroup(3), 9, 3), func(s *scenario) {
+		g := 3 - s.layout.GroupOf("_signin")
+		x := &crossing{scenario: s, deciding: g, deciders: slices.Clone(s.machines[3*g:][:3]), anchor: s.keyInGroup("x/a", g), locked: s.keyInGroup("x/b", 0), answered: make(chan struct{})}
 		s.awaitRest()
 		x.locker, _ = s.roles()
-		x.coordinator, x.decider = s.except(x.locker)[0], s.machines[3]
+		x.coordinator, x.decider = s.except(x.locker)[0], x.deciders[0]
 		mustCall(x.coordinator, api.Transact, settingAll("0", x.anchor, x.locked))
 		x.request = settingAll("1", x.locked, x.anchor)
 		x.request.IdempotencyKey = []byte("once")
@@ -70,12 +74,12 @@ func settingAll(value string, keys ...string) *recantpb.TransactRequest {
 
 // holdAt sends the request, and returns once it has come to a stage, where it stays for some time.
 func (x *crossing) holdAt(at stage, d time.Duration) {
-	for _, m := range x.machines[3:] {
+	for _, m := range x.deciders {
 		from, to := x.coordinator.host, m.host
 		if at == decided {
 			from, to = to, from
 		}
-		defer x.network.Delay(from, to, d)()
+		defer x.network.Lengthen(from, to, d)()
 	}
 	go func() {
 		defer close(x.answered)
@@ -109,7 +113,7 @@ func (x *crossing) requireValue(via *machine, key, want string) {
 // abandon has the coordinator die with its message on the way.
 func (x *crossing) abandon() {
 	x.coordinator.kill()
-	for _, m := range x.machines[3:] {
+	for _, m := range x.deciders {
 		x.network.Reset(x.coordinator.host, m.host)
 	}
 	<-x.answered
@@ -198,9 +202,8 @@ func TestACheckHoldsUntilItsTransactionCommits(t *testing.T) {
 		x.request = checking(settingAll("1", x.anchor), before[1])
 		x.holdAt(prepared, 500*time.Millisecond)
 		began := time.Now()
-		x.requireValue(x.locker, x.locked, "0")
-		if mustCall(x.locker, api.Transact, checking(settingAll("1", x.keyInGroup("other/", 1)), before[1])); time.Since(began) > 200*time.Millisecond {
-			t.Errorf("a read and another check of the key took %v", time.Since(began))
+		if x.requireValue(x.locker, x.locked, "0"); time.Since(began) > 50*time.Millisecond {
+			t.Errorf("a read of the key took %v", time.Since(began))
 		}
 		_, err := call(x.locker, api.Transact, checking(settingAll("1", x.locked), before[0]))
 		if <-x.answered; x.err != nil || recantpb.CodeOf(err) != recantpb.Code_CODE_VERSION_MISMATCH {
@@ -227,6 +230,19 @@ func TestADeadCoordinatorsLocksAreFreedWithinTwoSeconds(t *testing.T) {
 	})
 }
 
+func TestARefusedTransactionStaysRefused(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(1), 1, 2), func(s *scenario) {
+		req := settingAll("1", s.keyInGroup("a", 0), s.keyInGroup("b", 1))
+		req.IdempotencyKey, req.Writes[1].Op, req.Writes[1].Value = []byte("once"), recantpb.Op_OP_DELETE, nil
+		for range 2 {
+			if _, err := call(s.machines[0], api.Transact, req); recantpb.AsError(err, 0).GetKey() != req.Writes[1].Key {
+				t.Errorf("it got %v", err)
+			}
+			answer(s, api.Transact, settingAll("0", req.Writes[1].Key))
+		}
+	})
+}
+
 func TestADecisionThatComesAfterItsLocksAreFreedIsRefused(t *testing.T) {
 	cross(t, func(x *crossing) {
 		x.holdAt(prepared, 950*time.Millisecond)
@@ -238,10 +254,10 @@ func TestADecisionThatComesAfterItsLocksAreFreedIsRefused(t *testing.T) {
 
 // The lock is old enough to be asked about while its decision is still on the way to the disks.
 func TestATransactionCommitsOnSlowDisks(t *testing.T) {
-	for name, first := range map[string]int{"that decide": 3, "all over": 0} {
+	for i, name := range []string{"that decide", "all over"} {
 		t.Run(name, func(t *testing.T) {
 			cross(t, func(x *crossing) {
-				for _, m := range x.machines[first:] {
+				for _, m := range [][]*machine{x.deciders, x.machines}[i] {
 					m.disk.SetSyncTime(950 * time.Millisecond)
 					defer m.disk.SetSyncTime(x.syncTime)
 				}
@@ -257,7 +273,7 @@ func TestATransactionCommitsOnSlowDisks(t *testing.T) {
 func (x *crossing) strand(at stage) (end func()) {
 	x.holdAt(at, 500*time.Millisecond)
 	x.abandon()
-	down := x.machines[4:]
+	down := x.deciders[1:]
 	for _, m := range down {
 		m.kill()
 	}
@@ -276,13 +292,23 @@ func (x *crossing) strand(at stage) (end func()) {
 	}
 }
 
-func TestALockOutlastsCheckpointsAndRestarts(t *testing.T) {
+func TestALockOutlastsItsLogAndItsDisks(t *testing.T) {
+	slow.Test(t)
 	cross(t, func(x *crossing) {
 		end := x.strand(decided)
 		for _, m := range x.machines[:3] {
-			m.stop()
+			for range 8 { // the log must no longer have the lock
+				filler := settingAll(fmt.Sprintf(`"%x"`, rand.Perm(2000)), x.keyInGroup("other/", 0))
+				x.await(func() error { _, err := call(m, api.Transact, filler); return err })
+			}
+			m.lose("store")
 			m.start()
-			x.await(func() error { _, err := get(m, x.keyInGroup("other/", 0)); return err })
+			x.await(func() error {
+				if status, err := m.status(); err != nil || !isWhole(status.Groups[0]) {
+					return fmt.Errorf("the group is not whole (%w)", err)
+				}
+				return nil
+			})
 		}
 		end()
 	})
@@ -292,7 +318,7 @@ func TestALockFollowsItsKeyThroughASplit(t *testing.T) {
 	slow.Test(t)
 	cross(t, func(x *crossing) {
 		end := x.strand(decided)
-		x.splitInto(16)
+		_, _ = call(x.locker, api.Configure, &recantpb.ConfigureRequest{LeastGroups: 16}) // it takes effect, but its record may be for the group that is down
 		x.await(func() error {
 			if groups := answer(x.scenario, api.Routes, &recantpb.RoutesRequest{}).Groups; len(groups) < 3 {
 				return fmt.Errorf("there are %d groups", len(groups))
@@ -310,7 +336,7 @@ func TestARestoreFinishesWhatWasDecidedAtItsCut(t *testing.T) {
 		x.holdAt(at, 500*time.Millisecond)
 		taken := x.backUpVia(x.locker)
 		<-x.answered
-		x.restoreAll(taken, 4)
+		x.restoreAll(taken, 6)
 		x.requireValue(x.locker, x.locked, valueAfter(at))
 		x.err = fmt.Errorf("the answer was the old cluster's")
 		x.requireOnce()
@@ -356,14 +382,15 @@ func TestContendedTransactionsAllCommit(t *testing.T) {
 
 func TestVerifyListsTheTransactionsThatARecoveryHasTorn(t *testing.T) {
 	slow.Test(t)
-	for name, first := range map[string]int{"the lock": 0, "the decision": 3} {
+	for i, name := range []string{"the lock", "the decision"} {
 		t.Run(name+" is lost", func(t *testing.T) {
 			cross(t, func(x *crossing) {
-				left, lost := x.machines[first], slices.Clone(x.machines[first+1:][:2])
+				trio := [][]*machine{slices.Clone(x.machines[:3]), x.deciders}[i]
+				left, lost := trio[0], trio[1:]
 				killSettled(left)
 				time.Sleep(3 * time.Second)
 				torn := mustCall(lost[0], api.Transact, x.request)
-				for g := range cluster.GroupID(2) { // one is kept whole, and one lost whole
+				for _, g := range []cluster.GroupID{0, x.deciding} { // one is kept whole, and one lost whole
 					mustCall(lost[0], api.Transact, settingAll("1", x.keyInGroup("y/", g), x.keyInGroup("z/", g)))
 				}
 				x.destroy(lost...)

@@ -75,6 +75,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [gaps](gaps.md) | What a recovery's loss means to replies, feeds, rollbacks and tokens |
 | **Interfaces** | |
 | [transactions](transactions.md) | Several records in one fragment, and a commit time that hides the steps |
+| [transactions-across-groups](transactions-across-groups.md) | Two-phase commit whose record of a decision is history itself |
 | [partitions](partitions.md) | How a prefix comes to be placed by its braced part, and what jobs gain |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |

@@ -91,7 +91,7 @@ func TestTransactions(t *testing.T) {
 				all[i].Writes = append(all[i].Writes, client.Write{Op: client.OpPut, Key: fmt.Sprintf("p/{m%d}/%s", i, name), Value: []byte("2")})
 			}
 		}
-		all[9].Writes[1].Key = "elsewhere"
+		all[9].Writes[1].Key, all[11].Writes[1].Key = "_elsewhere", "p/{m}/elsewhere"
 		for i, result := range c.CommitEach(ctx, all) {
 			wantCode(t, result.Err, map[int]client.Code{7: client.CodeExists, 9: client.CodeInvalid}[i])
 		}

@@ -1570,6 +1570,13 @@ components:
         node: {type: string}
         shards: {type: string}
         reason: {type: string}
+    TornTransaction:
+      type: object
+      required: [txn, changes, kept]
+      properties:
+        txn: {type: string}
+        changes: {type: integer}
+        kept: {type: integer}
     Verification:
       type: object
       required: [intact, cut, time, changes_checked, replicas_checked, alterations, unchecked]
@@ -1585,13 +1592,7 @@ components:
         torn:
           description: The first 10,000 transactions of which those gaps have taken some changes and left others.
           type: array
-          items:
-            type: object
-            required: [txn, changes, kept]
-            properties:
-              txn: {type: string}
-              changes: {type: integer}
-              kept: {type: integer}
+          items: {$ref: "#/components/schemas/TornTransaction"}
         torn_count: {type: integer, format: int64}
     Export:
       type: object

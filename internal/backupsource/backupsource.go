@@ -226,7 +226,7 @@ func (s *Source) ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackup
 
 func (s *Source) serveHistory(ctx context.Context, r *replica.Replica, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	if err := s.router.ReachStamp(ctx, r, span.UpTo); err != nil {
+	if err := s.router.Reach(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
 	job := s.host.Budget.Start(budget.Export, budgetCaller)

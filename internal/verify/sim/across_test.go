@@ -180,6 +180,7 @@ func TestNobodySeesHalfOfATransactionThatIsDecided(t *testing.T) {
 }
 
 func TestAPlainWriteGoesAfterTheTransactionThatHasItsKey(t *testing.T) {
+	slow.Test(t)
 	atEachStage(t, func(x *crossing, at stage) {
 		x.holdAt(at, 500*time.Millisecond)
 		if result := mustCall(x.locker, api.Write, &recantpb.WriteRequest{Writes: settingAll("2", x.locked).Writes}).Results[0]; result.Error != nil {
@@ -193,6 +194,7 @@ func TestAPlainWriteGoesAfterTheTransactionThatHasItsKey(t *testing.T) {
 
 // Each of two transactions checks the key that the other writes.
 func TestACheckHoldsUntilItsTransactionCommits(t *testing.T) {
+	slow.Test(t)
 	cross(t, func(x *crossing) {
 		before := answer(x.scenario, api.Get, &recantpb.GetRequest{Keys: []string{x.anchor, x.locked}}).Records
 		checking := func(req *recantpb.TransactRequest, r *recantpb.Record) *recantpb.TransactRequest {
@@ -244,6 +246,7 @@ func TestARefusedTransactionStaysRefused(t *testing.T) {
 }
 
 func TestADecisionThatComesAfterItsLocksAreFreedIsRefused(t *testing.T) {
+	slow.Test(t)
 	cross(t, func(x *crossing) {
 		x.holdAt(prepared, 950*time.Millisecond)
 		<-x.answered
@@ -254,6 +257,7 @@ func TestADecisionThatComesAfterItsLocksAreFreedIsRefused(t *testing.T) {
 
 // The lock is old enough to be asked about while its decision is still on the way to the disks.
 func TestATransactionCommitsOnSlowDisks(t *testing.T) {
+	slow.Test(t)
 	for i, name := range []string{"that decide", "all over"} {
 		t.Run(name, func(t *testing.T) {
 			cross(t, func(x *crossing) {
@@ -344,6 +348,7 @@ func TestARestoreFinishesWhatWasDecidedAtItsCut(t *testing.T) {
 }
 
 func TestASuspensionReturnsOnlyAfterTheActorsLastChange(t *testing.T) {
+	slow.Test(t)
 	cross(t, func(x *crossing) {
 		x.holdAt(decided, 500*time.Millisecond)
 		mustCall(x.locker, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "teller", Suspended: true})

@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -17,11 +16,12 @@ import (
 // operator may give those up. A node that is away is known to lack writes too. So beside it, one lost disk
 // may go on only from the other's if that is not in doubt. An empty one must also hear from the node that is away, as
 // it would if that had its vote. Otherwise two voters that are cut apart could each go on with a stand-in for the other.
+// The node that is away is also polled while its vote is being taken or given back. Its own lost disk is no second loss.
 
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
 func (m *Machine) mayBeFormer() bool {
 	p, placed := m.poll, m.config.Cluster.Placement()
-	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() || m.Known.GetAway() != 0 && p.anyLost() && !p.tally.anySound() {
+	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() || m.Known.GetAway() != 0 && p.anyLost(m.Known.Staying()) && !p.tally.anySound() {
 		return true
 	}
 	return !p.tally.anySound() && !p.justMade && (!m.config.Cluster.LayoutConfirmed() || m.patient())
@@ -37,7 +37,9 @@ func (p *poll) mostlyLost() bool {
 	return p.tally.mostly(func(id cluster.NodeID) bool { return p.lost[id] })
 }
 
-func (p *poll) anyLost() bool { return slices.Contains(slices.Collect(maps.Values(p.lost)), true) }
+func (p *poll) anyLost(of []cluster.NodeID) bool {
+	return slices.ContainsFunc(of, func(id cluster.NodeID) bool { return p.lost[id] })
+}
 
 // Blocked reports whether the group has enough voters up to serve, and yet this one waits for a missing node or an operator.
 func (m *Machine) Blocked() bool {

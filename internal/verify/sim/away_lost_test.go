@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 func TestBesideANodeThatIsAwayAnEmptyDiskClearsNoRebootedOne(t *testing.T) {
@@ -34,4 +37,27 @@ func TestBesideANodeThatIsAwayAnEmptyDiskClearsNoRebootedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The two have logged the change that gives the vote back, so they poll the third. They do not know that it is committed.
+func TestAnEmptyDiskOfTheNodeThatWasAwayHoldsUpNoReboot(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		away := s.machines[2]
+		rest := s.leaveDown(away)
+		reseated := make(chan struct{}, 1)
+		s.diary.watch(func(line string) {
+			if strings.Contains(line, "changed members") {
+				wait.Nudge(reseated)
+			}
+		})
+		away.keepOnlyIdentity()
+		away.start()
+		<-reseated
+		for _, m := range rest {
+			m.losePower(0)
+		}
+		startAll(rest...)
+		s.requireServiceWithin(10*time.Second, rest[0])
+	})
 }

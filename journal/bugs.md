@@ -191,3 +191,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Splitting a few groups into hundreds multiplies the disk that they use](bugs/deep-split-multiplies-disk.md). Open.
 - [A new leader's first reads marked a record whose resolve was below the floor](bugs/resolve-below-floor-keeps-mark.md).
 - [A new leader marked a record whose resolve was archived before the trace saw it](bugs/archived-resolve-keeps-mark.md).
+- [The empty disk of a node that was away kept two rebooted ones in doubt](bugs/away-nodes-empty-disk-blocks-reboots.md).
+- [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md). Open.

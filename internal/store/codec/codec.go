@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 )
 
 // ErrDamaged says that stored bytes are missing or are not what was written.
@@ -38,58 +39,63 @@ func AppendUvarints(dst []byte, numbers ...uint64) []byte {
 // Reader takes fields from the front of a buffer. After the first one that does not fit, it
 // returns zeros and Failed is true, so a decoder checks once, at its end.
 type Reader struct {
-	rest   []byte
+	// Only at moves, as to store a slice for each field would cost more than to decode it.
+	data   []byte
+	at     int
 	failed bool
 }
 
 // NewReader returns a Reader whose results alias data.
-func NewReader(data []byte) Reader { return Reader{rest: data} }
+func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // Failed reports whether a field did not fit.
 func (r *Reader) Failed() bool { return r.failed }
 
 // More reports whether any bytes are left.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.data) }
 
 // Len returns how many bytes are left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Done reports whether the fields used up the buffer exactly.
 func (r *Reader) Done() bool { return !r.failed && !r.More() }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Take returns the next n bytes.
 func (r *Reader) Take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	field := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return field
+	start := r.at
+	r.at += int(n)
+	return r.data[start:r.at:r.at]
 }
 
 // Rest returns all that is left.
-func (r *Reader) Rest() []byte { return r.Take(uint64(len(r.rest))) }
+func (r *Reader) Rest() []byte { return r.Take(uint64(r.Len())) }
 
 // Bytes returns a field written by AppendBytes.
 func (r *Reader) Bytes() []byte {
-	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) { // nearly every field is short
-		end := 1 + int(rest[0])
-		r.rest = rest[end:]
-		return rest[1:end:end]
+	if data, at := r.data, uint(r.at); at < uint(len(data)) && data[at] < 0x80 { // nearly every field is short
+		if end := at + 1 + uint(data[at]); end <= uint(len(data)) {
+			r.at = int(end)
+			return data[at+1 : end : end]
+		}
 	}
 	return r.Take(r.Uvarint())
 }
 
 // Byte returns the next byte.
 func (r *Reader) Byte() byte {
-	if field := r.Take(1); field != nil {
-		return field[0]
+	if !r.More() {
+		r.Fail()
+		return 0
 	}
-	return 0
+	r.at++
+	return r.data[r.at-1]
 }
 
 // Uint32 returns a little-endian number.
@@ -110,12 +116,23 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint returns a varint.
 func (r *Reader) Uvarint() uint64 {
-	n, size := binary.Uvarint(r.rest)
+	// Distances between versions take three to six bytes, and the end of a loop over them is often mispredicted.
+	if at := r.at; at+8 <= len(r.data) {
+		word := binary.LittleEndian.Uint64(r.data[at : at+8])
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.at += bits.TrailingZeros64(ends)>>3 + 1
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x0fffffff | word>>32<<28
+		}
+	}
+	n, size := binary.Uvarint(r.data[r.at:])
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return n
 }
 
@@ -123,7 +140,7 @@ func (r *Reader) Uvarint() uint64 {
 // to allocate or loop by.
 func (r *Reader) Count() int {
 	n := r.Uvarint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}

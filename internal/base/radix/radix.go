@@ -3,9 +3,9 @@
 package radix
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -21,7 +21,7 @@ type Item struct {
 
 const (
 	// countingFrom is the fewest items that repay a radix sort's counting.
-	countingFrom = 48
+	countingFrom = 32
 	itemsPerPace = 2048
 	// keyDigits bytes of a key go in an item. The last digit is how many there were, or one more if the key goes on.
 	keyDigits = 7
@@ -30,52 +30,51 @@ const (
 func (i Item) goesOn() bool { return byte(i.Digits) > keyDigits }
 
 // ByDigits sorts items by their Digits.
-func ByDigits(items []Item, pace func()) {
-	if len(items) < countingFrom {
-		slices.SortStableFunc(items, Compare)
-		return
-	}
-	byDigits(items, make([]Item, len(items)), pace)
-}
+func ByDigits(items []Item, pace func()) { newSorter(items, pace).byDigits(items) }
 
 // ByKeys sorts items by the keys at their places, and overwrites their Digits.
 func ByKeys(items []Item, keyAt func(place uint32) []byte, pace func()) {
-	byKeys(items, make([]Item, len(items)), 0, keyAt, pace)
+	newSorter(items, pace).byKeys(items, 0, keyAt)
 }
 
-// byKeys takes items whose keys agree up to depth. spare is as long as items.
-func byKeys(items, spare []Item, depth int, keyAt func(uint32) []byte, pace func()) {
-	for i := range items {
-		if i%itemsPerPace == 0 {
-			pace()
-		}
-		rest := keyAt(items[i].Place)[depth:]
-		var digits [keyDigits + 1]byte
-		copy(digits[:], rest)
-		digits[keyDigits] = byte(min(len(rest), keyDigits+1))
-		items[i].Digits, items[i].Repeated = binary.BigEndian.Uint64(digits[:]), false
+// A sorter divides the items by their highest digit that differs. So after a pass or two, each part fits the processor's cache.
+type sorter struct {
+	spare []Item
+	pace  func()
+	// unpaced counts the visits to items since pace was called.
+	unpaced int
+}
+
+func newSorter(items []Item, pace func()) *sorter {
+	s := &sorter{pace: pace}
+	if len(items) >= countingFrom {
+		s.spare = make([]Item, len(items))
 	}
-	if len(items) < countingFrom {
-		slices.SortStableFunc(items, func(a, b Item) int {
-			if a.Digits != b.Digits || !a.goesOn() {
-				return cmp.Compare(a.Digits, b.Digits)
-			}
-			return bytes.Compare(keyAt(a.Place)[depth:], keyAt(b.Place)[depth:])
-		})
-		for i := 1; i < len(items); i++ {
-			a, b := &items[i-1], &items[i]
-			a.Repeated = a.Digits == b.Digits && (!a.goesOn() || bytes.Equal(keyAt(a.Place)[depth:], keyAt(b.Place)[depth:]))
-		}
-		return
+	return s
+}
+
+func (s *sorter) visit(items []Item) []Item {
+	if s.unpaced += len(items); s.unpaced >= itemsPerPace {
+		s.unpaced = 0
+		s.pace()
 	}
-	byDigits(items, spare, pace)
-	for len(items) > 0 {
+	return items
+}
+
+// byKeys takes items whose keys agree up to depth.
+func (s *sorter) byKeys(items []Item, depth int, keyAt func(uint32) []byte) {
+	for some := range slices.Chunk(items, itemsPerPace) {
+		for i, item := range s.visit(some) {
+			some[i] = Item{Digits: digitsOf(keyAt(item.Place), depth), Place: item.Place}
+		}
+	}
+	for s.byDigits(items); len(items) > 0; {
 		n := 1
 		for n < len(items) && items[n].Digits == items[0].Digits {
 			n++
 		}
 		if n > 1 && items[0].goesOn() {
-			byKeys(items[:n], spare[:n], depth+keyDigits, keyAt, pace)
+			s.byKeys(items[:n], depth+keyDigits, keyAt)
 		} else {
 			for i := range n - 1 {
 				items[i].Repeated = true
@@ -85,42 +84,67 @@ func byKeys(items, spare []Item, depth int, keyAt func(uint32) []byte, pace func
 	}
 }
 
-func byDigits(items, spare []Item, pace func()) {
+func digitsOf(key []byte, depth int) (digits uint64) {
+	left := len(key) - depth
+	switch {
+	case left > keyDigits:
+		return binary.BigEndian.Uint64(key[depth:])&^0xff | (keyDigits + 1)
+	case len(key) > keyDigits:
+		digits = binary.BigEndian.Uint64(key[len(key)-8:])
+	default:
+		for _, digit := range key {
+			digits = digits<<8 | uint64(digit)
+		}
+	}
+	return digits<<(64-8*left) | uint64(left)
+}
+
+func (s *sorter) byDigits(items []Item) {
+	if len(items) < countingFrom {
+		byInsertion(s.visit(items))
+		return
+	}
 	var differ uint64
 	for _, item := range items {
 		differ |= item.Digits ^ items[0].Digits
 	}
-	from, to := items, spare
-	for shift := 0; shift < 64; shift += 8 {
-		if byte(differ>>shift) != 0 {
-			byDigit(from, to, shift, pace)
-			from, to = to, from
+	if differ == 0 {
+		return
+	}
+	shift := uint(max(bits.Len64(differ)-8, 0)) & 63
+	var ends [256]int32
+	for some := range slices.Chunk(items, itemsPerPace) {
+		for _, item := range s.visit(some) {
+			ends[byte(item.Digits>>shift)]++
 		}
 	}
-	if &from[0] != &items[0] {
-		copy(items, from)
+	var start int32
+	for digit := range ends {
+		ends[digit], start = start, start+ends[digit]
+	}
+	for some := range slices.Chunk(items, itemsPerPace) {
+		for _, item := range s.visit(some) {
+			end := &ends[byte(item.Digits>>shift)]
+			s.spare[*end] = item
+			*end++
+		}
+	}
+	copy(items, s.spare)
+	start = 0
+	for _, end := range &ends {
+		if end-start > 1 {
+			s.byDigits(items[start:end])
+		}
+		start = end
 	}
 }
 
-func byDigit(from, to []Item, shift int, pace func()) {
-	var next [256]int
-	for some := range slices.Chunk(from, itemsPerPace) {
-		pace()
-		for _, item := range some {
-			next[byte(item.Digits>>shift)]++
+func byInsertion(items []Item) {
+	for i, item := range items {
+		for ; i > 0 && items[i-1].Digits > item.Digits; i-- {
+			items[i] = items[i-1]
 		}
-	}
-	start := 0
-	for digit, count := range next {
-		next[digit], start = start, start+count
-	}
-	for some := range slices.Chunk(from, itemsPerPace) {
-		pace()
-		for _, item := range some {
-			digit := byte(item.Digits >> shift)
-			to[next[digit]] = item
-			next[digit]++
-		}
+		items[i] = item
 	}
 }
 

@@ -259,7 +259,12 @@ func (s windowed) begin(ctx context.Context) error {
 		}
 	}
 	err := p.eachKey(ctx, len(heirs), func(i int) hashed { return w.keyOf(&w.list[heirs[i]]) }, func(i int, k hashed) error {
-		tainted, _, err := p.inTaintedSpan(k, w.list[heirs[i]].follows)
+		e := &w.list[heirs[i]]
+		known := e.follows
+		if e.version <= p.progress.Through { // its own state is nearly always in the slot, where an older one may need the rows
+			known = e.version
+		}
+		tainted, _, err := p.inTaintedSpan(k, known)
 		if tainted {
 			s.taint(heirs[i])
 		}

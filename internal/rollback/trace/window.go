@@ -59,11 +59,14 @@ func (w *Window) Bytes() int { return w.bytes() + len(w.reads)*int(unsafe.Sizeof
 // NewWindow returns an empty window.
 func NewWindow() *Window { return &Window{events: newEvents()} }
 
-// NewLike returns an empty window with room for a little more than this one has.
-func (w *Window) NewLike() *Window {
-	next := NewWindow()
-	next.reserve(len(w.list) * 5 / 4)
-	return next
+// ReadToKeep is Read into a new window, which holds no more memory than its Bytes say.
+func ReadToKeep(ctx context.Context, source Source, pacer Pacer, req *pb.StepRequest) (*Window, *pb.StepResponse, error) {
+	roomy := spareWindow(int(req.GetWindowBytes()))
+	defer roomy.recycle()
+	resp, err := roomy.Read(ctx, source, pacer, req)
+	kept := *roomy
+	kept.list, kept.text, kept.reads, kept.oldReads = slices.Clone(roomy.list), slices.Clone(roomy.text), append([]read(nil), roomy.reads...), nil
+	return &kept, resp, err
 }
 
 // Read fills an empty window from the start of a request's range, to its end or until it is full. It replies

@@ -36,18 +36,6 @@ type sharedWindow struct {
 	ready      bool
 }
 
-func (s *sharedWindows) newWindow() *trace.Window {
-	s.mu.Lock()
-	last := s.list[max(len(s.list)-1, 0):]
-	if len(last) == 0 {
-		s.mu.Unlock()
-		return trace.NewWindow()
-	}
-	like := last[0].window
-	s.mu.Unlock()
-	return like.NewLike()
-}
-
 func (s *sharedWindows) add(w *sharedWindow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -109,8 +97,9 @@ func (s *Tracer) shareIn(ctx context.Context, all *parts, job *budget.Job, req *
 		if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetUpTo())); err != nil {
 			return nil, nil, err
 		}
-		w = &sharedWindow{id: req.GetStep(), window: all.shared.newWindow(), labels: target.Labels{}}
-		resp, err := w.window.Read(ctx, &source{Group: r.Store(), labels: w.labels, losses: lookup.PossibleLosses(s.rt.Layout())}, job, req)
+		w = &sharedWindow{id: req.GetStep(), labels: target.Labels{}}
+		var resp *pb.StepResponse
+		w.window, resp, err = trace.ReadToKeep(ctx, &source{Group: r.Store(), labels: w.labels, losses: lookup.PossibleLosses(s.rt.Layout())}, job, req)
 		if err == nil {
 			all.shared.add(w)
 		}

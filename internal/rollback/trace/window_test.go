@@ -53,3 +53,23 @@ func TestAWindowReadsNoRowForEventsThatWereTaken(t *testing.T) {
 		t.Errorf("%d look-ups, and the error %v", rows.scans, err)
 	}
 }
+
+func TestAKeptWindowHoldsNoSpareMemoryAndSharesNone(t *testing.T) {
+	w := newWorld(1, 100_000, 0)
+	w.length = 50_000 // a guess that is far too high
+	for v := range hlc.Timestamp(200) {
+		w.add(&entry{Change: change.Change{Key: fmt.Sprint(int(v)), Version: v + 1}})
+	}
+	var kept []*Window
+	for _, after := range []uint64{0, 100} {
+		req := &pb.StepRequest{After: after, UpTo: after + 100, WindowBytes: 1 << 20, ReadBytes: 1 << 20, Shards: 2, FirstShards: []uint32{0}}
+		window, _, err := ReadToKeep(t.Context(), w.groups[0], w, req)
+		if err != nil || cap(window.list) > 2*len(window.list) || cap(window.text) > 2*len(window.text) || cap(window.reads) > 0 {
+			t.Fatalf("room for %d events and %d bytes: %v", cap(window.list), cap(window.text), err)
+		}
+		kept = append(kept, window)
+	}
+	if e := kept[0].list[1]; e.version != 1 || string(kept[0].textAt(e.text)) != "0" {
+		t.Errorf("the first window now begins with %+v", e)
+	}
+}

@@ -98,3 +98,13 @@ func (c *conn) Write(p []byte) (sent int, _ error) {
 		}
 	}
 }
+
+// WriteBuffers is buffers.WriteTo, which would tell the scheduler of its calls.
+func WriteBuffers(c net.Conn, buffers *net.Buffers) (int64, error) {
+	if own, ok := c.(interface {
+		writeBuffers(*net.Buffers) (int64, error)
+	}); ok {
+		return own.writeBuffers(buffers)
+	}
+	return buffers.WriteTo(c)
+}

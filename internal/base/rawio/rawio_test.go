@@ -56,6 +56,36 @@ func TestMoreThanTheSocketsHoldComesBackWhole(t *testing.T) {
 	}
 }
 
+func TestBuffersOfAnyNumberAndSizeArriveInOrder(t *testing.T) {
+	near, far := pair(t)
+	sent := make([]byte, 16<<20)
+	_, _ = rand.Read(sent)
+	var buffers net.Buffers
+	for rest := sent; len(rest) > 0; {
+		size := len(buffers) % 200
+		if len(buffers)%3000 == 2999 {
+			size = 1 << 20
+		}
+		size = min(size, len(rest))
+		buffers, rest = append(buffers, rest[:size]), rest[size:]
+	}
+	buffers = append(buffers, nil)
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		if n, err := rawio.WriteBuffers(near, &buffers); n != int64(len(sent)) || err != nil {
+			t.Errorf("it wrote %d bytes: %v", n, err)
+		}
+		near.Close()
+		if n, err := rawio.WriteBuffers(near, &net.Buffers{sent}); n != 0 || !errors.Is(err, net.ErrClosed) {
+			t.Errorf("after the end, it wrote %d bytes: %v", n, err)
+		}
+	})
+	if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("%d other bytes came: %v", len(got), err)
+	}
+}
+
 func TestErrorsAreThoseOfAnyConnection(t *testing.T) {
 	for want, cause := range map[error]func(near net.Conn, far *net.TCPConn) error{
 		os.ErrDeadlineExceeded: func(near net.Conn, _ *net.TCPConn) error { return near.SetDeadline(time.Now()) },

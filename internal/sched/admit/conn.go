@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 )
 
 // Conn is a connection behind a Gate. The methods that handlers call do nothing on a nil one.
@@ -75,7 +77,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // WriteBuffers writes them all, in one system call if it can.
 func (c *Conn) WriteBuffers(buffers *net.Buffers) error {
-	n, err := buffers.WriteTo(c.Conn)
+	n, err := rawio.WriteBuffers(c.Conn, buffers)
 	c.add(&c.unsent, -n)
 	return err
 }

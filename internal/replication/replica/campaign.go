@@ -34,11 +34,22 @@ type campaign struct {
 	// At votedTick it voted for candidate, which is zero once that is no longer waited for.
 	candidate cluster.NodeID
 	votedTick int
+	// contested says that the candidate is this replica, and that it has been refused a vote.
+	contested bool
 	// failures counts the candidates given up since there was a leader.
 	failures int
 	// ignored is the last pre-vote that came while this replica had a leader, at ignoredTick.
 	ignored     *raftpb.Message
 	ignoredTick int
+}
+
+// patience is short in a contest, as a voter that is deaf would never settle it.
+func (c *campaign) patience() int {
+	ticks := patienceTicks
+	if c.contested {
+		ticks = turnTicks
+	}
+	return ticks << min(c.failures, mostBackoffs)
 }
 
 // majorityTicks returns how long it takes to hear from a majority, or from all the live voters if those are fewer.
@@ -81,7 +92,7 @@ func (r *Replica) seekLeader() {
 		r.campaignInTurn(turnTicks + round)
 	case h.Peers.Silent(c.candidate), c.candidate == h.Self && r.raft.BasicStatus().RaftState == raft.StateFollower:
 		r.hurry()
-	case h.ticks > c.votedTick+patienceTicks<<min(c.failures, mostBackoffs)+2*round: // a vote's sync may wait for another
+	case h.ticks > c.votedTick+c.patience()+2*round: // a vote's sync may wait for another
 		r.hurry()
 		// Replicas that differ on who is alive may take the same turn.
 		c.turnsFrom += rand.IntN(1 + 2*min(c.failures, mostBackoffs)*(turnTicks+round))
@@ -134,6 +145,9 @@ func (r *Replica) suspect(node cluster.NodeID) {
 }
 
 func (r *Replica) answerPreVote(asked *raftpb.Message) {
+	if asked.GetTerm() > r.raft.BasicStatus().GetTerm() { // if it is from the leader, that has stepped down
+		r.suspect(cluster.NodeID(asked.GetFrom()))
+	}
 	h, c, status := r.host, &r.election.campaign, r.raft.BasicStatus()
 	theirs, live := restart.At(asked.GetLogTerm(), asked.GetIndex()), r.liveVoters()
 	if status.Lead != raft.None {
@@ -158,7 +172,7 @@ func (r *Replica) followElection(status raft.BasicStatus) {
 	case status.Lead != raft.None:
 		c.candidate = 0
 	case status.GetVote() != raft.None && (newTerm || status.GetVote() != r.voter.Vote):
-		c.candidate, c.votedTick = cluster.NodeID(status.GetVote()), h.ticks
+		c.candidate, c.votedTick, c.contested = cluster.NodeID(status.GetVote()), h.ticks, false
 	case newTerm || r.Leader() != 0: // a candidate that was refused for its shorter log may be unable to win
 		r.hurry()
 	}

@@ -6,3 +6,6 @@ const (
 	ProtocolHeader = "recant-protocol"
 	Protocol       = "2"
 )
+
+// EarlyRefusalsHeader, with any value, says that a stream's client takes an EarlyRefusal before a request's reply.
+const EarlyRefusalsHeader = "recant-early-refusals"

@@ -74,6 +74,11 @@ func (rs *races) noteSave(key string, saved <-chan struct{}) bool {
 	return r.again
 }
 
+func (rs *races) isContested(key string) bool {
+	_, r, _ := rs.last(key, contestedFor)
+	return r.again
+}
+
 // isReread reports whether a read of a contested key is likely to be followed by a save.
 func (rs *races) isReread(key string) bool {
 	_, r, _ := rs.last(key, rereadWithin)

@@ -327,7 +327,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 	if !req.Bulk {
 		s.judged.noteProposal(proposal, req.Writes, resp.Results)
 	}
-	return writeRest{Run: func() (*recantpb.WriteResponse, error) { return resp, proposal.Wait(ctx) }}, nil
+	return s.awaitCommit(ctx, r, proposal, req, resp), nil
 }
 
 // actorAndVia returns who a write is recorded under.

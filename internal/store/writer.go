@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -53,7 +54,13 @@ type fragment struct {
 	bytes   []byte
 	changes []pendingChange
 	rows    []rowID
+	spare   *[]byte // from spareBytes, or nil if the log shares bytes
 }
+
+// spareBytes have held the plain form of a fragment that went to the log packed.
+var spareBytes = sync.Pool{New: func() any { return new(make([]byte, fragmentHeaderBytes, 32<<10)) }}
+
+const maxSpareBytes = 128 << 10
 
 type pendingChange struct {
 	key           keyHash
@@ -121,6 +128,10 @@ func (w *Writer) prune(applied hlc.Timestamp) {
 			}
 		}
 		w.pending[0], w.pending = nil, w.pending[1:]
+		if f.spare != nil && cap(f.bytes) <= maxSpareBytes {
+			*f.spare = f.bytes
+			spareBytes.Put(f.spare)
+		}
 	}
 }
 
@@ -195,19 +206,22 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 	stamp = w.taken
 	w.writeLags()
 	format := w.Format()
-	finished := func(fragment []byte) []byte {
-		finishFragment(fragment, stamp)
-		fragment[0] = byte(format)
-		return slices.Clip(bytes.Clone(fragment))
-	}
-	f := &fragment{stamp: stamp, bytes: finished(w.open.bytes), changes: slices.Clone(w.open.changes)}
-	if encoded = f.bytes; format >= cluster.Format3 {
+	finishFragment(w.open.bytes, stamp)
+	w.open.bytes[0] = byte(format)
+	if encoded = w.open.bytes; format >= cluster.Format3 {
 		if len(w.pending) == 0 {
 			w.packer.blocks.Follow(w.group.columns[dataColumn])
 		}
 		if packed := w.packer.pack(w.open.bytes); len(packed) < len(encoded) {
-			encoded = finished(packed)
+			finishFragment(packed, stamp)
+			encoded, packed[0] = packed, byte(format)
 		}
+	}
+	encoded = slices.Clip(bytes.Clone(encoded))
+	f := &fragment{stamp: stamp, bytes: encoded, changes: slices.Clone(w.open.changes)}
+	if len(encoded) < len(w.open.bytes) {
+		f.spare = spareBytes.Get().(*[]byte)
+		f.bytes, w.open.bytes = w.open.bytes, *f.spare
 	}
 	if len(w.newRows) > 0 {
 		f.rows = slices.Collect(maps.Keys(w.newRows))

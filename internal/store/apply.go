@@ -3,9 +3,11 @@ package store
 import (
 	"fmt"
 	"maps"
+	"unsafe"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/arena"
 	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 )
@@ -39,6 +41,9 @@ type blockTerm struct {
 	block hlc.Timestamp
 }
 
+// An entry has left the processor's cache by the time it is applied, and each of its steps tells where the next begins.
+const maxEntryBytesAhead = 128 << 10
+
 // Apply appends a log entry: any number of fragments, concatenated. An entry that is malformed or
 // out of order changes nothing. After any other error the store accepts no more writes.
 func (g *Group) Apply(index, term uint64, entry []byte) error {
@@ -47,6 +52,7 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	if err := g.checkNext(index); err != nil {
 		return err
 	}
+	arena.Fetch(unsafe.Pointer(unsafe.SliceData(entry)), min(len(entry), maxEntryBytesAhead))
 	steps, stamp, err := g.blocks.parseEntry(g.steps[:0], entry, g.applied.Stamp)
 	var lent *lenders
 	if err == nil {

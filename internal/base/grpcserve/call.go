@@ -44,9 +44,12 @@ type Call struct {
 	result           error
 
 	// input has the bytes received and not yet taken, and credit is how many more the client may send.
-	input      []byte
-	credit     int
-	inputEnded bool
+	input []byte
+	// inputMemory, if it is kept, is where input lies. It is reused unless a message may be decoding there.
+	inputMemory []byte
+	decoding    bool
+	credit      int
+	inputEnded  bool
 	// undelivered is what has yet to come of the request's content-length, or noLength.
 	undelivered int64
 	// receiving says that RecvMsg waits for a message. readable, if set, is to run once it would not.
@@ -172,14 +175,26 @@ func (c *Call) takeInput(data []byte, windowBytes uint32, last bool) error {
 		return nil
 	}
 	c.conn.hold(len(data))
-	if len(data) > cap(c.input)-len(c.input) { // It grows with what has come, and not by what a prefix claims.
-		c.input = slices.Grow(c.input, len(c.input)+len(data))
+	if len(data) > cap(c.input)-len(c.input) {
+		c.makeRoom(len(data))
 	}
 	if c.input = append(c.input, data...); !c.receiving && c.readable == nil {
 		return nil
 	}
 	c.offerInput()
 	return nil
+}
+
+// makeRoom grows the input with what has come, and not by what a prefix claims.
+func (c *Call) makeRoom(more int) {
+	if !c.decoding && 2*len(c.input)+more <= cap(c.inputMemory) {
+		c.input = append(c.inputMemory, c.input...)
+		return
+	}
+	c.input, c.inputMemory = slices.Grow(c.input, max(len(c.input)+more, cap(c.inputMemory)-len(c.input))), nil
+	if cap(c.input) <= keptInputBytes {
+		c.inputMemory = c.input[:0]
+	}
 }
 
 // offerInput tells the receiver if it need wait no longer, and otherwise lets the client send what is missing.
@@ -240,13 +255,9 @@ func (c *Call) RecvMsg(m any) error {
 	if err != nil {
 		return status.Errorf(codes.Internal, "decoding the request: %v", err)
 	}
-	if cap(data) <= keptInputBytes {
-		c.conn.mu.Lock()
-		defer c.conn.mu.Unlock()
-		if len(c.input) == 0 && !c.inputEnded {
-			c.input = data[:0]
-		}
-	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.decoding = false
 	return nil
 }
 
@@ -268,6 +279,7 @@ func (c *Call) next() ([]byte, error) {
 			if c.input = c.input[len(data):]; missing == 0 {
 				c.input = nil
 			}
+			c.decoding = true
 			c.conn.hold(-len(data))
 			c.grant(0)
 			return data, nil

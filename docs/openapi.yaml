@@ -1074,7 +1074,7 @@ components:
     Roles: {type: array, items: {type: string, enum: [reader, writer, auditor, resolver, operator, delegate]}}
     Signed: {type: object, description: "A signed document, as evidence.md defines it. Keep it as it is."}
     Outcome: {type: string, enum: [reverted, conflict, already_undone]}
-    ConflictKind: {type: string, enum: [edited, derived]}
+    ConflictKind: {type: string, enum: [edited, derived, linked]}
     ConflictState: {type: string, enum: [open, resolved]}
     Op: {type: string, enum: [put, patch, delete, revert, resolve]}
     Error:
@@ -1414,6 +1414,21 @@ components:
         reason: {type: string}
         dry_run: {type: boolean}
         suspend_actor: {type: boolean}
+        split_large_units: {type: boolean, description: "Units that are too large for one transaction are undone key by key."}
+    Units:
+      type: object
+      description: The transactions among the targets. Those that share a key are one unit.
+      required: [transactions, count, added, large_keys]
+      properties:
+        linking: {type: boolean}
+        transactions: {type: integer, format: int64}
+        count: {type: integer, format: int64}
+        added: {type: integer, format: int64}
+        large_keys: {type: integer, format: int64}
+        shared_key: {type: string}
+        split_large: {type: boolean}
+        reach: {type: array, items: {type: string}}
+        refusal: {type: string}
     RollbackCounts:
       type: object
       required: [targets, after_cut, keys, reverted, conflict, already_undone, derived, open, resolved]
@@ -1425,6 +1440,7 @@ components:
         conflict: {type: integer, format: int64}
         already_undone: {type: integer, format: int64}
         deleted: {type: integer, format: int64, description: "The reverted keys that lose their record. Absent if the pass began before format 3."}
+        linked: {type: integer, format: int64}
         derived: {type: integer, format: int64}
         open: {type: integer, format: int64}
         resolved: {type: integer, format: int64}
@@ -1469,6 +1485,7 @@ components:
         tracing: {$ref: "#/components/schemas/TraceProgress"}
         planned_by: {type: string}
         suspend_actor: {type: boolean}
+        units: {$ref: "#/components/schemas/Units"}
         warnings: {type: array, items: {type: string}}
         behind: {type: boolean, description: "The counts of conflicts are only as of traced_to."}
         matched_nothing: {type: boolean}
@@ -1534,6 +1551,19 @@ components:
         actors: {type: array, items: {type: string}}
         fields: {type: array, items: {type: string}}
         target_fields: {type: array, items: {type: string}}
+        linked: {type: array, items: {$ref: "#/components/schemas/LinkedConflict"}}
+        more_linked: {type: boolean}
+        no_restore: {type: string}
+    LinkedConflict:
+      type: object
+      required: [key, kind, version]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        kind: {$ref: "#/components/schemas/ConflictKind"}
+        version: {$ref: "#/components/schemas/Version"}
+        actors: {type: array, items: {type: string}}
+        fields: {type: array, items: {type: string}}
+        no_merge: {type: string}
     SigningKey:
       type: object
       required: [cluster, key]
@@ -2067,7 +2097,7 @@ components:
         mergeable: {type: integer, format: int64}
     Resolve:
       type: object
-      description: The value is for the action set.
+      description: The value and others are for the action set.
       required: [key, action, if_version]
       properties:
         key: {$ref: "#/components/schemas/Key"}
@@ -2075,6 +2105,9 @@ components:
         if_version: {$ref: "#/components/schemas/Version"}
         value: {$ref: "#/components/schemas/Value"}
         reason: {type: string}
+        others: {$ref: "#/components/schemas/Action"}
+        as_of: {$ref: "#/components/schemas/Bound"}
+        alone: {type: boolean}
     NewResolution:
       type: object
       required: [action]
@@ -2084,6 +2117,7 @@ components:
         as_of: {$ref: "#/components/schemas/Bound"}
         dry_run: {type: boolean}
         reason: {type: string}
+        alone: {type: boolean}
     ResolutionCounts:
       type: object
       required: [matched, resolved, skipped, changed, not_mergeable]
@@ -2093,6 +2127,7 @@ components:
         skipped: {type: integer, format: int64}
         changed: {type: integer, format: int64}
         not_mergeable: {type: integer, format: int64}
+        linked: {type: integer, format: int64}
     Resolution:
       type: object
       required: [id, rollback, state, action, as_of, dry_run, started_by, counts, shards_done, shards]
@@ -2104,6 +2139,7 @@ components:
         action: {$ref: "#/components/schemas/Action"}
         as_of: {$ref: "#/components/schemas/Version"}
         dry_run: {type: boolean}
+        alone: {type: boolean}
         started_by: {type: string}
         reason: {type: string}
         counts: {$ref: "#/components/schemas/ResolutionCounts"}
@@ -2123,7 +2159,7 @@ components:
       required: [key, reason]
       properties:
         key: {$ref: "#/components/schemas/Key"}
-        reason: {type: string, enum: [changed, not_mergeable]}
+        reason: {type: string, enum: [changed, not_mergeable, linked]}
     Skips:
       type: object
       required: [skipped]

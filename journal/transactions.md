@@ -42,4 +42,3 @@ Short runs of `standard --peak` could not resolve 2%. Each cell has thousands of
 ## Left
 
 - An audit names its next pages only while equal strides end between transactions, so an export of mixed sizes fetches one page at a time.
-- A rollback's bounds still go by version, and an audit's by commit time.

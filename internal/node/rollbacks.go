@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/conflict/resolve"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -12,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/drive"
+	"github.com/harbor-mutual/recant/internal/rollback/link"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/plan"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -41,22 +43,24 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	suspensions := suspension.New(rt, recs, sys, terms)
 	rollbacks := record.NewStore(rt, sys)
 	history := lookup.New(rt, b, rollbacks)
-	decider := decide.New(rt, b, terms, rollbacks)
+	linker := link.New(rt, b, rollbacks, history)
+	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
 	indexes := index.New(rt, b, recs, terms, o.ConflictMarkBytes)
 	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
-	lists := list.New(rt, b, recs, rollbacks, traces, indexes)
+	finder := linked.New(rt, b, indexes, history)
+	lists := list.New(rt, b, recs, rollbacks, traces, indexes, finder)
 	planner := plan.New(rt, b, terms, recs, rollbacks, lists)
 	undoers := undone.New(rt, rollbacks, decider, planner)
 	drive.Register(drive.Deps{
-		Router: rt, Terms: terms, System: sys, Rollbacks: rollbacks, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
+		Router: rt, Terms: terms, System: sys, Rollbacks: rollbacks, Linker: linker, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
 	})
 	requests := rollback.New(rollback.Deps{
 		Router: rt, Log: log, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
-		Lookup: history, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers,
+		Lookup: history, Linker: linker, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers,
 	})
 	resolver := resolve.New(resolve.Deps{
 		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
-		Decider: decider, Trace: traces, Index: indexes, Lists: lists,
+		Decider: decider, Trace: traces, Index: indexes, Lists: lists, Linked: finder, Transactions: recs.Transactions(),
 	})
 	repairs := repair.New(rt, host, sys, terms)
 	repairs.Steps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps

@@ -23,6 +23,8 @@ type Author struct {
 	Subject string
 	// FormerSubjects are Subject's names before the identity provider's users were renamed. Only the control of a rollback has them.
 	FormerSubjects []string
+	// Prefixes are the token's, for work that a transaction may lead to keys which the call does not name.
+	Prefixes []string
 	// Actor is who a delegate acts for in this call, if anyone.
 	Actor          string
 	After          hlc.Timestamp

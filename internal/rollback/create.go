@@ -36,7 +36,7 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 	if req.GetDryRun() {
 		rec.PlannedBy = rec.StartedBy
 	}
-	rec.CountsDeleted = s.inFormat3()
+	rec.CountsDeleted, rec.Units = s.inFormat3(), &record.Units{SplitLarge: req.GetSplitLargeUnits(), Within: by.Prefixes}
 	err = s.checkAllowed(ctx, by, req, &rec)
 	if by.IdempotencyKey != "" && (err != nil || req.GetSuspendActor()) { // nobody is suspended for a request that has been refused
 		err = s.system.Refuse(ctx, rec.Key(), err)
@@ -122,6 +122,9 @@ func rollbackID(subject, actor, idempotencyKey string) string {
 }
 
 func requestDigest(selectJSON []byte, req *recantpb.CreateRollbackRequest, actor string) string {
+	if req.GetSplitLargeUnits() {
+		actor += "\nsplit"
+	}
 	return system.Digest("%s %q %t %t%s", selectJSON, req.GetReason(), req.GetDryRun(), req.GetSuspendActor(), actor)
 }
 
@@ -140,6 +143,9 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 		if rec.Cut, err = s.system.Now(ctx, by.After); err != nil {
 			return nil, err
 		}
+	}
+	if !s.inFormat3() || !s.linker.Needed(ctx, &rec) {
+		rec.Units = nil
 	}
 	state := record.Running
 	if dryRun {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -78,12 +79,19 @@ func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Re
 
 func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record, groups map[cluster.GroupID]repair.Rows) error {
 	found := remains{orderMayBeLost: shards.HasGap(shards.Layout.GroupOf(rec.Key()))}
-	for _, g := range target.SetOf(rec.Targets()).Groups(shards.Layout) {
+	targeted := target.SetOf(rec.Targets()).Groups(shards.Layout)
+	if rec.Units != nil {
+		targeted = shards.Layout.AllGroups()
+	}
+	for _, g := range targeted {
 		if err := found.add(&rec, groups[g], shards.HasGap(g)); err != nil {
 			return err
 		}
 	}
 	state := found.stateAfter(rec.State)
+	if rec.Linking() && found.closedUnits { // to link again would number the batches afresh, under the groups' cursors
+		state, rec.Abandoned = record.Cancelled, !found.started
+	}
 	if state == rec.State && !found.overtaken {
 		return nil
 	}
@@ -100,6 +108,8 @@ type remains struct {
 	unfinished, unfinishedInGap bool
 	// started says that some group has begun the real pass.
 	started bool
+	// closedUnits says that some group has given outcomes to a batch of units, in either pass.
+	closedUnits bool
 	// overtaken says that some group has obeyed a later version of the record. orderMayBeLost says that there may have been one.
 	overtaken, orderMayBeLost bool
 }
@@ -109,7 +119,8 @@ func (r *remains) add(rec *record.Record, rows table.Reader, hasGap bool) error 
 	reverts, errReverts := table.ReadTally(rows, &pb.Pass{Id: rec.ID})
 	fence, errFence := table.ReadVersion(rows, table.FenceRow(rec.ID))
 	r.unfinished, r.unfinishedInGap = r.unfinished || !tally.GetDone(), r.unfinishedInGap || hasGap && !tally.GetDone()
-	r.started, r.overtaken = r.started || reverts.GetCursor() != 0, r.overtaken || fence > rec.Version
+	r.started, r.overtaken = r.started || reverts.GetDecidedAt() != 0, r.overtaken || fence > rec.Version
+	r.closedUnits = r.closedUnits || decide.Closed(tally, 0) || decide.Closed(reverts, 0)
 	return cmp.Or(errTally, errReverts, errFence)
 }
 

@@ -12,11 +12,14 @@
 //	undone            which rollbacks have undone another's reverts
 //	conflict/resolve  settles conflicts, singly and in bulk
 //	conflict/list     pages, counts, details and paths of conflicts
+//	conflict/linked   the conflicts that transactions join
 //	tracer            runs the trace on the cluster, and serves its results
 //	conflict/index    each group's part of the list, for its own keys
 //	conflict/review   a conflict's actors, fields and merge
 //	conflict/marks    the warning on reads
 //	decide            a group's reverts and outcomes
+//	link              finds the transactions among the targets
+//	unit              sorts those into units
 //	lookup            small questions about history
 //	record            the system record
 //	trace             the rules of taint, and the steps of a trace
@@ -33,6 +36,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
+	"github.com/harbor-mutual/recant/internal/rollback/link"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/plan"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -51,6 +55,7 @@ type Deps struct {
 	Rollbacks   *record.Store
 	Suspensions *suspension.Suspensions
 	Lookup      *lookup.Lookup
+	Linker      *link.Linker
 	Decider     *decide.Decider
 	Trace       *tracer.Tracer
 	Lists       *list.Lists
@@ -66,6 +71,7 @@ type Rollbacks struct {
 	rollbacks   *record.Store
 	suspensions *suspension.Suspensions
 	lookup      *lookup.Lookup
+	linker      *link.Linker
 	decider     *decide.Decider
 	trace       *tracer.Tracer
 	lists       *list.Lists
@@ -76,7 +82,7 @@ type Rollbacks struct {
 
 // New returns a node's Rollbacks.
 func New(d Deps) *Rollbacks {
-	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, nil}
+	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Linker, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, nil}
 	s.survey = route.Register(d.Router, "rollback.survey", route.Leader, s.handleSurvey)
 	return s
 }

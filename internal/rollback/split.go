@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -53,7 +54,9 @@ func (s *Splitter) Split(row store.Row) error {
 	switch {
 	case under(term.RosterRows), under(system.DatedRows): // each heir makes its own
 		return nil
-	case under(table.SuspensionRow("")), under(table.IndexList), row.Key == table.FenceRow(id), under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):
+	case under(table.LinkRows(id)) && strings.HasPrefix(id, idPrefix) && table.IsTieRow(row.Key):
+		return s.splitTies(row)
+	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):
 		for heir := range s.heirs {
 			s.give(heir, row)
 		}
@@ -111,8 +114,8 @@ func (s *Splitter) splitDecisions(row store.Row, sum *decided) error {
 	if err := strict.Unmarshal(row.Value, whole); err != nil {
 		return err
 	}
-	listsOf := func(d *pb.Decisions) [5]*[]string {
-		return [...]*[]string{&d.Edited, &d.Overtaken, &d.Reverted, &d.AlreadyUndone, &d.Deleted}
+	listsOf := func(d *pb.Decisions) [6]*[]string {
+		return [...]*[]string{&d.Edited, &d.Overtaken, &d.Reverted, &d.AlreadyUndone, &d.Deleted, &d.Linked}
 	}
 	for i, keys := range listsOf(whole) {
 		for _, key := range *keys {
@@ -121,11 +124,7 @@ func (s *Splitter) splitDecisions(row store.Row, sum *decided) error {
 		}
 	}
 	for heir, part := range parts {
-		tally := partOf(sum.byHeir, heir)
-		tally.Conflict += uint64(len(part.Edited) + len(part.Overtaken))
-		tally.Reverted += uint64(len(part.Reverted))
-		tally.Deleted += uint64(len(part.Deleted))
-		tally.AlreadyUndone += uint64(len(part.AlreadyUndone))
+		decide.Count(partOf(sum.byHeir, heir), part)
 		s.giveMessage(heir, row.Key, part)
 	}
 	return nil
@@ -142,7 +141,9 @@ func (s *Splitter) splitTally(row store.Row, sum *decided) error {
 	for heir := range s.heirs {
 		part := partOf(sum.byHeir, heir)
 		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
-		part.Listed = whole.GetListed()
+		if part.Listed, part.Batch, part.BatchKey = whole.GetListed(), whole.GetBatch(), whole.GetBatchKey(); heir == 0 {
+			part.InLargeUnits = whole.GetInLargeUnits()
+		}
 		if keys := keysIn(part); keys > keysLeft {
 			return fmt.Errorf("the rollback row %q counts fewer keys than were decided", row.Key)
 		} else if keys > 0 {
@@ -154,6 +155,21 @@ func (s *Splitter) splitTally(row store.Row, sum *decided) error {
 	}
 	if keysLeft > 0 {
 		return fmt.Errorf("the rollback row %q counts more keys than were decided", row.Key)
+	}
+	return nil
+}
+
+func (s *Splitter) splitTies(row store.Row) error {
+	whole, parts := &pb.Ties{}, map[int]*pb.Ties{}
+	if err := strict.Unmarshal(row.Value, whole); err != nil {
+		return err
+	}
+	for _, tie := range whole.GetTies() {
+		part := partOf(parts, s.heirOf(tie.GetKey()))
+		part.Ties = append(part.Ties, tie)
+	}
+	for heir, part := range parts {
+		s.giveMessage(heir, row.Key, part)
 	}
 	return nil
 }

@@ -83,7 +83,11 @@ func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.R
 		return nil, err
 	}
 	if rec.Abandoned {
-		return s.describe(rec, sum.Totals, s.rt.Layout().Shards, nil), nil
+		status := s.describe(rec, sum.Totals, s.rt.Layout().Shards, nil)
+		if status.GetUnits().GetRefusal() != "" {
+			status.Warnings = warnings.Of(status)
+		}
+		return status, nil
 	}
 	traced, err := s.trace.Progress(ctx, rec.Pass())
 	if err != nil {
@@ -146,16 +150,35 @@ func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone u
 		UnconditionalActors: names.Counts(traced.GetUnconditional()).Sorted(), SuspendActor: rec.SuspendActor,
 		MatchedNothing: (rec.State == record.Planned || rec.State == record.Complete) && rec.Totals.Targets == 0 && len(rec.Selector.GetGaps()) == 0,
 		Gaps:           gapsOf(s.rt.Layout(), rec),
+		Units:          unitsOf(rec, sum),
 		BeforeFrom:     rec.Findings.EarlierCounts(), ResolvesLeft: rec.Findings.ResolvesLeft, BringsBack: rec.Findings.BringsBack.Sorted(),
 		Counts: &recantpb.RollbackCounts{
 			// The groups, the trace and an earlier plan each count the targets as they come to them.
 			Targets:  max(sum.Targets, met.GetTargets(), rec.Totals.Targets),
 			AfterCut: met.GetAfterCut(),
 			Keys:     sum.Reverted + sum.Conflict + sum.AlreadyUndone,
-			Reverted: sum.Reverted, Deleted: deleted, Conflict: sum.Conflict, AlreadyUndone: sum.AlreadyUndone,
+			Reverted: sum.Reverted, Deleted: deleted, Conflict: sum.Conflict, Linked: sum.Linked, AlreadyUndone: sum.AlreadyUndone,
 			Derived: derived, Open: met.GetOpen(), Resolved: met.GetResolved(),
 		},
 	}
+}
+
+func unitsOf(rec *record.Record, sum record.Totals) *recantpb.Units {
+	u := rec.Units
+	if u == nil || rec.Linking() && rec.Abandoned && u.Refusal == "" {
+		return nil
+	}
+	shown := &recantpb.Units{
+		Linking: rec.Linking() && !rec.Abandoned, Refusal: u.Refusal, Transactions: u.Transactions, Count: u.Count, Added: u.Added,
+		// Too many keys are known from the start, and too many bytes only as the keys are judged.
+		LargeKeys: max(u.LargeKeys, sum.InLargeUnits), SharedKey: u.SharedKey, SplitLarge: u.SplitLarge,
+	}
+	if shown.Linking || u.Added > 0 {
+		if shown.Reach = u.Within; len(u.Within) == 0 {
+			shown.Reach = []string{""}
+		}
+	}
+	return shown
 }
 
 // PreviewRollback describes what a rollback is aimed at and who else is involved. It is meant for

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
@@ -25,28 +24,4 @@ func (g *Group) VersionShown(key string, asOf hlc.Timestamp) (hlc.Timestamp, err
 	defer r.giveBack()
 	version, _, err := r.seekCommitted(key, asOf)
 	return version, g.notice(err)
-}
-
-// CommitLag returns how far a version may be above its commit time. Only in a partition can a transaction have several changes.
-func (g *Group) CommitLag() hlc.Timestamp {
-	if len(g.Partitions()) == 0 {
-		return 0
-	}
-	return change.MaxTxnSpan
-}
-
-// Through returns the version up to which a moment shows the group's history: the moment itself, unless that
-// falls among the changes of a transaction. The group must have reached the moment.
-func (g *Group) Through(moment hlc.Timestamp) (hlc.Timestamp, error) {
-	through := moment
-	if moment == 0 {
-		return 0, nil
-	}
-	for c, err := range g.skimIndexed(Range{After: moment, UpTo: moment + g.CommitLag()}) {
-		if err != nil || c.Commit() > moment {
-			return through, err
-		}
-		through = c.Version
-	}
-	return through, nil
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -88,14 +87,7 @@ func (c *Claims) Has(role Role) bool {
 func (c *Claims) Limited() bool { return !c.Covers("") }
 
 // Covers reports whether the token may touch key, and so also every key that begins with it.
-func (c *Claims) Covers(key string) bool {
-	for _, prefix := range c.Prefixes {
-		if strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return len(c.Prefixes) == 0
-}
+func (c *Claims) Covers(key string) bool { return recantpb.Within(c.Prefixes, key) }
 
 // payload is Claims as a JWT carries them. The audience is the cluster's ID.
 type payload struct {

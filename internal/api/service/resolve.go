@@ -102,13 +102,15 @@ func checkResolveAction(action recantpb.ResolveAction) error {
 	return cmp.Or(require(action != 0, "the action must be keep, restore, merge or set"), checkEnum("action", action, recantpb.ResolveAction_name))
 }
 
-// Resolve settles one conflict.
+// Resolve settles one conflict, and those linked to it.
 func (s *Service) Resolve(ctx context.Context, c Caller, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
 	return serve(ctx, s, c, rule{name: "resolve", anyOf: resolvers, changes: true}, func() (*recantpb.Ref, error) {
 		err := cmp.Or(
 			checkRollbackID(req.Id), c.checkKey(req.Key), checkResolveAction(req.Action), checkReason(req.Reason),
 			require(req.IfVersion != 0, "a resolve needs if_version: the current version that you looked at"),
-			require((req.Action == setValue) == (len(req.Value) > 0), `set needs "value", and no other action takes one`))
+			require((req.Action == setValue) == (len(req.Value) > 0), `set needs "value", and no other action takes one`),
+			checkEnum("others", req.Others, recantpb.ResolveAction_name),
+			require(req.Others == 0 || req.Action == setValue && req.Others != setValue && !req.Alone, "others is keep, restore or merge, and is only for a set that is not alone"))
 		if err == nil && req.Action == setValue {
 			req.Value, err = jsondoc.Compact(req.Value)
 		}

@@ -154,6 +154,8 @@ func (s *Service) GetConflict(ctx context.Context, c Caller, req *recantpb.GetCo
 		}
 		c.hideCause(resp.Conflict)
 		c.hideReads(resp.Changes)
+		linked := visible(c, resp.Linked)
+		resp.Linked, resp.MoreLinked = linked, resp.MoreLinked || len(linked) < len(resp.Linked)
 		s.seal(&resp.Cursor)
 		return resp, nil
 	})

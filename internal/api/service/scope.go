@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -70,7 +71,7 @@ func (c Caller) checkSystemRead(keyOrPrefix string) error {
 const maxUndoDepth = 32
 
 // checkSelectorReach refuses a selector that could target a key outside the caller's prefixes.
-// A rollback's reverts lie within its own selector's reach, so that of an undo is found by asking.
+// A rollback's reverts lie within its own selector's reach and its units', so that of an undo is found by asking.
 func (s *Service) checkSelectorReach(ctx context.Context, c Caller, sel *recantpb.Selector) error {
 	if !c.claims.Limited() {
 		return nil
@@ -88,9 +89,20 @@ func (s *Service) checkSelectorReach(ctx context.Context, c Caller, sel *recantp
 		if err != nil {
 			return recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
 		}
+		if err := c.checkUnitsReach(undone); err != nil {
+			return err
+		}
 		sel = undone.Select
 	}
 	return c.checkUnlimited("so long a chain of rollbacks")
+}
+
+// checkUnitsReach refuses a rollback whose transactions may lead outside the caller's prefixes.
+func (c Caller) checkUnitsReach(r *recantpb.Rollback) error {
+	if slices.ContainsFunc(r.GetUnits().GetReach(), func(prefix string) bool { return !c.claims.Covers(prefix) }) {
+		return forbiddenf("the transactions of rollback %s may have keys outside the token's prefixes, %s", r.GetId(), c.somePrefixes())
+	}
+	return nil
 }
 
 // coversNamed reports whether every key and prefix that sel names is within the caller's prefixes.
@@ -128,7 +140,7 @@ func (c Caller) hideCause(conflict *recantpb.Conflict) {
 // visibleStatus hides the reason and the counts of a rollback that could reach outside the caller's prefixes.
 // If its selector names something there, all of that goes, since a part of one would misstate what is undone.
 func (s *Service) visibleStatus(ctx context.Context, c Caller, r *recantpb.Rollback) (*recantpb.Rollback, error) {
-	if err := s.checkSelectorReach(ctx, c, r.Select); err == nil {
+	if err := cmp.Or(c.checkUnitsReach(r), s.checkSelectorReach(ctx, c, r.Select)); err == nil {
 		return r, nil
 	} else if recantpb.CodeOf(err) != recantpb.Code_CODE_FORBIDDEN {
 		return nil, err

@@ -206,5 +206,5 @@ func (s *Service) checkToken(ctx context.Context, c Caller, r rule, arrived time
 }
 
 func (c Caller) author() records.Author {
-	return records.Author{Subject: c.claims.Subject, Actor: c.actor, After: c.After, IdempotencyKey: c.IdempotencyKey, Ticket: c.Ticket}
+	return records.Author{Subject: c.claims.Subject, Prefixes: c.claims.Prefixes, Actor: c.actor, After: c.After, IdempotencyKey: c.IdempotencyKey, Ticket: c.Ticket}
 }

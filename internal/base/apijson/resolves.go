@@ -109,11 +109,15 @@ func DecodeResolve(id string, body []byte) (*recantpb.ResolveRequest, error) {
 		Action    choice[recantpb.ResolveAction] `json:"action"`
 		IfVersion version                        `json:"if_version"`
 		Value     jsontext.Value                 `json:"value"`
+		Others    choice[recantpb.ResolveAction] `json:"others"`
+		AsOf      instant                        `json:"as_of"`
+		Alone     bool                           `json:"alone"`
 		Reason    string                         `json:"reason"`
 	}
 	err := Decode(body, &form)
 	return &recantpb.ResolveRequest{
 		Id: id, Key: form.Key, Action: form.Action.value, IfVersion: uint64(form.IfVersion), Value: form.Value, Reason: form.Reason,
+		Others: form.Others.value, AsOf: uint64(form.AsOf), Alone: form.Alone,
 	}, err
 }
 
@@ -125,10 +129,11 @@ func DecodeCreateResolution(id string, body []byte) (*recantpb.CreateResolutionR
 		AsOf   instant                        `json:"as_of"`
 		DryRun bool                           `json:"dry_run"`
 		Reason string                         `json:"reason"`
+		Alone  bool                           `json:"alone"`
 	}
 	err := decodeChoosing(body, &form, "filter")
 	return &recantpb.CreateResolutionRequest{
-		Id: id, Filter: form.Filter.proto(), Action: form.Action.value, AsOf: uint64(form.AsOf), DryRun: form.DryRun, Reason: form.Reason,
+		Id: id, Filter: form.Filter.proto(), Action: form.Action.value, AsOf: uint64(form.AsOf), DryRun: form.DryRun, Reason: form.Reason, Alone: form.Alone,
 	}, err
 }
 
@@ -254,6 +259,7 @@ func resolutionForm(r *recantpb.Resolution) any {
 		Skipped      uint64 `json:"skipped"`
 		Changed      uint64 `json:"changed"`
 		NotMergeable uint64 `json:"not_mergeable"`
+		Linked       uint64 `json:"linked,omitzero"`
 	}
 	c := r.Counts
 	return struct {
@@ -264,6 +270,7 @@ func resolutionForm(r *recantpb.Resolution) any {
 		Action     string                   `json:"action"`
 		AsOf       version                  `json:"as_of"`
 		DryRun     bool                     `json:"dry_run"`
+		Alone      bool                     `json:"alone,omitzero"`
 		StartedBy  string                   `json:"started_by"`
 		Reason     string                   `json:"reason,omitzero"`
 		Counts     resolutionCounts         `json:"counts"`
@@ -273,8 +280,8 @@ func resolutionForm(r *recantpb.Resolution) any {
 		LostFields []*recantpb.NameCount    `json:"lost_fields,omitempty"`
 		Deleted    uint64                   `json:"deleted,omitzero"`
 	}{
-		r.Id, r.Rollback, Name(r.State), r.Filter, Name(r.Action), version(r.AsOf), r.DryRun, r.StartedBy, r.Reason,
-		resolutionCounts{c.GetMatched(), c.GetResolved(), c.GetSkipped(), c.GetChanged(), c.GetNotMergeable()}, r.ShardsDone, r.Shards,
+		r.Id, r.Rollback, Name(r.State), r.Filter, Name(r.Action), version(r.AsOf), r.DryRun, r.Alone, r.StartedBy, r.Reason,
+		resolutionCounts{c.GetMatched(), c.GetResolved(), c.GetSkipped(), c.GetChanged(), c.GetNotMergeable(), c.GetLinked()}, r.ShardsDone, r.Shards,
 		r.LostActors, r.LostFields, r.Deleted,
 	}
 }

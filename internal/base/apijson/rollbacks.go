@@ -27,13 +27,14 @@ type counts struct {
 	Open          uint64  `json:"open"`
 	Resolved      uint64  `json:"resolved"`
 	Deleted       *uint64 `json:"deleted,omitzero"`
+	Linked        uint64  `json:"linked,omitzero"`
 }
 
 func countsForm(c *recantpb.RollbackCounts) *counts {
 	if c == nil {
 		return nil
 	}
-	return &counts{c.Targets, c.AfterCut, c.Keys, c.Reverted, c.Conflict, c.AlreadyUndone, c.Derived, c.Open, c.Resolved, c.Deleted}
+	return &counts{c.Targets, c.AfterCut, c.Keys, c.Reverted, c.Conflict, c.AlreadyUndone, c.Derived, c.Open, c.Resolved, c.Deleted, c.Linked}
 }
 
 func rollbackForm(r *recantpb.Rollback) any {
@@ -54,10 +55,11 @@ func rollbackForm(r *recantpb.Rollback) any {
 		Deciding   any                `json:"deciding,omitzero"`
 		Suspended  bool               `json:"suspend_actor,omitzero"`
 		Gaps       []*recantpb.Gap    `json:"gaps,omitempty"`
+		Units      any                `json:"units,omitzero"`
 		Warnings   warnings           `json:",embed"`
 	}{
 		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
-		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor, r.Gaps,
+		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor, r.Gaps, unitsForm(r.Units),
 		warnings{r.Warnings, r.Behind, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
 	}
 }
@@ -71,6 +73,23 @@ type warnings struct {
 	ResolvesLeft        uint64                `json:"resolves_left,omitzero"`
 	BringsBack          []*recantpb.NameCount `json:"brings_back,omitempty"`
 	UndoneBy            []*recantpb.NameCount `json:"undone_by,omitempty"`
+}
+
+func unitsForm(u *recantpb.Units) any {
+	if u == nil {
+		return nil
+	}
+	return struct {
+		Linking      bool     `json:"linking,omitzero"`
+		Transactions uint64   `json:"transactions"`
+		Count        uint64   `json:"count"`
+		Added        uint64   `json:"added"`
+		LargeKeys    uint64   `json:"large_keys"`
+		SharedKey    string   `json:"shared_key,omitzero"`
+		SplitLarge   bool     `json:"split_large,omitzero"`
+		Reach        []string `json:"reach,omitempty"`
+		Refusal      string   `json:"refusal,omitzero"`
+	}{u.Linking, u.Transactions, u.Count, u.Added, u.LargeKeys, u.SharedKey, u.SplitLarge, u.Reach, u.Refusal}
 }
 
 func decidingForm(p *recantpb.DecidingProgress) any {
@@ -159,12 +178,26 @@ func conflictDetailForm(d *recantpb.ConflictDetail) any {
 		Merged         jsontext.Value     `json:"merged,omitzero"`
 		NoMerge        string             `json:"no_merge,omitzero"`
 		Involved       involved           `json:",embed"`
+		Linked         []any              `json:"linked,omitempty"`
+		MoreLinked     bool               `json:"more_linked,omitzero"`
+		NoRestore      string             `json:"no_restore,omitzero"`
 		Cursor         string             `json:"cursor,omitzero"`
 	}{
 		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
 		document(d.Before.GetValue()), version(d.Before.GetVersion()),
 		document(d.Current.GetValue()), version(d.Current.GetVersion()), d.Current.GetOpenConflicts(),
 		document(d.Bad.GetValue()), version(d.Bad.GetVersion()),
-		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields}, d.Cursor,
+		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields},
+		mapped(d.Linked, linkedForm), d.MoreLinked, d.NoRestore, d.Cursor,
 	}
+}
+
+func linkedForm(c *recantpb.LinkedConflict) any {
+	return struct {
+		Key      string   `json:"key"`
+		Kind     string   `json:"kind"`
+		Version  version  `json:"version"`
+		Involved involved `json:",embed"`
+		NoMerge  string   `json:"no_merge,omitzero"`
+	}{c.Key, Name(c.Kind), version(c.Version), involved{Actors: c.Actors, Fields: c.Fields}, c.NoMerge}
 }

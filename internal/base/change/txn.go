@@ -17,9 +17,6 @@ type TxnID struct {
 	Shard uint32
 }
 
-// MaxTxnSpan bounds how far a change's version is above its commit time, within a partition. Not every number is a version.
-const MaxTxnSpan hlc.Timestamp = 16 * recantpb.MaxTransactionWrites
-
 // String returns the ID as callers see it, or "" for none.
 func (id TxnID) String() string {
 	if id.Commit == 0 {

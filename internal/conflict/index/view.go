@@ -42,7 +42,10 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
-	e := review.NewReader(ctx, job, r.Store(), scope.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, r, scope.GetTargets())
+	if err != nil {
+		return nil, err
+	}
 	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st, rows: rows}, nil
 }
 
@@ -58,6 +61,14 @@ func (d *View) Keys(from string) iter.Seq2[*trace.History, error] {
 			}
 		}
 	}
+}
+
+// History returns one key's.
+func (d *View) History(key string) (*trace.History, error) {
+	if err := d.Job.Step(d.Ctx); err != nil {
+		return nil, err
+	}
+	return trace.HistoryOf(d.rows, key, d.AsOf)
 }
 
 // CaseAt returns the case of a conflict, given the version of its key.

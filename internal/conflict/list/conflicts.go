@@ -19,7 +19,7 @@ import (
 // change acknowledged before the call, and the later ones are as of the same moment.
 func (s *Lists) ListConflicts(ctx context.Context, by records.Author, req *recantpb.ListConflictsRequest) (*recantpb.ListConflictsResponse, error) {
 	if recantpb.ConflictKind_name[int32(req.GetKind())] == "" || recantpb.ConflictState_name[int32(req.GetState())] == "" {
-		return nil, recantpb.Invalidf("the kind must be edited or derived, and the state open or resolved")
+		return nil, recantpb.Invalidf("the kind must be edited, derived or linked, and the state open or resolved")
 	}
 	if err := recantpb.CheckText("prefix", req.GetPrefix(), recantpb.MaxKeyBytes); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -44,6 +45,11 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 	if err := s.records.AddMarks(ctx, by.Caller(), []*recantpb.Record{detail.GetCurrent()}); err != nil {
 		return nil, err
 	}
+	if req.GetCursor() == "" {
+		if err := s.addLinked(ctx, l.Scope(nil, by), detail); err != nil {
+			return nil, err
+		}
+	}
 	page, err := s.expand.CallFor(ctx, key, &pb.ExpandRequest{
 		Targets: l.Record.Targets(), Key: key, AsOf: asOf, Entry: entry, After: uint64(l.At.Version), Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller(),
 	})
@@ -64,6 +70,29 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 		detail.Cursor = l.cursor()
 	}
 	return detail, nil
+}
+
+// linkedBytes leaves room in a detail for its values.
+const linkedBytes = 256 << 10
+
+// addLinked tells of the conflicts that would be settled with one.
+func (s *Lists) addLinked(ctx context.Context, scope *pb.Scope, d *recantpb.ConflictDetail) error {
+	if !s.linked.Possible() || d.GetConflict().GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN {
+		return nil
+	}
+	like := &pb.ExamineRequest{Scope: scope, Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, Purpose: pb.ExamineRequest_REVIEW}
+	set, err := linked.Find(ctx, s.linked.Source(like, nil), d.GetConflict().GetKey(), recantpb.MaxUnitKeys)
+	if err != nil {
+		return err
+	}
+	for _, e := range set.Keys[1:] {
+		d.Linked = append(d.Linked, &recantpb.LinkedConflict{
+			Key: e.GetKey(), Kind: e.GetConflict().GetKind(), Version: e.GetHead(), Actors: e.GetActors(), Fields: e.GetFields(), NoMerge: e.GetNoMerge(),
+		})
+	}
+	n := recantpb.Fitting(d.Linked, linkedBytes)
+	d.Linked, d.MoreLinked, d.NoRestore = d.Linked[:n], set.TooLarge || n < len(d.Linked), set.Obstacle()
+	return nil
 }
 
 // entryOf returns what the trace knows of a key, which must be in the list.
@@ -115,7 +144,10 @@ func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.Ex
 	}
 	job := s.budget.StartPage(budget.ListingOf(req.GetKey(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
-	e := review.NewReader(ctx, job, r.Store(), req.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, r, req.GetTargets())
+	if err != nil {
+		return nil, err
+	}
 	ranges, err := flaggedRanges(e, req)
 	if err != nil {
 		return nil, err
@@ -185,7 +217,10 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
-	e := review.NewReader(ctx, job, r.Store(), req.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, r, req.GetTargets())
+	if err != nil {
+		return nil, err
+	}
 	found, err := e.Analyze(review.CaseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
 	if err != nil {
 		return nil, err

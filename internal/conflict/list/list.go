@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -37,6 +38,7 @@ type Lists struct {
 	rollbacks *record.Store
 	trace     Trace
 	index     *index.Index
+	linked    *linked.Finder
 
 	query   *route.Method[*pb.QueryRequest, *pb.QueryResponse]
 	detail  *route.Method[*pb.DetailRequest, *recantpb.ConflictDetail]
@@ -45,8 +47,8 @@ type Lists struct {
 }
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, trace Trace, indexes *index.Index) *Lists {
-	s := &Lists{rt: rt, budget: b, records: recs, rollbacks: rollbacks, trace: trace, index: indexes}
+func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, trace Trace, indexes *index.Index, finder *linked.Finder) *Lists {
+	s := &Lists{rt: rt, budget: b, records: recs, rollbacks: rollbacks, trace: trace, index: indexes, linked: finder}
 	s.query = route.Register(rt, "rollback.query", route.Leader, s.handleQuery).Metered(needToQuery)
 	s.detail = route.Register(rt, "rollback.detail", route.AnyReplica, s.handleDetail).Metered(needForDetail)
 	s.expand = route.Register(rt, "rollback.expand", route.AnyReplica, s.handleExpand).Metered(needToExpand)

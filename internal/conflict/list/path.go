@@ -113,7 +113,10 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 	if err := s.rt.Reach(ctx, r, version); err != nil {
 		return nil, err
 	}
-	e := review.NewReader(ctx, s.budget.Start(budget.Query, req.GetCaller()), r.Store(), req.GetTargets())
+	e, err := review.NewReader(ctx, s.budget.Start(budget.Query, req.GetCaller()), s.rt, r, req.GetTargets())
+	if err != nil {
+		return nil, err
+	}
 	defer e.Job.Pause()
 	c, err := e.Change(version)
 	if errors.Is(err, store.ErrNoVersion) || err == nil && c.Key != req.GetRef().GetKey() {

@@ -30,7 +30,7 @@ const (
 
 // Open returns the position that a cursor names, or the start. The cursor holds only for the same filter.
 func (s *Lists) Open(ctx context.Context, id string, filter []byte, text string) (*Position, error) {
-	rec, err := s.rollbacks.Load(ctx, id)
+	rec, err := s.rollbacks.LoadLinked(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,9 @@ func (s *Lists) fixMoment(ctx context.Context, l *Position, after, asOf hlc.Time
 }
 
 // IsEmpty reports whether the list is an abandoned plan's, whose trace must not be begun.
-func (l *Position) IsEmpty() bool { return l.Record.Abandoned && !l.Pass.GetDry() }
+func (l *Position) IsEmpty() bool {
+	return l.Record.Abandoned && (!l.Pass.GetDry() || l.Record.Linking())
+}
 
 func (l *Position) cursor() string {
 	at, tag := l.At, realTag

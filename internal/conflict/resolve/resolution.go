@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -38,6 +40,11 @@ type resolutionDocument struct {
 	StartedBy string         `json:"started_by"`
 	Via       string         `json:"via,omitzero"`
 	Reason    string         `json:"reason,omitzero"`
+	// Together says that linked conflicts are settled as one, if their keys are Within the prefixes of the starter's token.
+	// It is Alone if the starter asked otherwise. A job from before format 3 has neither.
+	Together bool     `json:"together,omitzero"`
+	Within   []string `json:"within,omitempty"`
+	Alone    bool     `json:"alone,omitzero"`
 	// Request is a digest of the request that created it, to tell a retry from a reused key.
 	Request string `json:"request"`
 	// Totals are there once it has finished.
@@ -48,6 +55,7 @@ type settledTotals struct {
 	Resolved     uint64       `json:"resolved"`
 	Changed      uint64       `json:"changed"`
 	NotMergeable uint64       `json:"not_mergeable"`
+	Linked       uint64       `json:"linked,omitzero"`
 	Deleted      uint64       `json:"deleted,omitzero"`
 	LostActors   names.Counts `json:"lost_actors,omitempty"`
 	LostFields   names.Counts `json:"lost_fields,omitempty"`
@@ -57,6 +65,7 @@ func (t *settledTotals) add(s *pb.Settled) {
 	t.Resolved += s.GetResolved()
 	t.Changed += s.GetChanged()
 	t.NotMergeable += s.GetNotMergeable()
+	t.Linked += s.GetLinked()
 	t.Deleted += s.GetDeleted()
 	t.LostActors.Merge(s.GetLostActors())
 	t.LostFields.Merge(s.GetLostFields())
@@ -123,6 +132,11 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
+	if s.linked.Possible() && req.GetAlone() {
+		j.Alone = true
+	} else if s.linked.Possible() {
+		j.Together, j.Within = true, by.Prefixes
+	}
 	if by.IdempotencyKey != "" {
 		if first, err := s.firstResolution(ctx, by, j); err == nil {
 			return s.statusOfSame(ctx, first, j)
@@ -163,6 +177,9 @@ func newResolution(by records.Author, req *recantpb.CreateResolutionRequest) (j 
 		return j, recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the filter takes %d bytes and the limit is %d", len(j.Filter), system.MaxPartBytes)
 	}
 	j.Request = system.Digest("%s %d %d %t %q", j.Filter, j.action, j.asOf, j.DryRun, j.Reason)
+	if req.GetAlone() {
+		j.Request = system.Digest("%s alone", j.Request)
+	}
 	return j, nil
 }
 
@@ -313,12 +330,12 @@ func (s *Resolver) resolutionStatus(ctx context.Context, j *resolution) (*recant
 }
 
 func (s *Resolver) describeResolution(j *resolution, sum settledTotals, shardsDone uint32) *recantpb.Resolution {
-	skipped := sum.Changed + sum.NotMergeable
+	skipped := sum.Changed + sum.NotMergeable + sum.Linked
 	return &recantpb.Resolution{
-		Id: j.ID, Rollback: j.Rollback, State: j.state, Filter: j.filter, Action: j.action, AsOf: uint64(j.asOf), DryRun: j.DryRun,
+		Id: j.ID, Rollback: j.Rollback, State: j.state, Filter: j.filter, Action: j.action, AsOf: uint64(j.asOf), DryRun: j.DryRun, Alone: j.Alone,
 		StartedBy: j.StartedBy, Reason: j.Reason, ShardsDone: shardsDone, Shards: s.rt.Layout().Shards,
 		Counts: &recantpb.ResolutionCounts{
-			Matched: sum.Resolved + skipped, Resolved: sum.Resolved, Skipped: skipped, Changed: sum.Changed, NotMergeable: sum.NotMergeable,
+			Matched: sum.Resolved + skipped, Resolved: sum.Resolved, Skipped: skipped, Changed: sum.Changed, NotMergeable: sum.NotMergeable, Linked: sum.Linked,
 		},
 		LostActors: sum.LostActors.Sorted(), LostFields: sum.LostFields.Sorted(), Deleted: sum.Deleted,
 	}
@@ -349,10 +366,16 @@ func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []by
 	filter.State = open
 	progress := fanout.UntilDone(ctx, s.terms, j.key(), s.rt.Layout().AllGroups(), s.settle, &pb.SettleRequest{
 		Scope: &pb.Scope{Pass: rec.Pass(), Targets: rec.Targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
-		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: starter(), Reason: j.Reason,
+		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: starter(), Reason: j.Reason, Together: j.Together, Within: j.Within,
 	})
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if j.Together { // a group that was done may since have had keys resolved in another's set
+		final, err := s.settled.CallEvery(ctx, &pb.SettledRequest{Job: j.ID})
+		if progress = slices.Collect(maps.Values(final)); err != nil {
+			return err
+		}
 	}
 	end, state := starter(), record.Complete
 	for _, settled := range progress {

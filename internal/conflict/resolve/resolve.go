@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -14,7 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -27,32 +26,48 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/txn"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	keep    = recantpb.ResolveAction_RESOLVE_ACTION_KEEP
-	restore = recantpb.ResolveAction_RESOLVE_ACTION_RESTORE
-	merge   = recantpb.ResolveAction_RESOLVE_ACTION_MERGE
+	keep     = recantpb.ResolveAction_RESOLVE_ACTION_KEEP
+	restore  = recantpb.ResolveAction_RESOLVE_ACTION_RESTORE
+	merge    = recantpb.ResolveAction_RESOLVE_ACTION_MERGE
+	setValue = recantpb.ResolveAction_RESOLVE_ACTION_SET
 
 	open = recantpb.ConflictState_CONFLICT_STATE_OPEN
+
+	changed      = recantpb.SkipReason_SKIP_REASON_CHANGED
+	notMergeable = recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE
+	forOthers    = recantpb.SkipReason_SKIP_REASON_LINKED
 )
 
-// Resolve settles one open conflict, if the key is still at the version that the caller looked at.
+// Resolve settles one open conflict and those linked to it, if the key is still at the version that the caller looked at.
 // The request has been validated, and its value compacted.
 func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
 	// Without a key of the caller's, one is still needed to repeat the call through a failover.
 	id := max(1, xxhash.Sum64(fmt.Appendf(nil, "resolve %q %q", by.Subject, cmp.Or(by.IdempotencyKey, rand.Text()))))
-	detail, err := s.lookUp(ctx, by, req)
-	refusal := records.FinalRefusal(err)
-	if err != nil && (refusal == nil || by.IdempotencyKey == "") {
-		return nil, system.BeforeWriting(err)
+	one := &pb.ResolveOneRequest{Resolve: req, Author: system.AuthorOf(by), RequestId: id}
+	set, err := s.lookUp(ctx, by, one)
+	doubted := false
+	if set != nil && err == nil {
+		var result txn.Result
+		if result, doubted = s.resolveSet(ctx, one, set); result.Err == nil {
+			s.rt.Clock().Observe(hlc.Timestamp(slices.Max(result.Versions)))
+			return &recantpb.Ref{Key: req.GetKey(), Version: result.Versions[0]}, nil
+		}
+		err = result.Err
 	}
-	resp, err := s.resolve.CallFor(ctx, req.GetKey(), &pb.ResolveOneRequest{
-		Resolve: req, Detail: detail, Author: system.AuthorOf(by),
-		RequestId: id, Refusal: refusal,
-	})
-	if err != nil {
+	var resp *pb.Stamp
+	if one.Refusal = records.FinalRefusal(err); err == nil || one.Refusal != nil && (doubted || by.IdempotencyKey != "") {
+		resp, err = s.resolve.CallFor(ctx, req.GetKey(), one)
+	} else {
+		err = system.BeforeWriting(err)
+	}
+	if err != nil && doubted && records.FinalRefusal(err) == nil {
+		return nil, system.Unfinished(err, "the resolve may have been written")
+	} else if err != nil {
 		return nil, err
 	}
 	s.rt.Clock().Observe(hlc.Timestamp(resp.GetStamp()))
@@ -61,8 +76,12 @@ func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb
 
 func outcomeID(requestID uint64) uint64 { return requestID | 1 }
 
-// lookUp returns the key's entry in the conflict list as of now.
-func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.ResolveRequest) (*pb.DetailRequest, error) {
+// lookUp gives a request its key's entry in the conflict list as of now, and returns its linkedSet.
+func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.ResolveOneRequest) (*linked.Set, error) {
+	req := one.GetResolve()
+	if !s.linked.Possible() { // nodes of format 2 would refuse these
+		req.Others, req.AsOf, req.Alone = 0, 0, false
+	}
 	rec, err := s.rollbacks.LoadEnded(ctx, req.GetId(), 0)
 	if err != nil {
 		return nil, err
@@ -76,7 +95,11 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, req *recantpb.
 		return nil, err
 	}
 	entry, err := s.trace.Entry(ctx, rec.Pass(), asOf, req.GetKey())
-	return &pb.DetailRequest{Targets: rec.Targets(), AsOf: uint64(asOf), Entry: entry, Caller: by.Subject}, err
+	if err != nil {
+		return nil, err
+	}
+	one.Detail = &pb.DetailRequest{Targets: rec.Targets(), AsOf: uint64(asOf), Entry: entry, Caller: by.Subject}
+	return s.linkedSet(ctx, one, rec.Version, by.Prefixes)
 }
 
 // handleResolve relies on this: a key's conflict depends on no version of the key but those it has.
@@ -86,12 +109,12 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetDetail().GetAsOf())); err != nil {
 		return nil, system.BeforeWriting(err)
 	}
-	planned, refusal := s.planResolve(ctx, r.Store(), req)
+	planned, refusal := s.planResolve(ctx, r, req)
 	wrote := false
 	if errors.Is(refusal, admit.ErrNoRoom) {
 		return nil, refusal
 	}
-	request := change.Digest{ID: req.GetRequestId(), Body: uint32(xxhash.Sum64(fmt.Appendf(nil, "%q %d %q %s", asked.GetId(), asked.GetAction(), by.GetActor(), asked.GetValue())))}
+	request, body := digestsOf(req)
 	var version hlc.Timestamp
 	// A refusal too waits for the commit, since what it was judged against might not have survived.
 	judge := func(w *store.Writer) error {
@@ -111,11 +134,11 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 			return err
 		}
 		w.Raise(hlc.Timestamp(max(by.GetAfter(), req.GetDetail().GetAsOf())))
-		version, err = planned.write(w, change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
-		wrote = err == nil
+		c := planned.change(change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
+		err = planned.write(w, c)
+		version, wrote = c.Version, err == nil
 		return err
 	}
-	body := request.Body ^ uint32(xxhash.Sum64(fmt.Append(nil, asked.GetIfVersion())))
 	write := func(w *store.Writer) error {
 		outcomes := s.system.Outcomes(r, w)
 		wrote = false
@@ -142,6 +165,17 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 		return nil, err
 	}
 	return &pb.Stamp{Stamp: uint64(version)}, nil
+}
+
+// digestsOf returns what a request's change keeps of it, and what its outcome does.
+func digestsOf(req *pb.ResolveOneRequest) (_ change.Digest, body uint32) {
+	asked, by := req.GetResolve(), req.GetAuthor()
+	request := change.Digest{ID: req.GetRequestId(), Body: uint32(xxhash.Sum64(fmt.Appendf(nil, "%q %d %q %s", asked.GetId(), asked.GetAction(), by.GetActor(), asked.GetValue())))}
+	conditions := fmt.Append(nil, asked.GetIfVersion())
+	if asked.GetOthers() != 0 || asked.GetAlone() {
+		conditions = fmt.Append(conditions, " ", int(asked.GetOthers()), asked.GetAlone())
+	}
+	return request, request.Body ^ uint32(xxhash.Sum64(conditions))
 }
 
 // repeatOf returns the refusal, if any, of a resolve whose idempotency key has had an outcome.
@@ -183,13 +217,13 @@ func checkUnmoved(w *store.Writer, asked *recantpb.ResolveRequest, request chang
 }
 
 // planResolve returns what to write if the key turns out to be at the version asked for.
-func (s *Resolver) planResolve(ctx context.Context, g *store.Group, req *pb.ResolveOneRequest) (*resolve, error) {
+func (s *Resolver) planResolve(ctx context.Context, r *replica.Replica, req *pb.ResolveOneRequest) (*resolve, error) {
 	if req.GetRefusal() != nil {
 		return nil, req.GetRefusal()
 	}
 	asked, detail := req.GetResolve(), req.GetDetail()
 	key := asked.GetKey()
-	head, err := g.VersionAt(key, hlc.Timestamp(detail.GetAsOf()))
+	head, err := r.Store().VersionAt(key, hlc.Timestamp(detail.GetAsOf()))
 	switch conflict := detail.GetEntry().GetConflict(); {
 	case err != nil:
 		return nil, system.BeforeWriting(err)
@@ -202,89 +236,60 @@ func (s *Resolver) planResolve(ctx context.Context, g *store.Group, req *pb.Reso
 	}
 	job := s.budget.Start(budget.Query, detail.GetCaller())
 	defer job.Pause()
-	e := review.NewReader(ctx, job, g, detail.GetTargets())
-	planned, noMerge, err := prepare(e, review.CaseOf(detail.GetEntry(), head), asked.GetAction(), asked.GetValue())
+	e, err := review.NewReader(ctx, job, s.rt, r, detail.GetTargets())
+	if err != nil {
+		return nil, system.BeforeWriting(err)
+	}
+	draft, noMerge, err := e.Draft(review.CaseOf(detail.GetEntry(), head), asked.GetAction(), asked.GetValue(), false)
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
 	if noMerge != "" {
-		return nil, recantpb.Invalidf("%.40q cannot be merged: %s; use keep, restore or set", key, noMerge)
+		return nil, errNoMerge(key, noMerge)
 	}
-	return planned, nil
+	return &resolve{key: key, Draft: draft}, nil
 }
 
-// resolve is a change that is ready to be written on top of one version.
+func errNoMerge(key, why string) error {
+	return recantpb.Invalidf("%.40q cannot be merged: %s; use keep, restore or set", key, why)
+}
+
+// resolve is a key's draft.
 type resolve struct {
-	key      string
-	replaces hlc.Timestamp
-	// reads are older versions of the key: where the value was taken from, and what undone resolves had replaced.
-	reads   []hlc.Timestamp
-	content store.Content
-	// bytes is the size of the old value and the new, which the time to write it follows.
-	bytes int
-	// deletes says that the record exists, and will not.
-	deletes bool
-	// erases is, for a restore in bulk, the actors and fields of the changes that it erases.
-	erases review.Profile
+	key string
+	*pb.Draft
+
+	// The rest is for a resolution. skip is why it will not write the draft, if that is known.
+	skip recantpb.SkipReason
+	// linked says that the key is settled with its set, and not by its chunk. A dry run counts the set's drafts at one key.
+	linked  bool
+	counted []*pb.Draft
 }
 
-// prepare returns what an action would write, or why a merge is not offered. value is for set.
-func prepare(e review.Reader, c review.Case, action recantpb.ResolveAction, value []byte) (_ *resolve, noMerge string, err error) {
-	r := &resolve{key: c.GetKey(), replaces: c.Head}
-	var current []byte
-	if action == merge {
-		found, err := e.Analyze(c)
-		if err != nil {
-			return nil, "", err
-		}
-		if found.Undecided != nil {
-			return nil, "", found.Undecided
-		}
-		if found.NoMerge != "" {
-			return r, found.NoMerge, nil
-		}
-		current, value = found.Current, bytes.Clone(found.Merged())
-		r.reads, err = found.MergeReads(c, value)
-		if err != nil {
-			return nil, "", err
-		}
-	} else {
-		var readsErr error
-		r.reads, readsErr = e.Withdrawn(c)
-		if current, err = e.Value(c.Head); cmp.Or(readsErr, err) != nil {
-			return nil, "", cmp.Or(readsErr, err)
-		}
-	}
-	switch action {
-	case keep:
-		value = current
-	case restore:
-		var source hlc.Timestamp
-		if source, err = e.Group.VersionAt(r.key, c.Onset-1); err == nil {
-			value, err = e.Value(source)
-		}
-		r.reads = append(r.reads, source)
-	default:
-	}
-	r.bytes, r.deletes = len(current)+len(value), current != nil && value == nil
-	if r.content.Value = value; current != nil && value != nil {
-		r.content.Delta = jsondoc.Diff(delta.Delta{}, current, value)
-	}
-	return r, "", err
-}
-
-// write appends the resolve with the labels of c. It declares its reads, so that a rollback of those
+// change returns the resolve with some labels. It declares its reads, so that a rollback of those
 // versions finds it. The oldest comes first, since a trail goes on at the first that is tainted.
-func (r *resolve) write(w *store.Writer, c change.Change) (hlc.Timestamp, error) {
+func (r *resolve) change(c change.Change) *change.Change {
 	c.Key, c.Op = r.key, change.Resolve
-	for _, version := range slices.Compact(slices.Sorted(slices.Values(r.reads))) {
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(r.GetReads()))) {
 		if version != 0 && len(c.Reads) < recantpb.MaxReads {
-			c.Reads = append(c.Reads, change.Ref{Key: r.key, Version: version})
+			c.Reads = append(c.Reads, change.Ref{Key: r.key, Version: hlc.Timestamp(version)})
 		}
 	}
-	err := w.Append(&c, r.content)
+	return &c
+}
+
+// write appends that change.
+func (r *resolve) write(w *store.Writer, c *change.Change) error {
+	var content store.Content
+	if len(r.GetValue()) > 0 {
+		content.Value = r.GetValue()
+	}
+	if content.Delta = r.GetDelta(); content.Delta == nil && r.GetHasDelta() {
+		content.Delta = delta.Delta{}
+	}
+	err := w.Append(c, content)
 	if err == nil && w.Format() >= cluster.Format3 {
 		w.SetRow(store.Rollbacks, table.ResolveRows(c.Rollback)+r.key, table.VersionValue(c.Version))
 	}
-	return c.Version, err
+	return err
 }

@@ -3,10 +3,15 @@
 // One key is resolved in one call (resolve.go). A resolution is a job that resolves all the conflicts
 // that pass a filter. It is a system record, driven by the leader of that record's group
 // (resolution.go), and each group works through its own conflict index in chunks (settle.go).
+//
+// Either way, conflicts that transactions link are settled in one transaction (together.go).
 package resolve
 
 import (
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
@@ -16,20 +21,23 @@ import (
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/internal/system/term"
+	"github.com/harbor-mutual/recant/internal/txn"
 )
 
 // Deps are what a Resolver is built on.
 type Deps struct {
-	Router      *route.Router
-	Budget      *budget.Budget
-	Terms       *term.Runner
-	System      *system.Records
-	Rollbacks   *record.Store
-	Suspensions *suspension.Suspensions
-	Decider     *decide.Decider
-	Trace       list.Trace
-	Index       *index.Index
-	Lists       *list.Lists
+	Router       *route.Router
+	Budget       *budget.Budget
+	Terms        *term.Runner
+	System       *system.Records
+	Rollbacks    *record.Store
+	Suspensions  *suspension.Suspensions
+	Decider      *decide.Decider
+	Trace        list.Trace
+	Index        *index.Index
+	Lists        *list.Lists
+	Linked       *linked.Finder
+	Transactions *txn.Hub
 }
 
 // Resolver is one node's part in every resolve. Its callers have already been authorized.
@@ -44,6 +52,10 @@ type Resolver struct {
 	trace       list.Trace
 	index       *index.Index
 	lists       *list.Lists
+	linked      *linked.Finder
+	settlements *txn.Coordinator
+	fates       fates
+	largeSets   *semaphore.Weighted
 
 	resolve *route.Method[*pb.ResolveOneRequest, *pb.Stamp]
 	settle  *route.Method[*pb.SettleRequest, *pb.Settled]
@@ -55,11 +67,12 @@ type Resolver struct {
 func New(d Deps) *Resolver {
 	s := &Resolver{
 		rt: d.Router, budget: d.Budget, terms: d.Terms, system: d.System, rollbacks: d.Rollbacks,
-		suspensions: d.Suspensions, decider: d.Decider, trace: d.Trace, index: d.Index, lists: d.Lists,
+		suspensions: d.Suspensions, decider: d.Decider, trace: d.Trace, index: d.Index, lists: d.Lists, linked: d.Linked, largeSets: semaphore.NewWeighted(1),
 	}
+	s.settlements = d.Transactions.Register("resolve", settlementKind{s})
 	s.resolve = route.Register(s.rt, "rollback.resolve", route.Leader|route.Writes, s.handleResolve).Metered(needToResolve)
 	s.settle = route.Register(s.rt, "rollback.settle", route.Leader, s.handleSettle)
-	s.settled = route.Register(s.rt, "rollback.settled", route.Leader, handleSettled)
+	s.settled = route.Register(s.rt, "rollback.settled", route.Leader, s.handleSettled)
 	s.skips = route.Register(s.rt, "rollback.skips", route.Leader, s.handleSkips)
 	system.Date(s.system, resolutionPrefix, parseResolution)
 	s.terms.Watch(resolutionPrefix, s.driveResolution)

@@ -12,7 +12,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
-	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/names"
@@ -32,14 +31,13 @@ const settleChunkBytes = 1 << 20
 // call. All reading and merging happens outside the write lock.
 type settler struct {
 	*index.View
-	index   *index.Index
-	req     *pb.SettleRequest
-	settled *pb.Settled // as stored
+	resolver *Resolver
+	req      *pb.SettleRequest
+	settled  *pb.Settled // as stored
 
 	// The chunk being gathered:
-	resolves    []*resolve
-	unmergeable map[string]bool
-	bytes       int
+	resolves []*resolve
+	bytes    int
 }
 
 // handleSettle works for a short while, and replies with the group's progress.
@@ -53,7 +51,7 @@ func (s *Resolver) handleSettle(ctx context.Context, r *replica.Replica, req *pb
 	if err != nil || settled.GetDone() {
 		return settled, err
 	}
-	w := &settler{View: d, index: s.index, req: req, settled: settled, unmergeable: map[string]bool{}}
+	w := &settler{View: d, resolver: s, req: req, settled: settled}
 	if err := w.run(); !errors.Is(err, table.ErrSuperseded) {
 		return w.settled, err
 	}
@@ -95,39 +93,44 @@ func (w *settler) gather(h *trace.History) error {
 		return err
 	}
 	if w.req.GetAction() == restore && h.Adrift(w.AsOf) {
-		w.resolves, w.unmergeable[h.Key] = append(w.resolves, &resolve{key: h.Key, replaces: head}), true
+		w.resolves = append(w.resolves, &resolve{key: h.Key, Draft: &pb.Draft{Replaces: uint64(head)}, skip: notMergeable, linked: w.together()})
 		return nil
 	}
 	c := w.CaseAt(h, conflict, head)
-	planned, noMerge, err := prepare(w.Reader, c, w.req.GetAction(), nil)
-	if err == nil && w.req.GetAction() == restore {
-		planned.erases, err = w.erasedBy(c)
-	}
+	draft, noMerge, err := w.Draft(c, w.req.GetAction(), nil, true)
 	if err != nil {
 		return err
 	}
+	r := &resolve{key: h.Key, Draft: draft}
 	if noMerge != "" {
-		w.unmergeable[h.Key] = true
+		r.skip = notMergeable
 	}
-	w.resolves, w.bytes = append(w.resolves, planned), w.bytes+planned.bytes
+	if w.together() {
+		taken, err := w.TakenBack(c, w.req.GetAction())
+		if r.linked = len(taken.Members) > 0; err != nil {
+			return err
+		}
+	}
+	w.resolves, w.bytes = append(w.resolves, r), w.bytes+int(draft.GetBytes())
 	return nil
 }
 
-// erasedBy describes the changes that a restore would erase.
-func (w *settler) erasedBy(c review.Case) (review.Profile, error) {
-	found, err := w.Analyze(c)
-	if err != nil {
-		return review.Profile{}, err
-	}
-	return found.Profile, nil
-}
+// together reports whether any of the group's keys can be settled in a set.
+func (w *settler) together() bool { return w.req.GetTogether() && w.Group.HasTransactions() }
 
 // commit writes the chunk and moves the cursor to next, or to the end if that is empty.
 func (w *settler) commit(next string) error {
 	w.Job.Pause()
+	if err := w.settleLinked(); err != nil {
+		return err
+	}
+	return store.Fetching(w.Ctx, func() error { return w.commitChunk(next) })
+}
+
+func (w *settler) commitChunk(next string) error {
 	var settled *pb.Settled
 	var resolved []string
-	err := w.index.Update(w.Ctx, w.Replica, replica.Bulk, func(sw *store.Writer) (err error) {
+	err := w.resolver.index.Update(w.Ctx, w.Replica, replica.Bulk, func(sw *store.Writer) (err error) {
 		if settled, err = w.recheck(sw); err != nil {
 			return err
 		}
@@ -144,7 +147,6 @@ func (w *settler) commit(next string) error {
 		return err
 	}
 	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
-	clear(w.unmergeable)
 	return nil
 }
 
@@ -169,22 +171,25 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 	by, skips := w.req.GetAuthor(), &pb.Skips{}
 	labels := change.Change{Rollback: w.Pass.GetId(), Run: w.req.GetJob(), Actor: by.GetActor(), Via: by.GetVia(), Reason: w.req.GetReason()}
 	for _, r := range w.resolves {
-		switch head, err := sw.VersionAt(r.key, hlc.Max); {
+		skip, settledInSet, err := w.fateAt(sw, r)
+		switch {
 		case err != nil:
 			return nil, err
-		case head != r.replaces:
-			settled.Changed++
-			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_CHANGED})
-		case w.unmergeable[r.key]:
-			settled.NotMergeable++
-			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: recantpb.SkipReason_SKIP_REASON_NOT_MERGEABLE})
+		case settledInSet:
+		case skip != 0:
+			countSkip(settled, skip)
+			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: skip})
+		case r.linked:
+			for _, draft := range r.counted {
+				countIn(settled, draft)
+			}
 		case w.req.GetDry():
-			r.countIn(settled)
+			countIn(settled, r.Draft)
 		default:
-			if _, err := r.write(sw, labels); err != nil {
+			if err := r.write(sw, r.change(labels)); err != nil {
 				return nil, err
 			}
-			r.countIn(settled)
+			countIn(settled, r.Draft)
 			resolved = append(resolved, r.key)
 		}
 	}
@@ -194,15 +199,46 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 	return resolved, err
 }
 
-func (r *resolve) countIn(settled *pb.Settled) {
+// fateAt returns why a key is skipped, if it is, or reports that the job has resolved it already.
+func (w *settler) fateAt(sw *store.Writer, r *resolve) (_ recantpb.SkipReason, settledInSet bool, err error) {
+	together := w.together() && !w.req.GetDry()
+	if together {
+		err = sw.CheckUnlocked(r.key)
+	}
+	head, headErr := sw.VersionAt(r.key, hlc.Max)
+	if err := cmp.Or(err, headErr); err != nil || uint64(head) == r.GetReplaces() {
+		return r.skip, false, err
+	} else if !together {
+		return changed, false, nil
+	}
+	next, err := sw.Next(r.key, w.AsOf)
+	if err != nil {
+		return 0, false, err
+	}
+	c, err := sw.Change(next)
+	return changed, err == nil && c.Op == change.Resolve && c.Run == w.req.GetJob(), err
+}
+
+func countSkip(settled *pb.Settled, why recantpb.SkipReason) {
+	switch why {
+	case changed:
+		settled.Changed++
+	case notMergeable:
+		settled.NotMergeable++
+	default:
+		settled.Linked++
+	}
+}
+
+func countIn(settled *pb.Settled, d *pb.Draft) {
 	settled.Resolved++
-	if r.deletes {
+	if d.GetDeletes() {
 		settled.Deleted++
 	}
-	for _, actor := range r.erases.Actors {
+	for _, actor := range d.GetLostActors() {
 		(*names.Counts)(&settled.LostActors).Add(actor, 1)
 	}
-	for _, field := range r.erases.Fields {
+	for _, field := range d.GetLostFields() {
 		(*names.Counts)(&settled.LostFields).Add(field, 1)
 	}
 }
@@ -213,11 +249,14 @@ func readSettled(rows table.Reader, job string) (*pb.Settled, error) {
 	return settled, cmp.Or(err, strict.Unmarshal(value, settled))
 }
 
-func handleSettled(ctx context.Context, r *replica.Replica, req *pb.SettledRequest) (*pb.Settled, error) {
+func (s *Resolver) handleSettled(ctx context.Context, r *replica.Replica, req *pb.SettledRequest) (*pb.Settled, error) {
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
 	if err := table.Obey(ctx, r, table.FenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+		return nil, err
+	}
+	if err := table.Drain(ctx, s.rt, r); err != nil {
 		return nil, err
 	}
 	return readSettled(r.Store(), req.GetJob())

@@ -19,11 +19,12 @@ type link struct {
 	// overwrite says that it did not read prev.
 	overwrite bool
 	// drawn are the older versions that it read, if it is a resolve and not a target.
-	drawn []hlc.Timestamp
+	drawn  []hlc.Timestamp
+	member Member
 }
 
 func (l *line) linkOf(c *change.Change) link {
-	k := link{version: c.Version, prev: c.Prev, actor: c.Actor, target: l.isTarget(c), resolve: c.Op == change.Resolve}
+	k := link{version: c.Version, prev: c.Prev, actor: c.Actor, target: l.isTarget(c), resolve: c.Op == change.Resolve, member: memberOf(c)}
 	k.overwrite = c.Overwrite && !slices.Contains(c.Reads, change.Ref{Key: c.Key, Version: c.Prev})
 	if k.resolve && !k.target {
 		for _, read := range c.Reads {
@@ -46,6 +47,8 @@ type line struct {
 	below hlc.Timestamp
 	// drawn are the older versions that the resolves among them read, unless those are targets.
 	drawn []hlc.Timestamp
+	// leap is the last revert that top has passed, if no change on the line has come after it.
+	leap *change.Change
 }
 
 var errTooLong = errors.New("the line is too long")
@@ -57,10 +60,10 @@ func (l *line) top(version, floor hlc.Timestamp) (_ *change.Change, reached hlc.
 			return nil, version, errTooLong
 		}
 		c, err := l.history.Change(version)
-		if err != nil || c.Op != change.Revert || l.isTarget(c) {
+		if l.leap = nil; err != nil || c.Op != change.Revert || l.isTarget(c) {
 			return c, version, err
 		}
-		version = c.Restores
+		version, l.leap = c.Restores, c
 	}
 	return nil, version, nil
 }

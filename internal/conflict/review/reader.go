@@ -7,6 +7,8 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -27,8 +29,10 @@ type Reader struct {
 }
 
 // NewReader returns a reader that charges its work to a job.
-func NewReader(ctx context.Context, job *budget.Job, g *store.Group, targets *pb.Targets) Reader {
-	return Reader{ctx, job, g, target.SetOf(targets), g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}
+func NewReader(ctx context.Context, job *budget.Job, rt *route.Router, r *replica.Replica, targets *pb.Targets) (Reader, error) {
+	g := r.Store()
+	set, err := target.SetIn(ctx, rt, r, targets)
+	return Reader{ctx, job, g, set, g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}, err
 }
 
 // Change implements History.

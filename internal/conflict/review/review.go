@@ -59,12 +59,17 @@ type Findings struct {
 	line      *line
 	baseValue []byte
 	spoilt    jsondoc.Paths
+	// untouched says that the key is linked, and has had only targets. To merge is then to revert it, even to no record.
+	untouched bool
 }
 
 // Merged returns what a merge would write, or nil if none is offered.
 func (f *Findings) Merged() []byte {
-	if f.NoMerge != "" {
+	if f.NoMerge != "" || f.untouched && len(f.baseValue) == 0 {
 		return nil
+	}
+	if f.untouched {
+		return f.baseValue
 	}
 	return f.spoilt.Restore(f.Current, f.baseValue)
 }
@@ -130,6 +135,9 @@ func Analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) 
 		return nil, err
 	}
 	f.Actors, f.Fields, f.TargetFields = a.actors.sorted(), a.fields.sorted(), a.targetFields.sorted()
+	if f.untouched = c.GetKind() == recantpb.ConflictKind_CONFLICT_KIND_LINKED && l.untouched(c); f.untouched {
+		return f, nil
+	}
 	f.NoMerge, err = a.whyNoMerge()
 	if isArchiveAway(err) {
 		f.NoMerge, f.Undecided = undecided, err

@@ -18,6 +18,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/internal/system/term"
+	"github.com/harbor-mutual/recant/internal/txn"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -28,8 +29,11 @@ type Decider struct {
 	terms     *term.Runner
 	rollbacks *record.Store
 
-	decide *route.Method[*pb.DecideRequest, *pb.Tally]
-	tally  *route.Method[*pb.TallyRequest, *pb.Tally]
+	decide     *route.Method[*pb.DecideRequest, *pb.Tally]
+	tally      *route.Method[*pb.TallyRequest, *pb.Tally]
+	judgeUnits *route.Method[*pb.JudgeRequest, *pb.JudgeResponse]
+	closeUnits *route.Method[*pb.CloseRequest, *pb.CloseResponse]
+	undos      *txn.Coordinator
 
 	groups term.Local[Group]
 	// decidedAt is when this node last took up deciding some rollback's keys, in Unix nanoseconds.
@@ -37,21 +41,30 @@ type Decider struct {
 }
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *record.Store) *Decider {
+func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *record.Store, hub *txn.Hub) *Decider {
 	s := &Decider{rt: rt, budget: b, terms: terms, rollbacks: rollbacks}
 	s.groups = term.NewLocal(terms, func(*term.Term) *Group { return &Group{} })
 	s.decide = route.Register(rt, "rollback.decide", route.Leader, s.handleDecide)
 	s.tally = route.Register(rt, "rollback.tally", route.Leader, s.handleTally)
+	s.judgeUnits = route.Register(rt, "rollback.judgeUnits", route.Leader, s.handleJudge)
+	s.closeUnits = route.Register(rt, "rollback.closeUnits", route.Leader, s.handleClose)
+	s.undos = hub.Register("undo", undoKind{})
 	return s
 }
 
 // IdleFor returns the time since this node last took up deciding some rollback's keys.
 func (s *Decider) IdleFor() time.Duration { return time.Since(time.Unix(0, s.decidedAt.Load())) }
 
+func orderOf(rec *record.Record) *pb.DecideRequest {
+	return &pb.DecideRequest{Pass: rec.Pass(), Targets: rec.Targets(), Order: uint64(rec.Version), Author: rec.Starter(), Reason: rec.Reason, CountDeleted: rec.CountsDeleted}
+}
+
 // DecideAll keeps the groups deciding until all are done or ctx ends, and returns their tallies.
 func (s *Decider) DecideAll(ctx context.Context, rec *record.Record) []*pb.Tally {
-	req := &pb.DecideRequest{Pass: rec.Pass(), Targets: rec.Targets(), Order: uint64(rec.Version), Author: rec.Starter(), Reason: rec.Reason, CountDeleted: rec.CountsDeleted}
-	return fanout.UntilDone(ctx, s.terms, rec.Key(), s.rollbacks.TargetGroups(req.GetTargets()), s.decide, req)
+	if rec.Units != nil && !s.terms.Persist(ctx, rec.Key(), func() error { return s.decideUnits(ctx, rec) }) {
+		return nil
+	}
+	return fanout.UntilDone(ctx, s.terms, rec.Key(), s.rollbacks.TargetGroups(rec.Targets()), s.decide, orderOf(rec))
 }
 
 // handleDecide works for a short while, and replies with the group's progress.
@@ -60,23 +73,46 @@ func (s *Decider) handleDecide(ctx context.Context, r *replica.Replica, req *pb.
 	if err != nil || tally.GetDone() {
 		return tally, err
 	}
-	if err := s.rt.Reach(ctx, r, hlc.Timestamp(req.GetTargets().GetCut())); err != nil {
-		return nil, err
-	}
-	lead, err := s.terms.Of(r)
-	if err != nil {
-		return nil, err
-	}
-	s.decidedAt.Store(time.Now().UnixNano())
-	// A chunk's keys may have had any number of changes since their targets, and must be judged in one go.
-	group := s.groups.In(lead)
-	next, done, err := group.work.Do(ctx, lead.Ctx, lead, fmt.Sprint(table.PassRows(req.GetPass()), req.GetOrder()), func(ctx context.Context) (*pb.Tally, error) {
-		return group.Work(ctx, s.budget.Start(budget.Rollback, req.GetPass().GetId()), r, fanout.HeldBy(s.rt, r), req, tally, fanout.CallWork)
+	next, done, err := working(ctx, s, r, req, func(g *Group) *fanout.Long[*pb.Tally] { return &g.work }, 0, func(ctx context.Context, w *worker) (*pb.Tally, error) {
+		return w.group.decideFor(ctx, w, fanout.HeldBy(s.rt, r), fanout.CallWork)
 	})
 	if !done {
 		return tally, err
 	}
 	return next, err
+}
+
+// working is fanout.Long's Do, with a worker. A chunk's keys may have had any number of changes since their targets, and must be judged in one go.
+func working[Resp any](ctx context.Context, s *Decider, r *replica.Replica, req *pb.DecideRequest, long func(*Group) *fanout.Long[Resp], call uint64,
+	work func(context.Context, *worker) (Resp, error)) (none Resp, done bool, err error) {
+	if err := s.rt.Reach(ctx, r, momentOf(req)); err != nil {
+		return none, false, err
+	}
+	lead, err := s.terms.Of(r)
+	if err != nil {
+		return none, false, err
+	}
+	s.decidedAt.Store(time.Now().UnixNano())
+	group := s.groups.In(lead)
+	return long(group).Do(ctx, lead.Ctx, lead, fmt.Sprint(table.PassRows(req.GetPass()), req.GetOrder(), call), func(ctx context.Context) (_ Resp, err error) {
+		w := &worker{group: group, replica: r, req: req, job: s.budget.Start(budget.Rollback, req.GetPass().GetId())}
+		defer w.job.Pause()
+		if w.set, err = group.setOf(ctx, s.rt, r, req.GetTargets()); err == nil {
+			w.tally, err = table.ReadTally(r.Store(), req.GetPass())
+		}
+		if err != nil {
+			return *new(Resp), err
+		}
+		return work(ctx, w)
+	})
+}
+
+// momentOf returns what a group must have reached before it judges a key.
+func momentOf(req *pb.DecideRequest) hlc.Timestamp {
+	if req.GetTargets().GetLinks() != nil {
+		return hlc.Timestamp(req.GetOrder())
+	}
+	return hlc.Timestamp(req.GetTargets().GetCut())
 }
 
 // Progress is the groups' tallies together.
@@ -95,7 +131,7 @@ func (s *Decider) SumTallies(ctx context.Context, rec *record.Record) (sum Progr
 	if rec.State == record.Planned || rec.State == record.Complete {
 		return Progress{Totals: rec.Totals}, nil
 	}
-	req := &pb.TallyRequest{Pass: rec.Pass()}
+	req := &pb.TallyRequest{Pass: rec.Pass(), Units: rec.Units != nil}
 	if rec.State == record.Paused || rec.State == record.Cancelled {
 		req.Fence = uint64(rec.Version)
 	}
@@ -136,6 +172,11 @@ func (s *Decider) handleTally(ctx context.Context, r *replica.Replica, req *pb.T
 	}
 	if err := table.Obey(ctx, r, table.FenceRow(req.GetPass().GetId()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
 		return nil, err
+	}
+	if req.GetUnits() && req.GetFence() != 0 {
+		if err := table.Drain(ctx, s.rt, r); err != nil {
+			return nil, err
+		}
 	}
 	return table.ReadTally(r.Store(), req.GetPass())
 }

@@ -14,7 +14,6 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -29,7 +28,7 @@ type Decision struct {
 func (d Decision) All() iter.Seq2[trace.Kind, string] {
 	lists := [...][]string{
 		trace.Conflict: d.Keys.GetEdited(), trace.Overtaken: d.Keys.GetOvertaken(),
-		trace.Revertible: d.Keys.GetReverted(), trace.AlreadyUndone: d.Keys.GetAlreadyUndone(),
+		trace.Revertible: d.Keys.GetReverted(), trace.AlreadyUndone: d.Keys.GetAlreadyUndone(), trace.Linked: d.Keys.GetLinked(),
 	}
 	return func(yield func(trace.Kind, string) bool) {
 		for kind, keys := range lists {
@@ -40,6 +39,31 @@ func (d Decision) All() iter.Seq2[trace.Kind, string] {
 			}
 		}
 	}
+}
+
+// Count adds some decisions to a tally.
+func Count(tally *pb.Tally, d *pb.Decisions) {
+	tally.Reverted += uint64(len(d.GetReverted()))
+	tally.Deleted += uint64(len(d.GetDeleted()))
+	tally.AlreadyUndone += uint64(len(d.GetAlreadyUndone()))
+	tally.Conflict += uint64(len(d.GetEdited()) + len(d.GetOvertaken()) + len(d.GetLinked()))
+	tally.Linked += uint64(len(d.GetLinked()))
+}
+
+// writeDecisions stamps some decisions, stores them, and counts them in a tally that the caller is to store.
+func writeDecisions(sw *store.Writer, p *pb.Pass, d *pb.Decisions, tally *pb.Tally) error {
+	stamp := sw.Tick()
+	tally.DecidedAt = uint64(stamp)
+	Count(tally, d)
+	return table.SetMessage(sw, table.DecisionRows(p)+stamp.String(), d)
+}
+
+// countTargets adds to a tally the targets that were met under one version of the rollback's record.
+func countTargets(tally *pb.Tally, order, targets uint64) {
+	if tally.Targets += targets; tally.GetOrder() != order {
+		tally.Order, tally.TargetsOfOrder = order, 0
+	}
+	tally.TargetsOfOrder += targets
 }
 
 // DecisionsAfter yields a group's decisions above a stamp, ascending.
@@ -65,6 +89,8 @@ type keyFilter struct {
 	// keys grow in steps, since most of a large cluster's groups meet only a few. added counts those in the last.
 	keys  []bloom.Filter
 	added int
+	// tied are the keys in units, which have had their outcomes. It is exact.
+	tied map[string]bool
 }
 
 // The first filter takes 8 KiB, and the last 512.
@@ -82,13 +108,18 @@ func (f *keyFilter) add(key string) bool {
 }
 
 // takeFilter returns a filter, for the caller alone, that has every key which the tally counts.
-func (g *Group) takeFilter(ctx context.Context, job *budget.Job, rows *store.Group, p *pb.Pass, tally *pb.Tally) (*keyFilter, error) {
-	if kept, ok := g.filters.LoadAndDelete(table.PassRows(p)); ok && kept.(*keyFilter).cursor == tally.GetCursor() {
+func (g *Group) takeFilter(ctx context.Context, w *worker) (*keyFilter, error) {
+	p := w.req.GetPass()
+	if kept, ok := g.filters.LoadAndDelete(table.PassRows(p)); ok && kept.(*keyFilter).cursor == w.tally.GetCursor() {
 		return kept.(*keyFilter), nil
 	}
-	f := &keyFilter{keys: []bloom.Filter{bloom.New(firstFilteredKeys)}}
-	for d, err := range DecisionsAfter(rows, p, 0) {
-		if err := cmp.Or(err, job.Step(ctx)); err != nil {
+	tied, err := w.tiedKeys(ctx)
+	f := &keyFilter{keys: []bloom.Filter{bloom.New(firstFilteredKeys)}, tied: tied}
+	if err != nil || w.tally.GetCursor() == 0 {
+		return f, err
+	}
+	for d, err := range DecisionsAfter(w.replica.Store(), p, 0) {
+		if err := cmp.Or(err, w.job.Step(ctx)); err != nil {
 			return nil, err
 		}
 		for _, key := range d.All() {

@@ -32,6 +32,7 @@ type Lookup struct {
 	missing     *route.Method[*pb.Refs, *pb.Refs]
 	between     *route.Method[*pb.Range, *pb.Refs]
 	current     *route.Method[*recantpb.Ref, *pb.Stamp]
+	membersOf   *route.Method[*pb.Members, *pb.Members]
 }
 
 // New registers the node's handlers.
@@ -42,6 +43,7 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s.missing = route.Register(rt, "rollback.missing", route.AnyReplica, s.handleMissing).ByKeys(route.KeysOfRefs)
 	s.between = route.Register(rt, "rollback.between", route.AnyReplica, s.handleBetween)
 	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent).ByKeys(route.OneKey)
+	s.membersOf = route.Register(rt, "rollback.membersOf", route.AnyReplica, s.handleMembersOf).Divided()
 	return s
 }
 
@@ -58,6 +60,9 @@ func earliest(stamps map[cluster.GroupID]*pb.Stamp, err error) (hlc.Timestamp, e
 
 // FirstTarget returns a version at or below the first target, or hlc.Max if there is none.
 func (s *Lookup) FirstTarget(ctx context.Context, targets *pb.Targets) (hlc.Timestamp, error) {
+	if links := targets.GetLinks(); links != nil {
+		return hlc.Timestamp(links.GetFirst()), nil
+	}
 	return earliest(record.AskTargeted(ctx, s.rollbacks, s.firstTarget, targets, targets))
 }
 

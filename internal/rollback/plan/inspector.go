@@ -58,7 +58,10 @@ func (s *Planner) serveInspection(inspect func(inspector) error) handler {
 		}
 		job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
 		defer job.Pause()
-		in.Reader = review.NewReader(ctx, job, r.Store(), &pb.Targets{Select: req.GetTargets().GetSelect(), Cut: uint64(in.cut)})
+		targets := &pb.Targets{Select: req.GetTargets().GetSelect(), Cut: uint64(in.cut), Links: req.GetTargets().GetLinks()}
+		if in.Reader, err = review.NewReader(ctx, job, s.rt, r, targets); err != nil {
+			return nil, err
+		}
 		return in.resp, inspect(in)
 	}
 }
@@ -266,6 +269,9 @@ var errArchived = errors.New("the change is in the archive")
 // revertOf reads an old revert's source with readOld.
 func (in inspector) revertOf(key string, decided, floor hlc.Timestamp, readOld target.Lookup) (undone, restored []*change.Change, err error) {
 	version, err := in.Group.VersionAt(key, decided)
+	if err == nil && in.req.GetTargets().GetLinks() != nil && in.req.GetPass().GetDry() {
+		version, err = in.belowEdits(version)
+	}
 	for read := in.lookup; err == nil && version >= max(floor, 1); {
 		var c *change.Change
 		switch c, err = read(version); {
@@ -283,6 +289,18 @@ func (in inspector) revertOf(key string, decided, floor hlc.Timestamp, readOld t
 		}
 	}
 	return undone, restored, err
+}
+
+// belowEdits goes down to a key's newest target or revert. A plan judges its units as of its start, so there may be edits above that.
+func (in inspector) belowEdits(version hlc.Timestamp) (hlc.Timestamp, error) {
+	for version > in.cut {
+		c, err := in.lookup(version)
+		if err != nil || c.Op == change.Revert || in.Targets.Contains(c) {
+			return version, err
+		}
+		version = c.Prev
+	}
+	return version, nil
 }
 
 // broughtBack counts, for each of the other rollbacks, the keys on which one of its targets is restored.

@@ -146,7 +146,10 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 	if err != nil {
 		return nil, err
 	}
-	e := review.NewReader(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), r.Store(), req.GetTargets())
+	e, err := review.NewReader(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), s.rt, r, req.GetTargets())
+	if err != nil {
+		return nil, err
+	}
 	defer e.Job.Pause()
 	var after hlc.Timestamp
 	if req.GetFrom() != "" {

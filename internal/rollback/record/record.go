@@ -43,6 +43,8 @@ type Document struct {
 	Abandoned bool `json:"abandoned,omitzero"`
 	// CountsDeleted says that the pass began in format 3 or later, whose groups note the records that they delete.
 	CountsDeleted bool `json:"counts_deleted,omitzero"`
+	// Units is set if some targets are members of transactions, or may be.
+	Units *Units `json:"units,omitzero"`
 	// Request is a digest of the request that created it, to tell a retry from a reused key.
 	Request string `json:"request"`
 	// Totals are those of the last pass that finished.
@@ -57,6 +59,8 @@ type Totals struct {
 	Conflict      uint64 `json:"conflict"`
 	AlreadyUndone uint64 `json:"already_undone"`
 	Deleted       uint64 `json:"deleted,omitzero"`
+	Linked        uint64 `json:"linked,omitzero"`
+	InLargeUnits  uint64 `json:"in_large_units,omitzero"`
 }
 
 // Add counts one group's tally.
@@ -66,6 +70,8 @@ func (t *Totals) Add(tally *pb.Tally) {
 	t.Deleted += tally.GetDeleted()
 	t.Conflict += tally.GetConflict()
 	t.AlreadyUndone += tally.GetAlreadyUndone()
+	t.Linked += tally.GetLinked()
+	t.InLargeUnits += tally.GetInLargeUnits()
 }
 
 // Record is one version of a rollback, with the text of its document parsed.
@@ -115,7 +121,9 @@ func (r *Record) Started() bool { return !r.Pass().GetDry() && !r.Abandoned }
 func (r *Record) Ended() bool { return r.State == Complete || r.State == Cancelled }
 
 // Targets returns what the rollback is aimed at.
-func (r *Record) Targets() *pb.Targets { return &pb.Targets{Select: r.Selector, Cut: uint64(r.Cut)} }
+func (r *Record) Targets() *pb.Targets {
+	return &pb.Targets{Select: r.Selector, Cut: uint64(r.Cut), Links: r.Units.Links()}
+}
 
 // Starter returns the author of its reverts.
 func (r *Record) Starter() *pb.Author { return &pb.Author{Actor: r.StartedBy, Via: r.Via} }

@@ -62,7 +62,7 @@ func (s *Store) StateAt(ctx context.Context, newest *Record, asOf hlc.Timestamp)
 // LoadEnded is Load for those who would resolve the rollback's conflicts, as they were at a moment or, given zero, as
 // they are. Until a rollback has ended, a key that it has yet to decide shows neither its target nor its merge.
 func (s *Store) LoadEnded(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, error) {
-	rec, err := s.Load(ctx, id)
+	rec, err := s.LoadLinked(ctx, id)
 	switch {
 	case err != nil:
 	case rec.Abandoned:
@@ -90,7 +90,7 @@ func (s *Store) MoveTo(ctx context.Context, rec Record, state recantpb.RollbackS
 
 // TargetGroups returns the groups that have keys to decide.
 func (s *Store) TargetGroups(t *pb.Targets) []cluster.GroupID {
-	if t.GetSelect().SizeVT() == 0 { // it is lost
+	if t.GetSelect().SizeVT() == 0 || t.GetLinks() != nil { // it is lost, or transactions lead anywhere
 		return s.rt.Layout().AllGroups()
 	}
 	return target.SetOf(t).Groups(s.rt.Placement())

@@ -393,9 +393,12 @@ type SettleRequest struct {
 	Action recantpb.ResolveAction `protobuf:"varint,3,opt,name=action,proto3,enum=recant.v1.ResolveAction" json:"action,omitempty"`
 	Dry    bool                   `protobuf:"varint,4,opt,name=dry,proto3" json:"dry,omitempty"`
 	// The version of the job's record that ordered this work.
-	Order         uint64  `protobuf:"fixed64,5,opt,name=order,proto3" json:"order,omitempty"`
-	Author        *Author `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
-	Reason        string  `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Order  uint64  `protobuf:"fixed64,5,opt,name=order,proto3" json:"order,omitempty"`
+	Author *Author `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	Reason string  `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Conflicts that transactions link are settled together, if all their keys are within the prefixes or there are none.
+	Together      bool     `protobuf:"varint,8,opt,name=together,proto3" json:"together,omitempty"`
+	Within        []string `protobuf:"bytes,9,rep,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +482,20 @@ func (x *SettleRequest) GetReason() string {
 	return ""
 }
 
+func (x *SettleRequest) GetTogether() bool {
+	if x != nil {
+		return x.Together
+	}
+	return false
+}
+
+func (x *SettleRequest) GetWithin() []string {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
 // Settled is a group's progress in a resolution. It is stored in the same fragment as the resolves that it counts.
 type Settled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -491,9 +508,11 @@ type Settled struct {
 	Changed      uint64 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
 	NotMergeable uint64 `protobuf:"varint,6,opt,name=not_mergeable,json=notMergeable,proto3" json:"not_mergeable,omitempty"`
 	// What a restore erases.
-	Deleted       uint64            `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	LostActors    map[string]uint64 `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	LostFields    map[string]uint64 `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Deleted    uint64            `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	LostActors map[string]uint64 `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LostFields map[string]uint64 `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Those skipped for another key's sake.
+	Linked        uint64 `protobuf:"varint,10,opt,name=linked,proto3" json:"linked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +608,13 @@ func (x *Settled) GetLostFields() map[string]uint64 {
 		return x.LostFields
 	}
 	return nil
+}
+
+func (x *Settled) GetLinked() uint64 {
+	if x != nil {
+		return x.Linked
+	}
+	return 0
 }
 
 type SettledRequest struct {
@@ -1344,7 +1370,7 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\rQueryResponse\x121\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x122\n" +
 	"\abuckets\x18\x02 \x03(\v2\x18.recant.v1.ConflictGroupR\abuckets\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\"\xf2\x01\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"\xa6\x02\n" +
 	"\rSettleRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x120\n" +
@@ -1352,7 +1378,9 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\x06R\x05order\x12/\n" +
 	"\x06author\x18\x06 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"\xd9\x03\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
+	"\btogether\x18\b \x01(\bR\btogether\x12\x16\n" +
+	"\x06within\x18\t \x03(\tR\x06within\"\xf1\x03\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\tR\x04next\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -1365,7 +1393,9 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\vlost_actors\x18\b \x03(\v2(.recant.rollback.Settled.LostActorsEntryR\n" +
 	"lostActors\x12I\n" +
 	"\vlost_fields\x18\t \x03(\v2(.recant.rollback.Settled.LostFieldsEntryR\n" +
-	"lostFields\x1a=\n" +
+	"lostFields\x12\x16\n" +
+	"\x06linked\x18\n" +
+	" \x01(\x04R\x06linked\x1a=\n" +
 	"\x0fLostActorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +

@@ -82,7 +82,7 @@ func (x StepRequest_Do) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepRequest_Do.Descriptor instead.
 func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
@@ -149,9 +149,11 @@ func (x *Pass) GetUnsaved() bool {
 
 // Targets is what a group needs in order to tell a target from any other change.
 type Targets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Select        *recantpb.Selector     `protobuf:"bytes,1,opt,name=select,proto3" json:"select,omitempty"`
-	Cut           uint64                 `protobuf:"fixed64,2,opt,name=cut,proto3" json:"cut,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Select *recantpb.Selector     `protobuf:"bytes,1,opt,name=select,proto3" json:"select,omitempty"`
+	Cut    uint64                 `protobuf:"fixed64,2,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Only if some targets are members of transactions.
+	Links         *Links `protobuf:"bytes,3,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,95 @@ func (x *Targets) GetCut() uint64 {
 	return 0
 }
 
+func (x *Targets) GetLinks() *Links {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// Links says where the groups have stored a rollback's units.
+type Links struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It begins the names of the rows.
+	Rows string `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Every group had them by this stamp.
+	At uint64 `protobuf:"fixed64,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Some rows list targets that the selector does not find.
+	Extra bool `protobuf:"varint,3,opt,name=extra,proto3" json:"extra,omitempty"`
+	// No target is older.
+	First uint64 `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`
+	// Some targets are members of no transaction.
+	Singles       bool `protobuf:"varint,5,opt,name=singles,proto3" json:"singles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Links) Reset() {
+	*x = Links{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Links) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Links) ProtoMessage() {}
+
+func (x *Links) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Links.ProtoReflect.Descriptor instead.
+func (*Links) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Links) GetRows() string {
+	if x != nil {
+		return x.Rows
+	}
+	return ""
+}
+
+func (x *Links) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Links) GetExtra() bool {
+	if x != nil {
+		return x.Extra
+	}
+	return false
+}
+
+func (x *Links) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Links) GetSingles() bool {
+	if x != nil {
+		return x.Singles
+	}
+	return false
+}
+
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Actor string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -212,7 +303,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +315,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +328,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{2}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Author) GetActor() string {
@@ -264,7 +355,7 @@ func (x *Author) GetAfter() uint64 {
 // Tally is a group's progress in a pass. It is stored in the same fragment as the outcomes that it counts.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every key with a target at or below the cursor has its outcome.
+	// Every key with a target at or below the cursor has its outcome. It moves only after all units have theirs.
 	Cursor uint64 `protobuf:"fixed64,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Done   bool   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// A stamp at or above the group's decisions.
@@ -281,13 +372,20 @@ type Tally struct {
 	Order          uint64 `protobuf:"fixed64,10,opt,name=order,proto3" json:"order,omitempty"`
 	TargetsOfOrder uint64 `protobuf:"varint,11,opt,name=targets_of_order,json=targetsOfOrder,proto3" json:"targets_of_order,omitempty"`
 	Deleted        uint64 `protobuf:"varint,12,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of the conflicts that were left for another key's sake.
+	Linked uint64 `protobuf:"varint,13,opt,name=linked,proto3" json:"linked,omitempty"`
+	// The cursor for keys in units. Those in earlier batches have their outcomes, as have those in this one that are below the key.
+	Batch    uint32 `protobuf:"varint,14,opt,name=batch,proto3" json:"batch,omitempty"`
+	BatchKey string `protobuf:"bytes,15,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	// The decided keys whose units were too large.
+	InLargeUnits  uint64 `protobuf:"varint,16,opt,name=in_large_units,json=inLargeUnits,proto3" json:"in_large_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +397,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +410,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tally) GetCursor() uint64 {
@@ -399,7 +497,35 @@ func (x *Tally) GetDeleted() uint64 {
 	return 0
 }
 
-// Decisions are the keys that got their outcomes at one stamp. The first two lists are the conflicts.
+func (x *Tally) GetLinked() uint64 {
+	if x != nil {
+		return x.Linked
+	}
+	return 0
+}
+
+func (x *Tally) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Tally) GetBatchKey() string {
+	if x != nil {
+		return x.BatchKey
+	}
+	return ""
+}
+
+func (x *Tally) GetInLargeUnits() uint64 {
+	if x != nil {
+		return x.InLargeUnits
+	}
+	return 0
+}
+
+// Decisions are the keys that got their outcomes at one stamp. The first two lists and the last are the conflicts.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edited        []string               `protobuf:"bytes,1,rep,name=edited,proto3" json:"edited,omitempty"`
@@ -408,13 +534,14 @@ type Decisions struct {
 	AlreadyUndone []string               `protobuf:"bytes,4,rep,name=already_undone,json=alreadyUndone,proto3" json:"already_undone,omitempty"`
 	// Those of the reverted keys that lose their record.
 	Deleted       []string `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	Linked        []string `protobuf:"bytes,6,rep,name=linked,proto3" json:"linked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +553,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +566,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decisions) GetEdited() []string {
@@ -477,6 +604,13 @@ func (x *Decisions) GetDeleted() []string {
 	return nil
 }
 
+func (x *Decisions) GetLinked() []string {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
 type DecideRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Pass    *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -493,7 +627,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +639,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +652,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DecideRequest) GetPass() *Pass {
@@ -567,14 +701,16 @@ type TallyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	// If set, the group first stops all work that an older version of the record ordered.
-	Fence         uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// That work may have locked keys for their reverts, which the reply then waits for.
+	Units         bool `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TallyRequest) Reset() {
 	*x = TallyRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +722,7 @@ func (x *TallyRequest) String() string {
 func (*TallyRequest) ProtoMessage() {}
 
 func (x *TallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +735,7 @@ func (x *TallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
 func (*TallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TallyRequest) GetPass() *Pass {
@@ -616,6 +752,13 @@ func (x *TallyRequest) GetFence() uint64 {
 	return 0
 }
 
+func (x *TallyRequest) GetUnits() bool {
+	if x != nil {
+		return x.Units
+	}
+	return false
+}
+
 type OutcomesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -630,7 +773,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +785,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +798,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutcomesRequest) GetPass() *Pass {
@@ -711,7 +854,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +866,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +879,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomesResponse) GetKeys() []*recantpb.KeyOutcome {
@@ -762,7 +905,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +917,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +930,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stamp) GetStamp() uint64 {
@@ -842,7 +985,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +997,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1010,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepRequest) GetDo() StepRequest_Do {
@@ -1058,7 +1201,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1213,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1226,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1182,7 +1325,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1337,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1350,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1236,7 +1379,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1391,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1404,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1288,7 +1431,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1443,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1456,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1332,7 +1475,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1487,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1500,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -1378,7 +1521,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1533,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1546,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -1436,7 +1579,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1591,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1604,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -1524,7 +1667,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1679,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1692,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -1588,7 +1731,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1743,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1756,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1688,7 +1831,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1843,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1856,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -1758,7 +1901,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1913,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1926,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -1825,7 +1968,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1980,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1993,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -1882,7 +2025,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2037,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2050,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -1953,7 +2096,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2108,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2121,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2020,7 +2163,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2175,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2188,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Undoers) GetId() string {
@@ -2075,7 +2218,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2230,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2243,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2142,7 +2285,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2297,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2310,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2223,7 +2366,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2378,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2391,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2286,7 +2429,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2441,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2454,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -2350,14 +2493,21 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03dry\x18\x02 \x01(\bR\x03dry\x12\x18\n" +
-	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"H\n" +
+	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"v\n" +
 	"\aTargets\x12+\n" +
 	"\x06select\x18\x01 \x01(\v2\x13.recant.v1.SelectorR\x06select\x12\x10\n" +
-	"\x03cut\x18\x02 \x01(\x06R\x03cut\"F\n" +
+	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12,\n" +
+	"\x05links\x18\x03 \x01(\v2\x16.recant.rollback.LinksR\x05links\"q\n" +
+	"\x05Links\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\tR\x04rows\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x06R\x02at\x12\x14\n" +
+	"\x05extra\x18\x03 \x01(\bR\x05extra\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x18\n" +
+	"\asingles\x18\x05 \x01(\bR\asingles\"F\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xd3\x02\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xc4\x03\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -2372,23 +2522,29 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05order\x18\n" +
 	" \x01(\x06R\x05order\x12(\n" +
 	"\x10targets_of_order\x18\v \x01(\x04R\x0etargetsOfOrder\x12\x18\n" +
-	"\adeleted\x18\f \x01(\x04R\adeleted\"\x9e\x01\n" +
+	"\adeleted\x18\f \x01(\x04R\adeleted\x12\x16\n" +
+	"\x06linked\x18\r \x01(\x04R\x06linked\x12\x14\n" +
+	"\x05batch\x18\x0e \x01(\rR\x05batch\x12\x1b\n" +
+	"\tbatch_key\x18\x0f \x01(\tR\bbatchKey\x12$\n" +
+	"\x0ein_large_units\x18\x10 \x01(\x04R\finLargeUnits\"\xb6\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
 	"\breverted\x18\x03 \x03(\tR\breverted\x12%\n" +
 	"\x0ealready_undone\x18\x04 \x03(\tR\ralreadyUndone\x12\x18\n" +
-	"\adeleted\x18\x05 \x03(\tR\adeleted\"\xf2\x01\n" +
+	"\adeleted\x18\x05 \x03(\tR\adeleted\x12\x16\n" +
+	"\x06linked\x18\x06 \x03(\tR\x06linked\"\xf2\x01\n" +
 	"\rDecideRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
 	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x06R\x05order\x12/\n" +
 	"\x06author\x18\x04 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12#\n" +
-	"\rcount_deleted\x18\x06 \x01(\bR\fcountDeleted\"O\n" +
+	"\rcount_deleted\x18\x06 \x01(\bR\fcountDeleted\"e\n" +
 	"\fTallyRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x06R\x05fence\"\xc1\x01\n" +
+	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\bR\x05units\"\xc1\x01\n" +
 	"\x0fOutcomesRequest\x12)\n" +
 	"\x04pass\x18\x01 \x01(\v2\x15.recant.rollback.PassR\x04pass\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.recant.v1.OutcomeR\aoutcome\x12\x12\n" +
@@ -2555,99 +2711,101 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
 	(*Targets)(nil),                 // 2: recant.rollback.Targets
-	(*Author)(nil),                  // 3: recant.rollback.Author
-	(*Tally)(nil),                   // 4: recant.rollback.Tally
-	(*Decisions)(nil),               // 5: recant.rollback.Decisions
-	(*DecideRequest)(nil),           // 6: recant.rollback.DecideRequest
-	(*TallyRequest)(nil),            // 7: recant.rollback.TallyRequest
-	(*OutcomesRequest)(nil),         // 8: recant.rollback.OutcomesRequest
-	(*OutcomesResponse)(nil),        // 9: recant.rollback.OutcomesResponse
-	(*Stamp)(nil),                   // 10: recant.rollback.Stamp
-	(*StepRequest)(nil),             // 11: recant.rollback.StepRequest
-	(*StepResponse)(nil),            // 12: recant.rollback.StepResponse
-	(*Reads)(nil),                   // 13: recant.rollback.Reads
-	(*Verdict)(nil),                 // 14: recant.rollback.Verdict
-	(*Extent)(nil),                  // 15: recant.rollback.Extent
-	(*Refs)(nil),                    // 16: recant.rollback.Refs
-	(*Range)(nil),                   // 17: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 18: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 19: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 20: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 21: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 22: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 23: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 24: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 25: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 26: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 27: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 28: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 29: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 30: recant.rollback.ConflictResponse
-	nil,                             // 31: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 32: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 33: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 34: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 35: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 36: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 37: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 38: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 39: recant.v1.Change
-	(*recantpb.Error)(nil),          // 40: recant.v1.Error
-	(*recantpb.Count)(nil),          // 41: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 42: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 43: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 44: recant.v1.Conflict
+	(*Links)(nil),                   // 3: recant.rollback.Links
+	(*Author)(nil),                  // 4: recant.rollback.Author
+	(*Tally)(nil),                   // 5: recant.rollback.Tally
+	(*Decisions)(nil),               // 6: recant.rollback.Decisions
+	(*DecideRequest)(nil),           // 7: recant.rollback.DecideRequest
+	(*TallyRequest)(nil),            // 8: recant.rollback.TallyRequest
+	(*OutcomesRequest)(nil),         // 9: recant.rollback.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 10: recant.rollback.OutcomesResponse
+	(*Stamp)(nil),                   // 11: recant.rollback.Stamp
+	(*StepRequest)(nil),             // 12: recant.rollback.StepRequest
+	(*StepResponse)(nil),            // 13: recant.rollback.StepResponse
+	(*Reads)(nil),                   // 14: recant.rollback.Reads
+	(*Verdict)(nil),                 // 15: recant.rollback.Verdict
+	(*Extent)(nil),                  // 16: recant.rollback.Extent
+	(*Refs)(nil),                    // 17: recant.rollback.Refs
+	(*Range)(nil),                   // 18: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 19: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 20: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 21: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 22: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 23: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 24: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 25: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 26: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 27: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 28: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 29: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 30: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 31: recant.rollback.ConflictResponse
+	nil,                             // 32: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 33: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 34: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 35: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 36: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 37: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 38: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 39: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 40: recant.v1.Change
+	(*recantpb.Error)(nil),          // 41: recant.v1.Error
+	(*recantpb.Count)(nil),          // 42: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 43: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 44: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 45: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	34, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
-	1,  // 1: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 2: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	3,  // 3: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
-	1,  // 4: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
-	1,  // 5: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	35, // 6: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	36, // 7: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
-	0,  // 8: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
-	1,  // 9: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 10: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	13, // 11: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	37, // 12: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	14, // 13: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	13, // 14: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	37, // 15: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	14, // 16: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	38, // 17: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	38, // 18: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 19: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	30, // 20: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	39, // 21: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	3,  // 22: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	40, // 23: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	40, // 24: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	38, // 25: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 26: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 27: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	31, // 28: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	32, // 29: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	41, // 30: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 31: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	42, // 32: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	33, // 33: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	43, // 34: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 35: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	44, // 36: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	17, // 37: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 38: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
+	1,  // 2: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 3: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
+	4,  // 4: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	1,  // 5: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
+	1,  // 6: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
+	36, // 7: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	37, // 8: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	0,  // 9: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
+	1,  // 10: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 11: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
+	14, // 12: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	38, // 13: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	15, // 14: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	14, // 15: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	38, // 16: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	15, // 17: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	39, // 18: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	39, // 19: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 20: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	31, // 21: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	40, // 22: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 23: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	41, // 24: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	41, // 25: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	39, // 26: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 27: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 28: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	32, // 29: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	33, // 30: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	42, // 31: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 32: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	43, // 33: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	34, // 34: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	44, // 35: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 36: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	45, // 37: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	18, // 38: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 39: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -2661,7 +2819,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,11 +156,19 @@ var errFenced = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "the rollba
 // fragment above the order. Writing the row each time keeps it in memory, so that the next chunk
 // does not search the disk for it under the write lock.
 func PassFence(w *store.Writer, id string, order hlc.Timestamp) error {
-	if fence, err := ReadVersion(w, FenceRow(id)); err != nil || fence > order {
-		return cmp.Or[error](err, errFenced)
+	if fenced, err := CheckFence(w, id, order); err != nil || fenced != nil {
+		return cmp.Or[error](err, fenced)
 	}
 	noteOrder(w, FenceRow(id), order)
 	return nil
+}
+
+// CheckFence is the part of PassFence that writes nothing.
+func CheckFence(rows Reader, id string, order hlc.Timestamp) (*recantpb.Error, error) {
+	if fence, err := ReadVersion(rows, FenceRow(id)); err != nil || fence <= order {
+		return nil, err
+	}
+	return errFenced, nil
 }
 
 func noteOrder(w *store.Writer, row string, order hlc.Timestamp) {

@@ -17,7 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Set is a rollback's targets: the changes at or below its cut that its selector names.
+// Set is a rollback's targets: the changes committed by its cut that its selector names, and their transactions' other members.
 type Set struct {
 	cut    hlc.Timestamp
 	window store.Range // the selector's from and to
@@ -27,6 +27,8 @@ type Set struct {
 	matcher *audit.Matcher
 	// reverts and others say which of the matches are picked.
 	reverts, others bool
+	// extra are one group's targets that the selector does not find, ascending.
+	extra []hlc.Timestamp
 }
 
 // None selects nothing.
@@ -80,6 +82,9 @@ func (s *Set) CutAt(cut hlc.Timestamp) *Set {
 
 // Selects reports whether the selector names c, on whichever side of the cut.
 func (s *Set) Selects(c *change.Change) bool {
+	if s.isExtra(c) {
+		return true
+	}
 	if s.listed != nil {
 		_, found := slices.BinarySearch(s.listed[c.Key], c.Version)
 		return found
@@ -94,11 +99,14 @@ func (s *Set) takesAll() bool { return s.reverts && s.others }
 
 // Passes reports whether c passes the selector's filter, whatever its operation. A list has no filter.
 func (s *Set) Passes(c *change.Change) bool {
-	return s.matcher != nil && c.Version > s.window.After && c.Version <= s.window.UpTo && s.matcher.Matches(c)
+	return s.matcher != nil && c.Commit() > s.window.After && c.Commit() <= s.window.UpTo && s.matcher.Matches(c)
 }
 
 // Contains reports whether c is a target.
-func (s *Set) Contains(c *change.Change) bool { return c.Version <= s.cut && s.Selects(c) }
+func (s *Set) Contains(c *change.Change) bool { return c.Commit() <= s.cut && s.Selects(c) }
+
+// End returns the last moment at which a target can have been committed.
+func (s *Set) End() hlc.Timestamp { return min(s.cut, s.window.UpTo) }
 
 // Groups returns the groups that can hold a target.
 func (s *Set) Groups(layout *cluster.Layout) []cluster.GroupID {
@@ -116,11 +124,16 @@ func (s *Set) Groups(layout *cluster.Layout) []cluster.GroupID {
 // index rules out: a caller gets to note its progress even where targets are far apart. The group
 // must have reached the cut, and holds says which keys are its own. The Change is reused between steps.
 func (s *Set) Candidates(ctx context.Context, job *budget.Job, g *store.Group, holds func(key string) bool, after hlc.Timestamp) iter.Seq2[*change.Change, error] {
+	var named iter.Seq2[*change.Change, error]
 	if s.listed != nil {
-		return s.listedChanges(g, holds, after)
+		named = s.listedChanges(g, holds, after)
+	} else {
+		named = s.matcher.Candidates(ctx, job, g, store.Range{After: min(max(after, s.window.After), s.End()), UpTo: s.End()})
 	}
-	upTo := min(s.cut, s.window.UpTo)
-	return s.matcher.Candidates(ctx, job, g, store.Range{After: min(max(after, s.window.After), upTo), UpTo: upTo})
+	if len(s.extra) == 0 {
+		return named
+	}
+	return s.withExtra(ctx, job, g, holds, after, named)
 }
 
 func (s *Set) listedChanges(g *store.Group, holds func(key string) bool, after hlc.Timestamp) iter.Seq2[*change.Change, error] {

@@ -29,6 +29,7 @@ const (
 	Overtaken     // the same, by the exception for targeted reverts
 	Revertible    // a dry run gave the key the outcome reverted
 	AlreadyUndone // the key got that outcome
+	Linked        // the key got the outcome conflict for its unit's sake
 
 	// AfterCut is added to the kind of a change that would be a target if it were not above the cut.
 	AfterCut Kind = 1 << 7
@@ -83,6 +84,27 @@ type events struct {
 	scanBytes int
 	// bereft has, for each event with a lost read, that read.
 	bereft map[uint32]cause
+	// lagging are the changes that took effect before their versions, as most of a transaction's do.
+	lagging []lagging
+}
+
+type lagging struct {
+	number uint32
+	commit hlc.Timestamp
+}
+
+// overhanging returns the changes that a moment shows though their versions are above it.
+func (x *events) overhanging(moment hlc.Timestamp) map[uint32]bool {
+	var numbers map[uint32]bool
+	for _, l := range x.lagging {
+		if l.commit <= moment && moment < x.list[l.number].version {
+			if numbers == nil {
+				numbers = map[uint32]bool{}
+			}
+			numbers[l.number] = true
+		}
+	}
+	return numbers
 }
 
 // noteLostRead does nothing for a read with no version.
@@ -111,7 +133,7 @@ const bytesPerScan = 1 << 10
 func newEvents() events { return events{list: make([]event, 1), text: make([]byte, 1)} }
 
 func (x *events) bytes() int {
-	return len(x.list)*int(unsafe.Sizeof(event{})) + len(x.text) + x.scanBytes
+	return len(x.list)*int(unsafe.Sizeof(event{})) + len(x.text) + x.scanBytes + len(x.lagging)*int(unsafe.Sizeof(lagging{}))
 }
 
 // place adds a placeholder, and returns its number.
@@ -130,6 +152,9 @@ func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 	e.withdraws = c.Op == change.Resolve && (kind == Target || len(c.Reads) > 0)
 	if kind.reverts() {
 		e.follows = c.Restores
+	}
+	if commit := c.Commit(); commit < c.Version {
+		x.lagging = append(x.lagging, lagging{number, commit})
 	}
 	if kind&Unconditional != 0 {
 		x.keep(c.Actor)

@@ -123,7 +123,7 @@ func (m *model) cause(e *entry) *change.Ref {
 	for _, scan := range e.Scans {
 		for _, key := range m.keys() {
 			if strings.HasPrefix(key, scan.Prefix) && key > scan.After && (scan.Through == "" || key <= scan.Through) {
-				reads = append(slices.Clip(reads), change.Ref{Key: key, Version: m.versionAt(key, scan.AsOf)})
+				reads = append(slices.Clip(reads), change.Ref{Key: key, Version: m.shownAt(key, scan.AsOf)})
 			}
 		}
 	}

@@ -31,9 +31,10 @@ const (
 	undone                        // the key's outcome is already_undone
 	returned                      // a target that this rollback found undone, and so left alone, is on the trail again
 	withdrawing                   // the line has a targeted resolve, so this rollback's next one has to read what that replaced
+	linked                        // the outcome conflict is only for the sake of the key's unit
 
 	// ofKey are the bits that belong to the key and not to its trail, so no revert brings old ones back.
-	ofKey = aimed | edited | overtaken | reverted | undone
+	ofKey = aimed | edited | overtaken | reverted | undone | linked
 )
 
 func (s state) has(bits state) bool { return s&bits != 0 }
@@ -153,7 +154,9 @@ func (h *History) Conflict(asOf hlc.Timestamp) *recantpb.Conflict {
 		Kind:  recantpb.ConflictKind_CONFLICT_KIND_DERIVED,
 		State: recantpb.ConflictState_CONFLICT_STATE_RESOLVED,
 	}
-	if now.has(edited) {
+	if now.has(linked) {
+		c.Kind = recantpb.ConflictKind_CONFLICT_KIND_LINKED
+	} else if now.has(edited) {
 		c.Kind = recantpb.ConflictKind_CONFLICT_KIND_EDITED
 	}
 	if now.open() {

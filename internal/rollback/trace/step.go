@@ -22,6 +22,9 @@ type step struct {
 	store.Range
 	*events
 	finder finder
+	// late are the events that were committed in the range and stored past it. A scan in the range may have read one, so the step
+	// learns their taint too, which comes only from below their commit times. A later step takes them.
+	late map[uint32]bool
 
 	// tainted is by event. reached has the keys of those that are, in a window.
 	tainted []bool
@@ -67,8 +70,10 @@ func (s *step) taint(number uint32) {
 	}
 }
 
+func (s *step) covers(number uint32) bool { return s.list[number].version <= s.UpTo || s.late[number] }
+
 func (s *step) mark(number uint32) {
-	if e := &s.list[number]; !s.tainted[number] && e.version <= s.UpTo {
+	if e := &s.list[number]; !s.tainted[number] && s.covers(number) {
 		s.tainted[number], s.unsettled, s.judged.stale = true, append(s.unsettled, number), true
 		if s.reached != nil {
 			s.reached.Add(e.hash)

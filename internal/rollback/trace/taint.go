@@ -46,6 +46,8 @@ func (p *Part) take(number uint32, k hashed) error {
 		next.state |= edited
 	case Overtaken:
 		next.state |= edited | overtaken
+	case Linked:
+		next.state |= edited | linked
 	case Revertible:
 		next.state |= reverted
 	case AlreadyUndone:

@@ -112,10 +112,14 @@ func TestWindowsMatchModelWithScans(t *testing.T) {
 }
 
 func traceModels(t *testing.T, n uint64, scanning int, length int64) {
+	traceEach(t, n, length, func(seed uint64, events int) *model { return newScanningModel(seed, events, scanning) })
+}
+
+func traceEach(t *testing.T, n uint64, length int64, newModel func(seed uint64, events int) *model) {
 	for seed := range seeds(n) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 2))
-			m := newScanningModel(seed, []int{20, 60, 400}[seed%3], scanning)
+			m := newModel(seed, []int{20, 60, 400}[seed%3])
 			m.length = length
 			m.maxBacklogBytes, m.packFrom = []int{0, 300, plenty}[rng.IntN(3)], []int{0, 20, plenty}[seed/3%3]
 			if seed%5 == 0 {

@@ -2,10 +2,13 @@ package trace
 
 import (
 	"context"
+	"iter"
 	"math"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/radix"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -65,8 +68,8 @@ func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
 // judged is a group's part.
 type judged struct {
 	scans []change.Scan
-	// inVersions says that their moments have been turned into the versions up to which they saw this group.
-	inVersions bool
+	// shown has what Overhanging returned for each of their moments.
+	shown map[hlc.Timestamp]map[string]hlc.Timestamp
 	// first has the group's own verdicts. They are stale if there has been more taint since.
 	first []string
 	stale bool
@@ -88,10 +91,10 @@ const (
 
 // scansUpTo returns those that the events declared, each once.
 func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
-	known := map[change.Scan]bool{}
+	known, late := map[change.Scan]bool{}, x.overhanging(upTo)
 	for _, c := range x.scanners {
 		for _, scan := range c.scans {
-			if !known[scan] && x.list[c.number].version <= upTo {
+			if !known[scan] && (x.list[c.number].version <= upTo || late[c.number]) {
 				known[scan], scans = true, append(scans, scan.Proto())
 			}
 		}
@@ -111,7 +114,7 @@ func (s *step) declaredScans() ([]*recantpb.ScanRange, error) {
 func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	j, pace := &s.judged, s.part.pace(ctx)
 	if n := len(req.GetScans()); n > 0 {
-		*j = judged{scans: make([]change.Scan, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n)}
+		*j = judged{scans: make([]change.Scan, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
 		numbers := make(map[change.Scan]int, n)
 		for i, scan := range req.GetScans() {
 			pace()
@@ -152,29 +155,58 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 		return nil, err
 	}
 	defer s.showTaint(x, after, pace)()
-	if x.root != nil && !j.inVersions {
-		for i := range j.scans {
-			pace()
-			through, err := p.Source.Through(j.scans[i].AsOf)
-			if err != nil {
+	if x.root == nil {
+		return nil, ctx.Err()
+	}
+	for i, scan := range j.scans {
+		shown, known := j.shown[scan.AsOf]
+		if !known {
+			if shown, err = Overhanging(p.Source.Late(scan.AsOf)); err != nil {
 				return nil, err
 			}
-			j.scans[i].AsOf = through
+			j.shown[scan.AsOf] = shown
 		}
-		j.inVersions = true
-	}
-	for i := range j.scans {
-		key := x.root.first(&j.scans[i], pace)
+		key := x.root.firstShown(scan, shown, pace)
 		if key == j.first[i] {
 			continue
 		}
-		version, err := p.Source.VersionAt(key, j.scans[i].AsOf)
+		version, err := p.Source.VersionAt(key, max(scan.AsOf, shown[key]))
 		if err != nil {
 			return nil, err
 		}
 		j.first[i], moved = key, append(moved, &pb.Verdict{Scan: uint32(i), Read: change.Ref{Key: key, Version: version}.Proto()})
 	}
 	return moved, ctx.Err()
+}
+
+// Overhanging returns, by key, the versions of a moment's late changes. A scan at that moment read those, and each other key's version at it.
+func Overhanging(late iter.Seq2[*change.Change, error]) (map[string]hlc.Timestamp, error) {
+	var versions map[string]hlc.Timestamp
+	for c, err := range late {
+		if err != nil {
+			return nil, err
+		}
+		if versions == nil {
+			versions = map[string]hlc.Timestamp{}
+		}
+		versions[strings.Clone(c.Key)] = c.Version
+	}
+	return versions, nil
+}
+
+// firstShown is first for a scan that read some keys at versions above its moment.
+func (n *timeline) firstShown(scan change.Scan, shown map[string]hlc.Timestamp, visit func()) string {
+	rest := scan
+	first := n.first(&rest, visit)
+	for ; shown[first] != 0; first = n.first(&rest, visit) {
+		rest.After = first
+	}
+	for key, version := range shown {
+		if scan.Place(key) == 0 && (first == "" || key < first) && n.first(&change.Scan{Prefix: key, Through: key, AsOf: version}, visit) != "" {
+			first = key
+		}
+	}
+	return first
 }
 
 // indexOfScans returns one that knows the keys under the step's scans, up to a time. A search's is empty: the
@@ -205,7 +237,13 @@ func (s *step) indexOfScans(ctx context.Context) (_ *scanIndex, upTo hlc.Timesta
 // showTaint adds what the step knows so far above a time to an index of scans, until hide is called.
 func (s *step) showTaint(x *scanIndex, after hlc.Timestamp, pace func()) (hide func()) {
 	var keys [][]byte
-	for _, item := range s.ordered(after, pace) {
+	order := s.ordered(after, pace)
+	for number := range s.late { // each is its key's last
+		if s.list[number].version > after {
+			order = append(order, radix.Item{Place: number})
+		}
+	}
+	for _, item := range order {
 		e := &s.list[item.Place]
 		if key := s.textAt(e.text); e.kind.plain() < Conflict && x.follows(key) {
 			pace()

@@ -23,7 +23,8 @@ import (
 type Window struct {
 	store.Range
 	events
-	// The decisions come first. From firstChange on, the events are changes in ascending order.
+	// The decisions come first. From firstChange on, the events are changes in ascending order. The last may be
+	// past the range, if they were committed in it.
 	firstChange uint32
 	reads       []read // those that its changes declared, in order
 	// readBytes is the most that those take on their way to other groups.
@@ -135,6 +136,12 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 			break
 		}
 	}
+	for c, err := range source.Late(w.UpTo) {
+		if err := cmp.Or(err, pacer.Step(ctx)); err != nil {
+			return err
+		}
+		w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c))
+	}
 	return nil
 }
 
@@ -243,9 +250,12 @@ type windowed struct {
 func (s windowed) begin(ctx context.Context) error {
 	w, p, pace := s.window, s.part, s.part.pace(ctx)
 	var heirs, reads []uint32 // that may follow, and may name, a tainted version
-	for number := w.firstChange; int(number) < len(w.list) && w.list[number].version <= s.UpTo; number++ {
+	for number := w.firstChange; int(number) < len(w.list); number++ {
 		if number%visitsPerPace == 0 {
 			pace()
+		}
+		if !s.covers(number) {
+			continue
 		}
 		if e := &w.list[number]; e.kind == Target {
 			s.taint(number)
@@ -293,7 +303,7 @@ func (s windowed) findReaders(ctx context.Context, of *sought) error {
 		if i%visitsPerPace == 0 {
 			pace()
 		}
-		if r := &w.reads[i]; of.mayHave(r.version) && w.list[r.reader].version <= s.UpTo {
+		if r := &w.reads[i]; of.mayHave(r.version) && s.covers(r.reader) {
 			if key := w.textAt(r.key); of.has(r.version, hashOfBytes(key)) {
 				s.blame(r.reader, cause{i, key, r.version})
 			}

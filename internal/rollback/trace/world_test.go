@@ -356,8 +356,6 @@ func (g *group) VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error)
 
 func (g *group) PrefetchKeys([]string) {}
 
-func (*group) Through(moment hlc.Timestamp) (hlc.Timestamp, error) { return moment, nil }
-
 func (*group) Partitions() recantpb.Partitions { return nil }
 
 func (g *group) AboutChanges(r store.Range) (int64, error) { return int64(len(g.within(r))), nil }

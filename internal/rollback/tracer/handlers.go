@@ -7,7 +7,9 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -38,6 +40,9 @@ func (s *Tracer) OpenConflicts(r *replica.Replica, p *pb.Pass) (open uint64, err
 		open = t.Progress().Open
 		return nil
 	})
+	if errors.Is(err, errLinking) {
+		return 0, nil
+	}
 	return open, err
 }
 
@@ -70,6 +75,12 @@ func (s *Tracer) handleProgress(ctx context.Context, r *replica.Replica, req *pb
 		}
 		return t.Await(brief, hlc.Timestamp(req.GetAsOf()), true)
 	})
+	if errors.Is(err, errLinking) {
+		if req.GetAsOf() != 0 {
+			wait.Sleep(ctx, record.LinkPoll)
+		}
+		return &pb.TraceResponse{}, nil
+	}
 	if err != nil && (t == nil || !errors.Is(err, brief.Err())) {
 		return nil, err
 	}
@@ -140,18 +151,23 @@ func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.Ta
 func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *pb.ScanTaintRequest) (*pb.ScanTaintResponse, error) {
 	scan := change.ScanOf(req.GetScan())
 	rows, err := s.index.Rows(ctx, r, req.GetPass(), scan.AsOf)
-	if err == nil {
-		scan.AsOf, err = r.Store().Through(scan.AsOf)
-	}
 	if err != nil {
 		return nil, err
+	}
+	shown, err := trace.Overhanging(r.Store().Late(scan.AsOf))
+	if err != nil {
+		return nil, err
+	}
+	through := scan.AsOf
+	for _, version := range shown {
+		through = max(through, version)
 	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.ScanTaintResponse{}
-	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), scan.AsOf, 1, func(h *trace.History) int {
+	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), through, 1, func(h *trace.History) int {
 		place := scan.Place(h.Key)
-		if place < 0 || place == 0 && h.TaintedSince(scan.AsOf) == 0 {
+		if place < 0 || place == 0 && h.TaintedSince(max(scan.AsOf, shown[h.Key])) == 0 {
 			return 0
 		}
 		if place == 0 {

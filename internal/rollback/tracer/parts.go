@@ -173,13 +173,16 @@ func callerOf(req *pb.StepRequest) string {
 
 func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trace.Part {
 	r, p, targets := all.lead.Replica, req.GetPass(), target.Share(req.GetTargets())
-	source := &source{Group: r.Store(), pass: p, targets: targets, job: job, holds: fanout.HeldBy(s.rt, r)}
+	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 		Publish: func(overlay *trace.Overlay) { s.index.Publish(all.lead, p, overlay) },
-		Confirm: func(ctx context.Context) error {
+		Confirm: func(ctx context.Context) (err error) {
 			if _, err := r.Confirm(ctx); err != nil {
+				return err
+			}
+			if source.set, err = source.set.With(ctx, s.rt, r, targets.GetLinks()); err != nil {
 				return err
 			}
 			return source.learnLosses(ctx, s.lookup)

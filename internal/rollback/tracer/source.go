@@ -20,8 +20,10 @@ type source struct {
 	*store.Group
 	pass    *pb.Pass
 	targets *target.Shared
-	job     *budget.Job
-	holds   func(key string) bool
+	// set is their Set, with the group's extra targets once the part has been opened.
+	set   *target.Set
+	job   *budget.Job
+	holds func(key string) bool
 	// labels is only for no pass, and takes the names of each change that is read.
 	labels target.Labels
 	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
@@ -32,8 +34,8 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 	var late, unconditional trace.Kind
 	if s.labels != nil {
 		s.labels.Add(c)
-	} else if s.targets.Set.Selects(c) {
-		if uint64(c.Version) <= s.targets.GetCut() {
+	} else if s.set.Selects(c) {
+		if uint64(c.Commit()) <= s.targets.GetCut() {
 			return trace.Target
 		}
 		late = trace.AfterCut
@@ -61,7 +63,7 @@ func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.
 	if s.losses != nil { // no index has the readers of a range of versions
 		return s.Skim(r)
 	}
-	return s.targets.Set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
+	return s.set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
 }
 
 func (s *source) Decisions(r store.Range) iter.Seq2[trace.Decision, error] {

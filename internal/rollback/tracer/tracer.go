@@ -11,6 +11,7 @@ package tracer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -130,6 +131,8 @@ func (s *Tracer) Stop(lead *term.Term, p *pb.Pass) {
 	}
 }
 
+var errLinking = errors.New("the rollback's targets are not yet known")
+
 // TraceOf returns a pass's trace, which it starts if need be.
 func (s *Tracer) TraceOf(lead *term.Term, p *pb.Pass) (*Trace, error) {
 	all := s.traces.In(lead)
@@ -151,6 +154,9 @@ func (s *Tracer) TraceOf(lead *term.Term, p *pb.Pass) (*Trace, error) {
 	rec, err := record.Parse(stored.Value, stored.Version)
 	if err != nil {
 		return nil, err
+	}
+	if rec.Linking() {
+		return nil, errLinking
 	}
 	t, err := newTrace(s, lead, p, rec)
 	if err != nil {

@@ -26,6 +26,7 @@ func Of(r *recantpb.Rollback) (warnings []string) {
 	if r.GetMatchedNothing() {
 		warnf("No change matches the selector, so there is nothing to undo. Check its names and times against an audit.")
 	}
+	warnings = append(warnings, ofUnits(r.GetUnits())...)
 	for _, earlier := range r.GetBeforeFrom() {
 		if earlier.GetChanges() == 0 {
 			warnf("The archive did not answer, so not all of the hour before the selector's from was checked for changes that this rollback misses. Audit that hour when it is back.")
@@ -61,6 +62,28 @@ func Of(r *recantpb.Rollback) (warnings []string) {
 		warnf("Reverts of this rollback have since been undone by %s, which brought its targets back. The counts do not allow for that.%s", names.Listed(undoers, "key"), advice)
 	}
 	return warnings
+}
+
+func ofUnits(u *recantpb.Units) (warnings []string) {
+	if why := u.GetRefusal(); why != "" {
+		warnings = append(warnings, "This rollback was cancelled before it changed anything. "+why)
+	}
+	if n := u.GetAdded(); n > 0 {
+		warnings = append(warnings, fmt.Sprintf("A transaction is undone whole, so the targets include %s that the selector does not name.", names.Counted(n, "change")))
+	}
+	if u.GetLargeKeys() == 0 {
+		return warnings
+	}
+	large := fmt.Sprintf("Transactions that share a key are undone as one, which may have %d keys and %d MiB. Units that are larger have %s.",
+		recantpb.MaxUnitKeys, recantpb.MaxTransactionBytes>>20, names.Counted(u.GetLargeKeys(), "key"))
+	if key := u.GetSharedKey(); key != "" {
+		large += fmt.Sprintf(" The largest is joined most by %.100q.", key)
+	}
+	if u.GetSplitLarge() {
+		return append(warnings, large+" As was asked, these are undone key by key. Readers can see a part of that, and any conflict among them leaves a transaction half undone until it is resolved.")
+	}
+	return append(warnings, large+" They are left untouched, and listed as conflicts. To undo them, divide the range with from and to and take the newest part first. "+
+		"Or set split_large_units (--split-large-units) to undo them key by key, during which records may not add up.")
 }
 
 // Hide returns the parts of a status that tell nothing of any key: what it selects, who runs it, and how far it has come.

@@ -27,7 +27,8 @@ func (a *app) conflictListCommand() *cobra.Command {
 		Long: `List a rollback's conflicts, in key order.
 
 An "edited" key was changed by someone else after a target, so the rollback left it alone. A "derived"
-key has a change that was built on a bad value, directly or through other records.`,
+key has a change that was built on a bad value, directly or through other records. A "linked" key was
+left because its transaction could not be undone whole.`,
 		Example: `  recant conflicts list last
   recant conflicts list ID --kind derived --state open --format csv > derived.csv`,
 	}
@@ -77,10 +78,14 @@ func (a *app) conflictShowCommand() *cobra.Command {
 			a.printf("\nFlagged changes:\n")
 			a.printTable(slices.Insert(changes, 0, heading(changeTableColumns...)))
 		}
+		a.printLinked(detail)
 		a.noteCursor(detail.Cursor)
 		if detail.Conflict.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN {
-			a.notef("Settle it with: %s", a.nextCommand("conflicts resolve", []string{req.Id, req.Key},
-				"--if-version", readable.Version(detail.Current.GetVersion()), "--action", "ACTION"))
+			flags := []string{"--if-version", readable.Version(detail.Current.GetVersion())}
+			if len(detail.Linked) > 0 {
+				flags = append(flags, "--as-of", readable.Version(detail.AsOf))
+			}
+			a.notef("Settle it with: %s", a.nextCommand("conflicts resolve", []string{req.Id, req.Key}, append(flags, "--action", "ACTION")...))
 			a.notef("ACTION is keep, restore, merge, or set with --value JSON.")
 		}
 		return nil
@@ -94,7 +99,7 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 		rows = append(rows, []string{"Built on", readable.Ref(conflict.GetBecause())})
 	}
 	merged := readable.Value(d.Merged, tableValueChars)
-	if len(d.Merged) == 0 {
+	if len(d.Merged) == 0 && (d.NoMerge != "" || d.Bad == nil) { // otherwise a merge deletes the record
 		merged = "not offered: " + d.NoMerge
 	}
 	rows = append(rows,
@@ -102,6 +107,9 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 		[]string{"Current", readable.Value(current, tableValueChars)},
 		[]string{"Merged", merged},
 	)
+	if d.NoRestore != "" {
+		rows = append(rows, []string{"No restore", d.NoRestore})
+	}
 	if others := slices.DeleteFunc(slices.Clone(d.Current.GetOpenConflicts()), func(other string) bool { return other == id }); len(others) > 0 {
 		rows = append(rows, []string{"Also open in", strings.Join(others, ", ")})
 	}
@@ -117,10 +125,22 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 	a.printTable(rows)
 }
 
+func (a *app) printLinked(d *recantpb.ConflictDetail) {
+	if len(d.Linked) == 0 {
+		return
+	}
+	rows := [][]string{heading("key", "kind", "later_actors", "later_fields")}
+	for _, c := range d.Linked {
+		rows = append(rows, []string{c.Key, apijson.Name(c.Kind), strings.Join(c.Actors, ", "), strings.Join(c.Fields, ", ")})
+	}
+	a.printf("\nSettled together with%s:\n", map[bool]string{true: " these, and more"}[d.MoreLinked])
+	a.printTable(rows)
+}
+
 // conflictFilterFlags adds the flags that pick conflicts.
 func conflictFilterFlags(cmd *cobra.Command) *recantpb.ConflictFilter {
 	f, flags := &recantpb.ConflictFilter{}, cmd.Flags()
-	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited or derived")
+	enumFlag(flags, &f.Kind, "kind", "only this `kind`: edited, derived or linked")
 	enumFlag(flags, &f.State, "state", "only this `state`: open or resolved")
 	flags.StringVar(&f.Prefix, "prefix", "", "only keys that begin with this `text`")
 	flags.StringArrayVar(&f.Actors, "actor", nil, "only keys with a later change by this `actor` (repeatable)")

@@ -131,6 +131,7 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 	}
 	add(starter(r) != "", "Started by", "%s", r.StartedBy)
 	add(r.PlannedBy != "" && r.PlannedBy != starter(r), "Planned by", "%s", r.PlannedBy)
+	add(r.Units.GetLinking(), "Transactions", "being found")
 	add(r.Deciding != nil, "Deciding", "%s", decidingText(r.Deciding))
 	add(r.Tracing != nil, "Tracing", "%s", tracingText(r.Tracing))
 	add(r.Reason != "", "Reason", "%s", r.Reason)
@@ -142,12 +143,21 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 		add(counts.GetDeleted() > 0, deleted, "%s among those, which did not exist before the targets", counted(counts.GetDeleted(), "record"))
 		add(counts.Deleted == nil && isPlan(r), deleted, "any record that the targets created; plans count those once the upgrade is finalized")
 		add(counts.GetAlreadyUndone() > 0, "Already undone", "%s", counted(counts.GetAlreadyUndone(), "key"))
-		add(true, "Conflicts", "%d edited since, %d derived from bad values; %d open", counts.GetConflict(), counts.GetDerived(), counts.GetOpen())
+		add(r.Units.GetCount() > 0, "Transactions", "%d, in %s", r.Units.GetTransactions(), counted(r.Units.GetCount(), "unit"))
+		add(true, "Conflicts", "%d edited since%s, %d derived from bad values; %d open", counts.GetConflict()-counts.GetLinked(), linkedText(counts.GetLinked()), counts.GetDerived(), counts.GetOpen())
 	}
 	a.printTable(rows)
 	for _, warning := range r.Warnings {
 		a.printf("Warning: %s\n", warning)
 	}
+}
+
+// linkedText is a clause for a list of counts.
+func linkedText(keys uint64) string {
+	if keys == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %d linked by a transaction", keys)
 }
 
 func (a *app) noteNextSteps(r *recantpb.Rollback) {

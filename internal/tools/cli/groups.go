@@ -19,6 +19,7 @@ func (a *app) groupsCommand() *cobra.Command {
 		Long: `Count a rollback's conflicts by what they have in common, the largest group first.
 
 An "edited" key was changed after the bad change; a "derived" one was built on another key's bad value.
+A "linked" one was left because its transaction could not be undone whole.
 The facets actors and fields are those of the later changes. To pick out such a group in another
 command, give its actors and fields with --match exact.`,
 		Example: `  recant conflicts groups last --state open

@@ -42,7 +42,7 @@ func (a *app) printJob(j *recantpb.Resolution) {
 		{"Resolution", j.Id}, {"State", apijson.Name(j.State)}, {"Action", apijson.Name(j.Action)}, {"Filter", shell.Join(filterWords(j.Filter)...)},
 		{"As of", readable.Version(j.AsOf) + " (" + timeText(j.AsOf) + ")"}, {"Started by", j.StartedBy},
 		{resolved, counted(counts.GetResolved(), "key")},
-		{"Skipped", fmt.Sprintf("%d changed since, %d not mergeable", counts.GetChanged(), counts.GetNotMergeable())},
+		{"Skipped", fmt.Sprintf("%d changed since, %d not mergeable%s", counts.GetChanged(), counts.GetNotMergeable(), linkedText(counts.GetLinked()))},
 	}
 	if j.Action == client.Restore {
 		rows = append(rows, []string{deleted, counted(j.Deleted, "record")},
@@ -58,6 +58,9 @@ func (a *app) printJob(j *recantpb.Resolution) {
 		a.notef("Follow it with: %s", a.nextCommand("conflicts job", names, "--wait"))
 	case j.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNED:
 		flags := append([]string{"--action", apijson.Name(j.Action)}, filterWords(j.Filter)...)
+		if j.Alone {
+			flags = append(flags, "--alone")
+		}
 		if j.Reason != "" {
 			flags = append(flags, flagWords("--reason", j.Reason)...)
 		}

@@ -33,6 +33,9 @@ func (a *app) resolveCommand() *cobra.Command {
 A merge keeps whatever the later edits computed from the bad value, so look at their actors and
 fields first: "conflicts groups --by actors,fields" counts them, and "conflicts show" has one key's.
 
+Conflicts that transactions link are settled together, in one transaction. With set, say by --others
+what becomes of the rest.
+
 One key needs --if-version. A job needs --as-of, the moment that you reviewed, and skips the keys that
 have changed since. "conflicts show" and --dry-run print the command to run. The dry run of a restore
 also names the actors and fields that it would erase, and counts the records that it would delete.`,
@@ -49,6 +52,8 @@ also names the actors and fields that it would erase, and counts the records tha
 		return err
 	})
 	flags.StringVar(&o.value, "value", "", "the `JSON` to set, or - for standard input")
+	enumFlag(flags, &o.one.Others, "others", "with set, the `action` for the linked conflicts: keep, restore or merge")
+	flags.BoolVar(&o.one.Alone, "alone", false, "settle each key by itself, even if that divides a transaction")
 	reasonFlag(flags, &o.one.Reason)
 	o.bulk.Filter, o.noWait = conflictFilterFlags(cmd), noWaitFlag(cmd)
 	flags.BoolVar(&o.all, "all", false, "every open conflict, with no filter")
@@ -71,12 +76,12 @@ func (o *resolveOptions) filtered() bool {
 
 func (a *app) resolveOne(ctx context.Context, c *client.Client, o *resolveOptions, id, key string) (err error) {
 	switch {
-	case o.filtered() || o.all || o.bulk.DryRun || o.bulk.AsOf != 0:
-		return recantpb.Invalidf("filters, --all, --as-of and --dry-run are for a job: give them or a key, not both")
+	case o.filtered() || o.all || o.bulk.DryRun:
+		return recantpb.Invalidf("filters, --all and --dry-run are for a job: give them or a key, not both")
 	case o.one.IfVersion == 0:
 		return recantpb.Invalidf("give --if-version; find it with: %s", a.nextCommand("conflicts show", []string{id, key}))
 	}
-	o.one.Id, o.one.Key = id, key
+	o.one.Id, o.one.Key, o.one.AsOf = id, key, o.bulk.AsOf
 	if o.one.Value, err = a.document(ctx, o.value); err != nil {
 		return err
 	}
@@ -89,14 +94,14 @@ func (a *app) resolveOne(ctx context.Context, c *client.Client, o *resolveOption
 
 func (a *app) resolveAll(ctx context.Context, c *client.Client, o *resolveOptions, id string) error {
 	switch {
-	case o.one.IfVersion != 0 || o.value != "":
-		return recantpb.Invalidf("--if-version and --value are for one conflict: give its key")
+	case o.one.IfVersion != 0 || o.value != "" || o.one.Others != 0:
+		return recantpb.Invalidf("--others, --if-version and --value are for one conflict: give its key")
 	case o.filtered() == o.all:
 		return recantpb.Invalidf("give one of a key, a filter and --all")
 	case o.bulk.AsOf == 0 && !o.bulk.DryRun:
 		return recantpb.Invalidf("give --as-of, the moment that you reviewed; add --dry-run to review now")
 	}
-	o.bulk.Id, o.bulk.Action, o.bulk.Reason = id, o.one.Action, o.one.Reason
+	o.bulk.Id, o.bulk.Action, o.bulk.Reason, o.bulk.Alone = id, o.one.Action, o.one.Reason, o.one.Alone
 	job, err := c.CreateResolution(ctx, &o.bulk)
 	if err != nil {
 		return err

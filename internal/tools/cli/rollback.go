@@ -22,6 +22,7 @@ const lastID = "last"
 
 const selectorHelp = `A change is a target if it matches every filter given, or is listed with --change. A filter must be
 bounded by --run or --from, or say --all-time. To undo a rollback, use --rollback ID.
+A transaction is undone whole or not at all, so selecting one of its changes selects them all.
 
 To put records back as they were at a time, use --from with --reverts include, which undoes the
 rollbacks since then too. A filter with no --actor, --via or --run needs --reverts if there are any.`
@@ -46,6 +47,7 @@ func creationFlags(cmd *cobra.Command) *recantpb.CreateRollbackRequest {
 	refsFlag(flags, &s.Changes, "change", "exactly this change, as `KEY@VERSION` (repeatable)")
 	reasonFlag(flags, &req.Reason)
 	flags.BoolVar(&req.SuspendActor, "suspend-actor", false, "first make every shard refuse the actor's writes")
+	flags.BoolVar(&req.SplitLargeUnits, "split-large-units", false, "undo key by key the transactions that share keys and are too many to undo as one")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if s.AllTime {
 			return nil

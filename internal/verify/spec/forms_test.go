@@ -51,6 +51,7 @@ type change struct {
 	Reason   string      `json:"reason"`
 	Rollback string      `json:"rollback"`
 	Restores string      `json:"restores"`
+	Txn      string      `json:"txn"`
 	Value    raw         `json:"value"`
 }
 
@@ -109,6 +110,8 @@ type page struct {
 	Merged    raw          `json:"merged"`
 	Actors    []string     `json:"actors"`
 	Fields    []string     `json:"fields"`
+	Linked    []conflict   `json:"linked"`
+	NoRestore string       `json:"no_restore"`
 	Steps     []step       `json:"steps"`
 	Skipped   []skip       `json:"skipped"`
 }

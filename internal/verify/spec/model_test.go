@@ -16,7 +16,7 @@ func (h history) keys() []string { return slices.Sorted(maps.Keys(h)) }
 // all returns every change in history's one order.
 func (h history) all() []change {
 	changes := slices.Concat(slices.Collect(maps.Values(h))...)
-	slices.SortFunc(changes, func(a, b change) int { return strings.Compare(a.Version+a.Key, b.Version+b.Key) })
+	slices.SortFunc(changes, func(a, b change) int { return strings.Compare(a.commit()+a.Key, b.commit()+b.Key) })
 	return changes
 }
 
@@ -52,7 +52,7 @@ func (h history) readBy(c change) []ref {
 	reads := slices.Clone(c.Reads)
 	for _, scan := range c.Scans {
 		for key, changes := range h {
-			then := slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return c.Version > scan.AsOf })
+			then := slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return c.commit() > scan.AsOf })
 			if strings.HasPrefix(key, scan.Prefix) && key > scan.After && (scan.Through == "" || key <= scan.Through) && len(then) > 0 {
 				reads = append(reads, then[len(then)-1].ref())
 			}
@@ -69,7 +69,7 @@ func (f filter) matches(c change) bool {
 		(f.Run == "" || f.Run == c.Run) &&
 		(f.Rollback == "" || f.Rollback == c.Rollback) &&
 		strings.HasPrefix(c.Key, f.Prefix) &&
-		c.Version >= f.From && (f.To == "" || c.Version < f.To)
+		c.commit() >= f.From && (f.To == "" || c.commit() < f.To)
 }
 
 func (f filter) selects(c change) bool {
@@ -90,14 +90,17 @@ type model struct {
 	outcomes map[string]string // by key, as they were decided
 	onlyLost map[string]bool   // conflicts that had no target on their line
 	deletes  map[string]bool   // reverted keys that lose their record
+	linked   map[string]bool   // conflicts that were left for their units' sake
 	taint    map[ref]bool      // a cache
 }
 
 func newModel(h history, s status, selector filter) *model {
-	return &model{h, s.ID, s.Cut, selector, map[string]string{}, map[string]bool{}, map[string]bool{}, map[ref]bool{}}
+	return &model{h, s.ID, s.Cut, selector, map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[ref]bool{}}
 }
 
-func (m *model) isTarget(c change) bool { return c.Version <= m.cut && m.selector.selects(c) }
+func (m *model) isTarget(c change) bool {
+	return c.commit() <= m.cut && slices.ContainsFunc(m.history.members(c), m.selector.selects)
+}
 
 func (m *model) targets(changes []change) []change {
 	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return !m.isTarget(c) })
@@ -145,6 +148,7 @@ type verdict struct {
 	restores string // with "reverted"; empty if the key did not exist
 	deletes  bool   // with "reverted": there is a record, and there will be none
 	lost     bool   // the conflict is that a later rollback went further back than a targeted revert
+	linked   bool   // the conflict is another key's
 }
 
 // judge decides a targeted key at the moment when newest is its newest version.
@@ -175,7 +179,7 @@ func (m *model) judge(key, newest string) verdict {
 }
 
 func (m *model) decide(key string, v verdict) {
-	m.outcomes[key], m.onlyLost[key], m.deletes[key] = v.outcome, v.lost, v.deletes
+	m.outcomes[key], m.onlyLost[key], m.deletes[key], m.linked[key] = v.outcome, v.lost, v.deletes, v.linked
 }
 
 func (m *model) resolves(c change) bool { return c.Op == "resolve" && c.Rollback == m.id }
@@ -261,6 +265,9 @@ func (m *model) finding(key string) (finding, bool) {
 			f.settled = append(f.settled, c)
 		}
 	}
+	if m.linked[key] {
+		f.kind = "linked"
+	}
 	return f, listed
 }
 
@@ -284,6 +291,8 @@ func (m *model) counts() map[string]int {
 	for key, outcome := range m.outcomes {
 		if counts[outcome]++; m.deletes[key] {
 			counts["deleted"]++
+		} else if m.linked[key] {
+			counts["linked"]++
 		}
 	}
 	for key, changes := range m.history {

@@ -47,6 +47,7 @@ type story struct {
 	rollbackOdds  int
 	scanning      bool // half the writes declare a scan
 	including     bool // most selectors are filters that include reverts
+	transacting   bool // half the writes are transactions
 	steps         int
 	planned, done []*model
 }
@@ -65,6 +66,10 @@ func newStory(c caller, rng *rand.Rand) *story {
 func (s *story) play(steps int) {
 	for range steps {
 		if s.steps++; s.steps <= 4 || s.rng.IntN(s.rollbackOdds) > 0 {
+			if s.transacting && s.rng.IntN(2) == 0 {
+				s.randomTransaction()
+				continue
+			}
 			spec := randomWrite(s.rng, s.world, pick(s.rng, s.keys), fmt.Sprint(s.steps))
 			if s.scanning && s.steps > 1 && s.rng.IntN(2) == 0 {
 				s.addScan(&spec)

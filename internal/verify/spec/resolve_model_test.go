@@ -54,6 +54,9 @@ func (m *model) merged(key string) raw {
 		return nil
 	}
 	base, current := m.history.valueAt(key, f.since[oldest].Prev), m.history.newest(key)
+	if m.revertsWhole(key) {
+		return base
+	}
 	if base == nil || slices.ContainsFunc(f.since[oldest:], func(c change) bool { return c.Value == nil }) || !m.holdsDrawn(key, m.others(f.since)) {
 		return nil
 	}
@@ -102,7 +105,7 @@ func (m *model) resolution(key, action string) (raw, bool) {
 	case "keep":
 		return m.history.newest(key).Value, true
 	case "merge":
-		return m.merged(key), m.merged(key) != nil
+		return m.merged(key), m.mergeable(key)
 	case "set":
 		return raw(`{"put":"set","rate":1.50,"patch":0}`), true
 	}

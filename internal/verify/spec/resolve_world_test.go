@@ -77,33 +77,44 @@ func (c caller) finishJob(id string, body object) job {
 func (w *world) resolve(m *model, key, action string) (_ change, done bool) {
 	w.Helper()
 	body := object{"key": key, "action": action, "if_version": w.log.newest(key).Version}
+	others := action
 	if action == "set" {
 		body["value"], _ = m.resolution(key, action)
+		others = []string{"keep", "restore", "merge"}[len(w.log[key])%3]
 	}
+	keys, torn := m.linkedTo(key, others)
+	if all, _ := m.linkedTo(key, "keep"); len(all) > 1 || torn {
+		if body["as_of"] = w.latest; action == "set" {
+			body["others"] = others
+		}
+	}
+	actionOf := func(other string) string { return map[bool]string{true: action, false: others}[other == key] }
 	r := w.with("Recant-After", w.latest).call("POST", rollbackPath(m.id)+"/resolve", body)
 	f, listed := m.finding(key)
 	if !listed {
 		r.fails("not_found")
 		return change{}, false
 	}
-	if f.state != "open" || action == "merge" && m.merged(key) == nil {
+	if f.state != "open" || torn || slices.ContainsFunc(keys, func(key string) bool { return actionOf(key) == "merge" && !m.mergeable(key) }) {
 		r.fails("invalid")
 		return change{}, false
 	}
-	got := w.audit(filter{Keys: []string{key}, From: r.ok().Version})
-	w.expectResolves(m, action, "", []string{key}, got)
-	return got[0], true
+	got := w.audit(filter{Prefix: w.space, From: r.ok().Version})
+	w.requireTogether(got, func(string) []string { return keys })
+	w.expectResolves(m, actionOf, "", keys, got)
+	return w.log.newest(key), true
 }
 
 // expectResolves requires that the changes are one resolve for each of the keys, and notes them.
-func (w *world) expectResolves(m *model, action, run string, keys []string, got []change) {
+func (w *world) expectResolves(m *model, actionOf func(key string) string, run string, keys []string, got []change) {
 	w.Helper()
-	want := each(keys, func(key string) change {
+	want := each(slices.Sorted(slices.Values(keys)), func(key string) change {
+		action := actionOf(key)
 		value, _ := m.resolution(key, action)
 		return change{Key: key, Actor: rootSubject, Op: "resolve", Prev: w.log.newest(key).Version, Rollback: m.id, Run: run, Value: value, Reads: m.readsOf(key, action)}
 	})
 	slices.SortStableFunc(got, func(a, b change) int { return strings.Compare(a.Key, b.Key) })
-	same(w.T, "the resolves", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time"))
+	same(w.T, "the resolves", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time", "Txn"))
 	for _, c := range got {
 		w.note(c)
 	}
@@ -122,24 +133,36 @@ func (w *world) resolveAll(m *model, order jobOrder) map[string]string {
 	counts := map[string]int{"matched": 0, "resolved": 0, "skipped": 0, "changed": 0, "not_mergeable": 0}
 	var resolved []string
 	var skipped []skip
+	passes := func(key string) bool {
+		return order.actor == "" || slices.Contains(actorsOf(then.later(key)), order.actor)
+	}
 	for _, key := range then.open() {
-		if order.actor != "" && !slices.Contains(actorsOf(then.later(key)), order.actor) {
+		if !passes(key) || fates[key] != "" {
 			continue
 		}
-		f, _ := then.finding(key)
+		keys, torn := then.linkedTo(key, order.action)
 		fate := "resolved"
-		if w.log.newest(key).Version > order.asOf {
+		switch {
+		case slices.ContainsFunc(keys, func(key string) bool { return w.log.newest(key).Version > order.asOf }):
 			fate = "changed"
-		} else if _, offered := then.resolution(key, order.action); !offered || order.action == "restore" && f.adrift {
+		case slices.ContainsFunc(keys, func(key string) bool {
+			f, _ := then.finding(key)
+			_, offered := then.resolution(key, order.action)
+			return !offered || order.action == "restore" && f.adrift
+		}):
 			fate = "not_mergeable"
+		case torn || slices.ContainsFunc(keys, func(key string) bool { return !passes(key) && !then.untouched(key) }):
+			fate = "linked"
 		}
 		if fate != "resolved" {
-			skipped = append(skipped, skip{key, fate})
+			skipped, keys = append(skipped, skip{key, fate}), keys[:1]
 		} else if !order.dry {
-			resolved = append(resolved, key)
+			resolved = append(resolved, keys...)
 		}
-		fates[key] = fate
-		counts[fate]++
+		for _, key := range keys {
+			fates[key] = fate
+			counts[fate]++
+		}
 	}
 	counts["matched"], counts["skipped"] = len(fates), len(skipped)
 
@@ -150,7 +173,12 @@ func (w *world) resolveAll(m *model, order jobOrder) map[string]string {
 	j := w.finishJob(m.id, body)
 	same(w.T, "the job", j, job{j.ID, map[bool]string{true: "planned", false: "complete"}[order.dry], order.asOf, counts})
 	same(w.T, "the skipped keys", w.list(rollbackPath(m.id)+"/resolutions/"+j.ID+"/skipped", w.pageRows).Skipped, skipped)
-	w.expectResolves(m, order.action, j.ID, resolved, w.audit(filter{Run: j.ID}))
+	got := w.audit(filter{Run: j.ID})
+	w.requireTogether(got, func(key string) []string {
+		keys, _ := then.linkedTo(key, order.action)
+		return keys
+	})
+	w.expectResolves(m, func(string) string { return order.action }, j.ID, resolved, got)
 	return fates
 }
 
@@ -160,6 +188,9 @@ func (c caller) checkReview(detail page, m *model, key string) {
 	if f, _ := m.finding(key); f.state == "open" {
 		same(c.T, "the later actors of "+key, detail.Actors, actorsOf(m.later(key)))
 		same(c.T, "the later fields of "+key, detail.Fields, m.history.touched(m.later(key)))
+		keys, torn := m.linkedTo(key, "restore")
+		same(c.T, "the conflicts linked to "+key, each(detail.Linked, func(c conflict) string { return c.Key }), keys[1:])
+		same(c.T, "whether a restore would divide a transaction of "+key, detail.NoRestore != "", torn)
 	} else {
 		same(c.T, "the actors of the resolved "+key, detail.Actors, actorsOf(f.settled))
 		same(c.T, "the fields of the resolved "+key, detail.Fields, m.history.touched(f.settled))
@@ -206,7 +237,7 @@ func (w *world) checkGroups(m *model) {
 	want, members := map[string]group{}, map[string][]string{}
 	for _, key := range m.open() {
 		f, _ := m.finding(key)
-		g := group{Kind: f.kind, Actors: actorsOf(m.later(key)), Mergeable: m.merged(key) != nil, Example: key}
+		g := group{Kind: f.kind, Actors: actorsOf(m.later(key)), Mergeable: m.mergeable(key), Example: key}
 		for example, other := range want {
 			if other.Kind == g.Kind && other.Mergeable == g.Mergeable && slices.Equal(other.Actors, g.Actors) {
 				g = want[example]

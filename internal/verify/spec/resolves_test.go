@@ -11,40 +11,42 @@ import (
 // testRandomResolves mixes resolves, single and in bulk, into random histories. Later rollbacks
 // select those resolves like any other change.
 func testRandomResolves(c caller) {
-	c.forSeeds(*seeds, func(c caller, rng *rand.Rand) {
-		s := newStory(c, rng)
-		// moments has, for each rollback, the times since it completed at which a job may have been reviewed.
-		moments := map[*model][]string{}
-		for range 14 {
-			if s.play(1 + rng.IntN(5)); len(s.done) == 0 {
-				continue
-			}
-			m := recent(rng, s.done)
-			moments[m] = append(moments[m], s.groups(m.id, "").AsOf)
-			if rng.IntN(3) > 0 {
-				key := pick(rng, s.log.keys())
-				if open := m.open(); len(open) > 0 && rng.IntN(5) > 0 {
-					key = pick(rng, open)
-				}
-				s.resolve(m, key, pick(rng, []string{"keep", "restore", "merge", "merge", "set"}))
-			} else {
-				s.resolveAll(m, jobOrder{
-					action: pick(rng, []string{"keep", "restore", "merge", "merge"}), asOf: recent(rng, moments[m]),
-					actor: pick(rng, []string{"", "", c.name("ann"), c.name("job")}), dry: rng.IntN(4) == 0,
-				})
-			}
-			s.checkOne(m)
-			s.checkGroups(m)
-			s.checkMarks(m)
-			if open := m.open(); len(open) > 0 {
-				s.checkPath(m, pick(rng, open))
-			}
+	c.forSeeds(*seeds, func(c caller, rng *rand.Rand) { newStory(c, rng).playAndResolve(14) })
+}
+
+func (s *story) playAndResolve(rounds int) {
+	c, rng := s.caller, s.rng
+	// moments has, for each rollback, the times since it completed at which a job may have been reviewed.
+	moments := map[*model][]string{}
+	for range rounds {
+		if s.play(1 + rng.IntN(5)); len(s.done) == 0 {
+			continue
 		}
-		s.checkAll()
-		for _, m := range s.planned {
-			s.checkGroups(m)
+		m := recent(rng, s.done)
+		moments[m] = append(moments[m], s.groups(m.id, "").AsOf)
+		if rng.IntN(3) > 0 {
+			key := pick(rng, s.log.keys())
+			if open := m.open(); len(open) > 0 && rng.IntN(5) > 0 {
+				key = pick(rng, open)
+			}
+			s.resolve(m, key, pick(rng, []string{"keep", "restore", "merge", "merge", "set"}))
+		} else {
+			s.resolveAll(m, jobOrder{
+				action: pick(rng, []string{"keep", "restore", "merge", "merge"}), asOf: recent(rng, moments[m]),
+				actor: pick(rng, []string{"", "", c.name("ann"), c.name("job")}), dry: rng.IntN(4) == 0,
+			})
 		}
-	})
+		s.checkOne(m)
+		s.checkGroups(m)
+		s.checkMarks(m)
+		if open := m.open(); len(open) > 0 {
+			s.checkPath(m, pick(rng, open))
+		}
+	}
+	s.checkAll()
+	for _, m := range s.planned {
+		s.checkGroups(m)
+	}
 }
 
 func testResolves(c caller) {

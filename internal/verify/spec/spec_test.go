@@ -29,6 +29,7 @@ func TestSpec(t *testing.T) {
 		"read sets":        testReadSets,
 		"named fields":     testNamedFields,
 		"transactions":     testTransactions,
+		"units":            testUnits,
 		"audits":           testAudits,
 		"retries":          testRetries,
 		"access":           testAccess,

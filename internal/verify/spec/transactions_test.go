@@ -194,7 +194,7 @@ func rollbackOfMembers(c caller) {
 
 	path := rollbackPath(c.undo(c.everythingBy("job")).ID) + "/conflicts"
 	conflicts := each(decode[object](c.call("GET", path, nil).ok())["conflicts"].([]any), func(row any) any { return row.(map[string]any)["key"] })
-	same(c.T, "conflicts", conflicts, []any{c.member("b"), c.member("c"), c.member("checker"), c.name("total")})
+	same(c.T, "conflicts", conflicts, []any{c.member("a"), c.member("b"), c.member("c"), c.member("checker"), c.name("total")})
 	detail := decode[object](c.call("GET", path+"/"+c.member("b"), nil).ok())
 	same(c.T, "the value before", detail["before"], any(1.0))
 	steps := decode[object](c.call("GET", strings.TrimSuffix(path, "conflicts")+"path/"+c.name("total"), nil).ok())["steps"].([]any)

@@ -43,8 +43,8 @@ func (w *world) signedBy(short string) caller {
 	return w.tokens[short]
 }
 
-func (w *world) write(spec write) change {
-	w.Helper()
+// draft returns the change that a write is to make, and its request.
+func (w *world) draft(spec write) (change, object) {
 	key := w.name(spec.key)
 	prev := w.log.newest(key)
 	want := change{Key: key, Actor: w.name(spec.actor), Op: spec.op, Prev: prev.Version, Reads: slices.Clone(spec.reads)}
@@ -80,15 +80,23 @@ func (w *world) write(spec write) change {
 		want.Value = raw(head + `"patch":` + mark + `}`)
 		body["patch"] = object{"patch": spec.mark}
 	}
+	if spec.via != "" {
+		want.Via = w.name(spec.via)
+	}
+	return want, body
+}
 
+func (w *world) write(spec write) change {
+	w.Helper()
+	want, body := w.draft(spec)
 	c := w.signedBy(cmp.Or(spec.via, spec.actor))
 	if spec.via != "" {
-		c, want.Via = c.actingFor(spec.actor), w.name(spec.via)
+		c = c.actingFor(spec.actor)
 	}
 	if w.latest != "" {
 		c = c.with("Recant-After", w.latest)
 	}
-	r := c.call(strings.ToUpper(spec.op), recordPath(key), body).ok()
+	r := c.call(strings.ToUpper(spec.op), recordPath(want.Key), body).ok()
 	want.Version, want.Time = r.Version, r.Time
 	w.note(want)
 	return want
@@ -132,7 +140,7 @@ func (w *world) settle(m *model, reverts bool) {
 			continue
 		}
 		newest := w.log.newest(key).Version
-		v := m.judge(key, newest)
+		v := m.judgeInUnit(key)
 		m.decide(key, v)
 		if reverts && v.outcome == "reverted" {
 			restored, _ := w.log.find(ref{key, v.restores})
@@ -143,7 +151,8 @@ func (w *world) settle(m *model, reverts bool) {
 	}
 	got := slices.DeleteFunc(w.audit(filter{Rollback: m.id}), m.resolves)
 	slices.SortStableFunc(got, func(a, b change) int { return strings.Compare(a.Key, b.Key) })
-	same(w.T, "the reverts", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time", "Reads", "Reason"))
+	same(w.T, "the reverts", got, want, cmpopts.IgnoreFields(change{}, "Version", "Time", "Reads", "Reason", "Txn"))
+	w.requireTogether(got, m.unit)
 	for _, revert := range got {
 		w.note(revert)
 	}
@@ -152,7 +161,14 @@ func (w *world) settle(m *model, reverts bool) {
 // checkRecords compares the history and the current values with the world's account.
 func (w *world) checkRecords() {
 	w.Helper()
-	same(w.T, "the history", w.audit(filter{Prefix: w.space, Limit: 10 * w.pageRows}), w.log.all())
+	changes := w.audit(filter{Prefix: w.space, Limit: 10 * w.pageRows})
+	for from, to := 0, 1; to <= len(changes); to++ { // a transaction's members may come in any order
+		if to == len(changes) || changes[to].Txn == "" || changes[to].Txn != changes[from].Txn {
+			slices.SortFunc(changes[from:to], func(a, b change) int { return strings.Compare(a.Key, b.Key) })
+			from = to
+		}
+	}
+	same(w.T, "the history", changes, w.log.all())
 	var want []record
 	for _, key := range w.log.keys() {
 		if c := w.log.newest(key); c.Value != nil {

@@ -15,6 +15,8 @@ const TERMS = [
   [/(say |give |add )?(all_time( \(--all-time\))?|--all-time)/g, 'tick “Go back through all time”'],
   [/ with --keys-column( NAME)?/g, ' in Key template, as {name}'],
   [/--keys-(template|column)/g, 'Key template'],
+  [/set alone \(--alone\)/, 'tick “Settle only this record”'],
+  [/, and give its as_of \(--as-of\)/, ''],
   [/reverts \(--reverts\)/, 'Reverts'],
   [/select it by its ID: --rollback/g, 'fill in only Rollback, with'],
   [/, or name its --encoding/g, ''],
@@ -33,4 +35,5 @@ export const reword = (message) =>
 /** A rollback's warnings name actors without quotes, so only whole phrases are replaced. */
 export const rewordWarning = (sentence) =>
   sentence.replace("the selector's from", 'the From time').replace('an earlier from', 'an earlier From').replace('the selector', 'the selection')
-    .replace('their run or list them as changes', 'their run, or their actor, key and time');
+    .replace('their run or list them as changes', 'their run, or their actor, key and time')
+    .replace('with from and to', 'with From and Before').replace('set split_large_units (--split-large-units)', 'plan again and tick “Split large units”');

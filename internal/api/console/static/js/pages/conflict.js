@@ -4,17 +4,19 @@ import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { fieldLabel, plural } from '../lib/format.js';
 import { typedDoc } from '../lib/json.js';
+import { href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
 import { fetchChanges, runLink, versionLink } from '../ui/changes.js';
 import { dialog } from '../ui/dialog.js';
 import { load, paged } from '../ui/load.js';
-import { actions, actor, badge, button, card, facts, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
+import { actions, actor, badge, button, card, checkbox, choice, facts, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
 import { briefFields, sideBySide } from '../ui/values.js';
 import { rollbackHeading, stateBadge, statusOf, undoneNotice, whyNoResolve } from './rollback.js';
 
 const KINDS = {
   edited: 'Someone changed this record after the bad change, so the rollback left it alone.',
   derived: 'This record was built on a bad value that was read from elsewhere or kept from earlier.',
+  linked: 'The bad change was part of a transaction that could not be undone whole, so the rollback left this record alone.',
 };
 
 /** What each action does, in words that fit one conflict or many. */
@@ -58,6 +60,7 @@ export function conflictDetail(id, key, status, onResolved) {
       state === 'open' && undoneNotice(rollback),
       card([recordLink(key), badge(conflict.kind), badge(state)],
         [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
+      isLinked(conflict) && card('Settled together with', linkedTable(id, conflict)),
       state === 'resolved' && hasRole('auditor') && load(() => settlement(id, key), null),
       card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
       conflict.because && card('The path back to the bad change',
@@ -86,6 +89,31 @@ function comparison(conflict) {
   return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
 }
 
+const isLinked = (conflict) => Boolean(conflict.linked || conflict.more_linked);
+
+const linkedTable = (id, { linked = [], more_linked: more }) => [
+  table([
+    { title: 'Key', cell: ({ key }) => h('a.mono', { href: href('conflict', { id, key }) }, key) },
+    { title: 'Kind', cell: ({ kind }) => badge(kind), style: 'tight' },
+    { title: 'Later changes by', cell: ({ actors = [] }) => h('bdi', actors.join(', ')), style: 'name' },
+    { title: 'To the fields', cell: ({ fields = [] }) => fields.length > 0 && h('code', fields.map(fieldLabel).join(', ')) },
+  ], linked),
+  more && h('p.caption', 'There are more than these.'),
+];
+
+/** What an action does to the other records of the conflict's transactions. */
+function together(conflict, action) {
+  const { linked = [], no_restore: noRestore } = conflict;
+  if (!isLinked(conflict) && !noRestore) return undefined;
+  const actors = [...new Set(linked.flatMap((other) => other.actors ?? []))];
+  return [
+    action === 'set' ? choice('The linked records', 'others', 'keep', Object.entries(ACTIONS)) : h('p', 'The linked records are settled in the same way, in one transaction.'),
+    action === 'restore' && noRestore && notice('warn', 'It can be restored only alone', h('p', `Otherwise ${noRestore}.`)),
+    action === 'restore' && actors.length > 0 && notice('warn', 'This erases later work in linked records', h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote.')),
+    checkbox('Settle only this record, after which the records may not add up', 'alone'),
+  ];
+}
+
 const laterChanges = (changes) => table([
   { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
   { title: 'Actor', cell: actor, style: 'name' },
@@ -111,11 +139,12 @@ const losses = ({ actors = [], fields = [], before, current }) => (actors.length
 /** onTried(done) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
 function choices(id, conflict, refusal, onTried) {
   const { key, current, current_version: version } = conflict;
-  const resolve = async (action, { reason, value }) => {
+  const resolve = async (action, { reason, value, others, alone }) => {
     const name = JSON.stringify([id, key, version]);
     if (!senders.has(name)) senders.set(name, api.sender());
     await senders.get(name)('POST', api.path`/v1/rollbacks/${id}/resolve`, {
       key, action, if_version: version, reason: reason || undefined, value: value === undefined ? undefined : typedDoc(value),
+      others: alone ? undefined : others, alone: alone && true, as_of: conflict.linked && conflict.as_of,
     });
     senders.delete(name);
     toast(`Resolved ${key} by ${action}`);
@@ -124,7 +153,7 @@ function choices(id, conflict, refusal, onTried) {
     let done;
     const box = dialog({
       title: [label, ' ', h('span.mono', key)], verb: label, wide: action !== 'keep',
-      body: [body(), field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
+      body: [body(), together(conflict, action), field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
       async act(fields) {
         done = false;
         await resolve(action, fields);

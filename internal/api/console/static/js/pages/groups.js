@@ -39,7 +39,7 @@ export function groupsPage({ id = '', state = 'open', kind, mergeable, prefix, a
     form('card filters', (fields) => go('conflicts', { id, ...fields }),
       field('Key prefix', 'prefix', prefix), field('Later actor', 'actor', actor), field('Later field', 'field', fieldName),
       choice('State', 'state', state, [['open', 'Open'], ['resolved', 'Resolved'], ['any', 'Any']]),
-      choice('Kind', 'kind', kind, [['', 'Any'], ['edited', 'Edited'], ['derived', 'Derived']]),
+      choice('Kind', 'kind', kind, [['', 'Any'], ['edited', 'Edited'], ['derived', 'Derived'], ['linked', 'Linked']]),
       choice('Merge', 'mergeable', mergeable, [['', 'Any'], ['true', 'Offered'], ['false', 'Not offered']]),
       choice('Group by', 'by', facets, GROUPINGS), submitButton('Apply')),
     load(async () => groupTable(id, filter, facets, await fetchGroups()),

@@ -24,7 +24,7 @@ export function planPage(params, all) {
     try {
       const { id } = await send('POST', '/v1/rollbacks', {
         select: { ...filterBody(await inputs.read()), all_time: fields.all_time && true, reverts: fields.reverts || undefined },
-        reason: fields.reason, dry_run: true, suspend_actor: fields.suspend && true,
+        reason: fields.reason, dry_run: true, suspend_actor: fields.suspend && true, split_large_units: fields.split && true,
       });
       go('rollback', { id });
     } catch (error) {
@@ -41,6 +41,7 @@ export function planPage(params, all) {
         checkbox('Go back through all time. Without this, a plan needs a run or a From time, unless it names only a rollback.', 'all_time'))),
       card('The plan', h('div.stack.padded',
         field('Reason, which is recorded with every revert', 'reason', '', { required: true }),
+        checkbox('Split large units. Transactions that share keys, and are too many to undo as one, are then undone key by key.', 'split'),
         checkbox('Suspend the actor now, so that it can write nothing more until someone lifts that', 'suspend', whyNotOperator()))),
       trouble,
       h('div.actions', h('span.muted', 'A plan writes to no record. You review it, then start it.'), submitButton('Create the plan'))),

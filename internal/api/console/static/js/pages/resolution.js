@@ -6,7 +6,7 @@ import { clip, count, fieldLabel, plural, words } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { dialog } from '../ui/dialog.js';
 import { live, load, paged } from '../ui/load.js';
-import { badge, bar, button, card, choice, facts, field, figures, notice, table, terms, time } from '../ui/parts.js';
+import { badge, bar, button, card, checkbox, choice, facts, field, figures, notice, table, terms, time } from '../ui/parts.js';
 import { ACTIONS, CAVEATS } from './conflict.js';
 import { STATUS_PATIENCE_MS, rollbackHeading } from './rollback.js';
 
@@ -22,10 +22,11 @@ export function bulkDialog(id, filter, asOf) {
       terms(filter),
       choice('Action', 'action', mergeable ? 'merge' : 'keep', Object.entries(ACTIONS)),
       field('Reason (required)', 'reason', '', { required: true }),
+      checkbox('Settle each record alone, even if that divides a transaction', 'alone'),
       h('p.muted', 'A dry run comes first, and writes nothing. Records that have changed since ', time(asOf), ' UTC are skipped.'),
     ],
-    async act({ action, reason }, send) {
-      const job = await send('POST', jobsPath(id), { filter: { ...filter, mergeable }, action, reason, as_of: asOf, dry_run: true });
+    async act({ action, reason, alone }, send) {
+      const job = await send('POST', jobsPath(id), { filter: { ...filter, mergeable }, action, reason, as_of: asOf, alone: alone && true, dry_run: true });
       go('resolution', { id, job: job.id });
     },
   });
@@ -55,7 +56,7 @@ function losses({ dry_run: dryRun, deleted, lost_actors: actors, lost_fields: fi
 
 /** The ID of a recent job that does what a dry run showed, unless it was cancelled. */
 async function runOf(dryRun) {
-  const work = ({ filter, action, as_of: asOf }) => JSON.stringify([filter, action, asOf]);
+  const work = ({ filter, action, alone, as_of: asOf }) => JSON.stringify([filter, action, alone, asOf]);
   const { resolutions } = await api.get(jobsPath(dryRun.rollback), { limit: 50 });
   return resolutions.find((job) => !job.dry_run && job.state !== 'cancelled' && work(job) === work(dryRun))?.id;
 }
@@ -74,8 +75,8 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
     title: `Resolve ${plural(job.counts.resolved, 'conflict')} by ${job.action}?`, verb: 'Resolve them',
     body: [h('p', ACTIONS[job.action], ". Each record gets a new change in your name, with the job's ID as its run, so a rollback can undo the job."), losses(job)],
     async act() {
-      const { filter, action, as_of: asOf, reason } = job;
-      go('resolution', { id, job: (await sendRun('POST', jobsPath(id), { filter, action, as_of: asOf, reason })).id });
+      const { filter, action, alone, as_of: asOf, reason } = job;
+      go('resolution', { id, job: (await sendRun('POST', jobsPath(id), { filter, action, alone, as_of: asOf, reason })).id });
     },
   });
   const cancel = () => dialog({
@@ -105,6 +106,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
         { name: job.dry_run ? 'Would resolve' : 'Resolved', value: counts.resolved, note: `by ${job.action}`, tone: 'good' },
         { name: 'Changed since', value: counts.changed, note: 'skipped', tone: counts.changed > 0 && 'warn' },
         { name: 'Not mergeable', value: counts.not_mergeable, note: 'skipped', tone: counts.not_mergeable > 0 && 'warn' },
+        ...(counts.linked ? [{ name: 'Linked', value: counts.linked, note: 'skipped, so as to divide no transaction', tone: 'warn' }] : []),
       ]),
       !atWork(job) && counts.skipped > 0 && card('Skipped', skipped(id, jobPath)),
     ];

@@ -133,7 +133,7 @@ export function undoneNotice(rollback) {
 const rollbackLinks = (list) => list?.map(({ name, count: keys }) => h('div', rollbackLink(name), h('span.muted', ` on ${plural(keys, 'key')}`)));
 
 function overview(rollback) {
-  const { id, state, counts, undone_by: undoneBy } = rollback;
+  const { id, state, counts, units, undone_by: undoneBy } = rollback;
   const plan = neverStarted(rollback);
   // The trace is behind until the end, and while paused it counts undecided keys as derived.
   const midway = ['planning', 'running', 'paused'].includes(state);
@@ -143,12 +143,13 @@ function overview(rollback) {
     ['Suspended', rollback.suspend_actor && [h('bdi', actorsOf(rollback).join(', ') || 'Its actor'), ', when this was created']],
     ['Undone by', rollbackLinks(undoneBy)], ['Brings back targets of', rollbackLinks(rollback.brings_back)],
     ['Traced to (UTC)', rollback.traced_to && time(rollback.traced_to)],
+    ['Transactions', units?.linking ? 'Being found' : units?.count > 0 && `${count(units.transactions)}, in ${plural(units.count, 'unit')}`],
     ['Deciding', rollback.deciding && decidingText(rollback.deciding)],
     ['Tracing', rollback.tracing && tracingText(rollback.tracing)],
     ['History', !plan && h('a', { href: href('audit', { rollback: id }) }, 'Its changes in Audit')],
   ]));
   if (plan && state === 'cancelled') {
-    return [notice(undefined, 'This plan was cancelled before it started', h('p', 'It wrote to no record, and opened no conflict.')), details];
+    return [notice(undefined, 'This plan was cancelled before it started', h('p', 'It wrote to no record, and opened no conflict.')), units?.refusal && warnings(rollback), details];
   }
   if (!counts) return [warnings(rollback), details];
   return [
@@ -166,7 +167,7 @@ function overview(rollback) {
         name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, tone: undoneBy ? 'warn' : 'good',
         note: revertedNote(rollback, plan),
       },
-      { name: 'Edited since', value: counts.conflict, note: 'keys left untouched' },
+      { name: 'Edited since', value: counts.conflict - (counts.linked ?? 0), note: counts.linked ? `keys left untouched, with ${count(counts.linked)} linked` : 'keys left untouched' },
       { name: 'Derived', value: midway ? '–' : counts.derived, note: midway ? 'known at the end' : 'other keys built on them' },
       { name: 'Already undone', value: counts.already_undone, note: 'keys that need nothing' },
       { name: 'Open conflicts', value: counts.open, note: `${count(counts.resolved)} resolved`, tone: counts.open > 0 && 'warn' },

@@ -1,0 +1,149 @@
+// Package linked finds the open conflicts that are settled together, since to take back a change of one
+// would divide a transaction that also changed another.
+package linked
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+const (
+	// maxMembers bounds the changes of transactions that one search reads, and membersAtOnce those that it asks for in one call.
+	maxMembers    = 50_000
+	membersAtOnce = 4000
+)
+
+// Set is some conflicts that transactions join.
+type Set struct {
+	// Keys begins with the one that was asked about.
+	Keys []*pb.Examined
+	// Torn says that one of those has a change which the same action would not take back from its key.
+	Torn bool
+	// TooLarge says that one transaction cannot settle them. Keys is then cut short.
+	TooLarge bool
+}
+
+// Source is the cluster, for one action on one rollback's conflicts at one moment.
+type Source interface {
+	// Examine gives drafts while their values fit in so many bytes.
+	Examine(ctx context.Context, keys []string, draftBytes int) ([]*pb.Examined, error)
+	// MembersOf is lookup.Lookup's.
+	MembersOf(ctx context.Context, ids []change.TxnID) ([]*pb.Member, error)
+	// KnownLarge reports whether a key has been found in a set that is too large.
+	KnownLarge(key string) bool
+}
+
+// search is one call of Find.
+type search struct {
+	Set
+	source  Source
+	maxKeys int
+	keys    map[string]*candidate
+	// queue has one member of each transaction that is in met, and has yet to be followed.
+	met            map[change.TxnID]bool
+	queue          []*pb.Member
+	members, bytes int
+}
+
+type candidate struct {
+	*pb.Examined
+	joined bool
+}
+
+// Find returns the set that a key is in. It has only the key if that has changed since the source's moment.
+// A set is too large if it and its neighbours have more than maxKeys.
+func Find(ctx context.Context, source Source, key string, maxKeys int) (*Set, error) {
+	s := &search{source: source, maxKeys: maxKeys, keys: map[string]*candidate{}, met: map[change.TxnID]bool{}}
+	if err := s.examine(ctx, []string{key}); err != nil {
+		return nil, err
+	}
+	if s.join(s.keys[key]); s.keys[key].GetChanged() {
+		return &s.Set, nil
+	}
+	for len(s.queue) > 0 && !s.TooLarge {
+		if err := s.followSome(ctx); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(s.Keys[1:], func(a, b *pb.Examined) int { return strings.Compare(a.GetKey(), b.GetKey()) })
+	return &s.Set, nil
+}
+
+func (s *search) examine(ctx context.Context, keys []string) error {
+	found, err := s.source.Examine(ctx, keys, recantpb.MaxTransactionBytes-s.bytes)
+	for _, e := range found {
+		s.keys[e.GetKey()] = &candidate{Examined: e}
+		s.members, s.bytes = s.members+len(e.GetMembers()), s.bytes+len(e.GetDraft().GetValue())
+		s.TooLarge = s.TooLarge || e.GetTooMuch() || s.members > maxMembers || s.bytes > recantpb.MaxTransactionBytes
+	}
+	return err
+}
+
+func (s *search) join(c *candidate) {
+	c.joined, s.Keys = true, append(s.Keys, c.Examined)
+	for _, m := range c.GetMembers() {
+		if id := lookup.TxnOf(m); !s.met[id] {
+			s.met[id], s.queue = true, append(s.queue, m)
+		}
+	}
+}
+
+func (s *search) followSome(ctx context.Context) error {
+	var ids []change.TxnID
+	for room := membersAtOnce; room > 0 && len(s.queue) > 0; s.queue = s.queue[1:] {
+		ids, room = append(ids, lookup.TxnOf(s.queue[0])), room-int(s.queue[0].GetOf())
+	}
+	members, err := s.source.MembersOf(ctx, ids)
+	if err != nil {
+		return err
+	}
+	var unknown []string
+	for _, m := range members {
+		if s.keys[m.GetKey()] == nil {
+			unknown = append(unknown, m.GetKey())
+		}
+	}
+	slices.Sort(unknown)
+	unknown = slices.Compact(unknown)
+	if s.TooLarge = len(s.keys)+len(unknown) > s.maxKeys || slices.ContainsFunc(unknown, s.source.KnownLarge); s.TooLarge {
+		return nil
+	}
+	if err := s.examine(ctx, unknown); err != nil {
+		return err
+	}
+	for _, m := range members {
+		switch c := s.keys[m.GetKey()]; {
+		case c == nil:
+		case !c.takesBack(m) && !c.GetTooMuch():
+			s.Torn = true
+		case !c.joined:
+			s.join(c)
+		}
+	}
+	return nil
+}
+
+// takesBack goes by commit times, of which a key has each once.
+func (c *candidate) takesBack(m *pb.Member) bool {
+	_, found := slices.BinarySearchFunc(c.GetMembers(), m.GetCommit(), func(own *pb.Member, commit uint64) int { return cmp.Compare(own.GetCommit(), commit) })
+	return found
+}
+
+// Obstacle says why the set's changes cannot be taken back in one transaction that leaves all others whole, or returns "".
+func (s *Set) Obstacle() string {
+	switch {
+	case s.TooLarge:
+		return fmt.Sprintf("transactions link it to more than one resolve can settle, which is %d keys and %d MiB", recantpb.MaxUnitKeys, recantpb.MaxTransactionBytes>>20)
+	case s.Torn:
+		return "that would take back a part of a transaction, whose other changes are in no open conflict"
+	}
+	return ""
+}

@@ -1,0 +1,70 @@
+package review
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// Draft returns what an action would write, or why a merge is not offered. value is for set. With losses, a restore says what it erases.
+func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losses bool) (_ *pb.Draft, noMerge string, err error) {
+	d := &pb.Draft{Replaces: uint64(c.Head)}
+	var current []byte
+	var reads []hlc.Timestamp
+	if action == recantpb.ResolveAction_RESOLVE_ACTION_MERGE {
+		found, err := e.Analyze(c)
+		if err != nil {
+			return nil, "", err
+		}
+		if found.Undecided != nil {
+			return nil, "", found.Undecided
+		}
+		if found.NoMerge != "" {
+			return d, found.NoMerge, nil
+		}
+		current, value = found.Current, bytes.Clone(found.Merged())
+		if reads, err = found.MergeReads(c, value); err != nil {
+			return nil, "", err
+		}
+	} else {
+		var readsErr error
+		reads, readsErr = e.Withdrawn(c)
+		if current, err = e.Value(c.Head); cmp.Or(readsErr, err) != nil {
+			return nil, "", cmp.Or(readsErr, err)
+		}
+	}
+	switch action {
+	case recantpb.ResolveAction_RESOLVE_ACTION_KEEP:
+		value = current
+	case recantpb.ResolveAction_RESOLVE_ACTION_RESTORE:
+		var source hlc.Timestamp
+		if source, err = e.Group.VersionAt(c.GetKey(), c.Onset-1); err == nil {
+			value, err = e.Value(source)
+		}
+		if reads = append(reads, source); err == nil && losses {
+			err = e.noteLosses(c, d)
+		}
+	default:
+	}
+	for _, version := range reads {
+		d.Reads = append(d.Reads, uint64(version))
+	}
+	d.Value, d.Bytes, d.Deletes = value, uint32(len(current)+len(value)), current != nil && value == nil
+	if d.HasDelta = current != nil && value != nil; d.GetHasDelta() {
+		d.Delta = jsondoc.Diff(delta.Delta{}, current, value)
+	}
+	return d, "", err
+}
+
+func (e Reader) noteLosses(c Case, d *pb.Draft) error {
+	found, err := e.Analyze(c)
+	if err == nil {
+		d.LostActors, d.LostFields = found.Actors, found.Fields
+	}
+	return err
+}

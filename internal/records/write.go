@@ -112,14 +112,11 @@ func (s *Records) writeParts(ctx context.Context, b *writeBatch, todo []part) {
 				p.items = nil
 				continue
 			}
-			for n, r := range resp.Results {
-				results[p.items[n]] = r
+			if calls[i].FollowedLostAttempt() { // which may have done more of them than the repeat has
+				failAll(results, p.items[:sent], sent, errMaybeApplied)
 			}
 			done := len(resp.Results)
-			if calls[i].FollowedLostAttempt() { // which may have done more of them than the repeat has
-				failAll(results, p.items[done:sent], sent, errMaybeApplied)
-			}
-			if p.items = p.items[done:]; done < sent || p.most != 0 {
+			if p.items = b.take(p.items, resp.Results); done < sent || p.most != 0 {
 				p.most = min(2*done, maxTransactionWrites)
 			}
 		}
@@ -296,7 +293,10 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 				fetched++
 				batch.FetchValue(fetched)
 			}
-			if err := s.judgeItem(r, j, req, i, &results[i]); i > 0 && store.IsLocked(err) {
+			err := s.judgeItem(r, j, req, i, &results[i])
+			if stuck := store.Stuck(err); stuck != nil {
+				results[i].Error, j.previous = stuck, 0
+			} else if i > 0 && store.IsLocked(err) {
 				break // the next round waits for it
 			} else if err != nil {
 				return err

@@ -122,6 +122,14 @@ func IsLocked(err error) bool {
 	return is
 }
 
+// Stuck returns nil, unless an error is that of CheckUnlocked and its lock is too old to wait for.
+func Stuck(err error) *recantpb.Error {
+	if l, is := errors.AsType[locked](err); is {
+		return l.keeper.Stuck(l.key)
+	}
+	return nil
+}
+
 type locked struct {
 	keeper *locks.Keeper
 	key    string

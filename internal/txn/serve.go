@@ -124,20 +124,12 @@ func serveAwait(ctx context.Context, r *replica.Replica, want *txnpb.Want) (*txn
 		_, err := r.Confirm(ctx)
 		return &txnpb.Waited{Free: true}, err
 	}
-	keeper, err := keeperOf(ctx, r)
+	keeper, err := r.Locks()
 	if err != nil {
 		return nil, err
 	}
 	free, err := keeper.Await(ctx, ticketOf(want), entriesOf(want))
 	return &txnpb.Waited{Free: free}, err
-}
-
-func keeperOf(ctx context.Context, r *replica.Replica) (keeper *locks.Keeper, err error) {
-	err = r.Peek(ctx, func(w *store.Writer, _ uint64) error {
-		keeper = w.Locks()
-		return nil
-	})
-	return keeper, err
 }
 
 func ticketOf(want *txnpb.Want) locks.Ticket {

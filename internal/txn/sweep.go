@@ -13,7 +13,7 @@ const sweepEvery = 100 * time.Millisecond
 
 // sweep finishes the attempts whose coordinators have not, for as long as r leads. After any failure it finds the lock again.
 func (h *Hub) sweep(ctx context.Context, r *replica.Replica) {
-	keeper, err := keeperOf(ctx, r)
+	keeper, err := r.Locks()
 	if err != nil {
 		return // the term has ended
 	}

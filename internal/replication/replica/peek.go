@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // LeadTerm returns the term in which this replica leads, or zero. Inside a transaction that goes on to
@@ -36,6 +37,14 @@ func (r *Replica) Peek(ctx context.Context, fn func(w *store.Writer, term uint64
 		return ErrNotLeader
 	}
 	return err
+}
+
+// Locks returns the leader's.
+func (r *Replica) Locks() (*locks.Keeper, error) {
+	if l := r.lead.Load(); l != nil {
+		return l.writer.Locks(), nil
+	}
+	return nil, ErrNotLeader
 }
 
 // Settle is Confirm, and also waits for the proposals in flight to commit. It returns the term of both.

@@ -140,17 +140,23 @@ func (k *Keeper) Await(ctx context.Context, t Ticket, wants []Entry) (free bool,
 		case <-ctx.Done():
 			return false, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the call ended before the transactions that were ahead of it at %.100q", busy[0])
 		case <-giveUp:
-			return false, k.checkNotStuck(busy)
+			for _, key := range busy {
+				if stuck := k.Stuck(key); stuck != nil {
+					return false, stuck
+				}
+			}
+			return false, nil
 		}
 	}
 }
 
-func (k *Keeper) checkNotStuck(keys []string) error {
-	for l := range k.OlderThan(stuckAfter) {
-		for _, e := range l.Entries {
-			if slices.Contains(keys, e.Key) {
-				return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%.100q is in a transaction, and the shard that knows its outcome does not answer", e.Key)
-			}
+// Stuck returns the error for a key whose lock is too old to wait for, or nil.
+func (k *Keeper) Stuck(key string) *recantpb.Error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for l := range k.table.holding(key) {
+		if time.Since(k.since[l.Attempt]) >= stuckAfter {
+			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%.100q is in a transaction, and the shard that knows its outcome does not answer", key)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package locks
 import (
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -15,8 +16,8 @@ type Table struct {
 }
 
 type holders struct {
-	// writer is the stamp of the lock that is to write the key, or zero.
-	writer   hlc.Timestamp
+	// writer is the lock that is to write the key, or nil.
+	writer   *Lock
 	checkers int
 }
 
@@ -28,15 +29,15 @@ func (t *Table) Put(l *Lock) (undo *Lock) {
 	if undo = t.byAttempt[l.Attempt]; undo == nil {
 		undo = &Lock{Attempt: l.Attempt}
 	}
-	t.hold(undo.Entries, 0, -1)
-	t.hold(l.Entries, l.Stamp, 1)
+	t.hold(undo.Entries, nil, -1)
+	t.hold(l.Entries, l, 1)
 	if t.byAttempt[l.Attempt] = l; len(l.Entries) == 0 {
 		delete(t.byAttempt, l.Attempt)
 	}
 	return undo
 }
 
-func (t *Table) hold(entries []Entry, writer hlc.Timestamp, moreCheckers int) {
+func (t *Table) hold(entries []Entry, writer *Lock, moreCheckers int) {
 	for _, e := range entries {
 		h := t.byKey[e.Key]
 		if e.Shared {
@@ -61,7 +62,22 @@ func (t *Table) Clone() Table { return Table{maps.Clone(t.byAttempt), maps.Clone
 
 func (t *Table) excludes(e Entry) bool {
 	h := t.byKey[e.Key]
-	return h.writer != 0 || h.checkers > 0 && !e.Shared
+	return h.writer != nil || h.checkers > 0 && !e.Shared
+}
+
+// holding yields the locks that have a key.
+func (t *Table) holding(key string) iter.Seq[*Lock] {
+	return func(yield func(*Lock) bool) {
+		if h := t.byKey[key]; h.writer != nil {
+			yield(h.writer)
+		} else if h.checkers > 0 {
+			for l := range t.All() {
+				if slices.ContainsFunc(l.Entries, func(e Entry) bool { return e.Key == key }) && !yield(l) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Scope is the keys that a reader needs: Keys or, if there are none, all that have Prefix.
@@ -77,14 +93,14 @@ func (t *Table) Oldest(s Scope) hlc.Timestamp {
 	case len(t.byKey) == 0:
 	case len(s.Keys) > 0:
 		for _, key := range s.Keys {
-			if h := t.byKey[key]; h.writer != 0 {
-				oldest = min(oldest, h.writer)
+			if h := t.byKey[key]; h.writer != nil {
+				oldest = min(oldest, h.writer.Stamp)
 			}
 		}
 	default:
 		for key, h := range t.byKey {
-			if h.writer != 0 && strings.HasPrefix(key, s.Prefix) {
-				oldest = min(oldest, h.writer)
+			if h.writer != nil && strings.HasPrefix(key, s.Prefix) {
+				oldest = min(oldest, h.writer.Stamp)
 			}
 		}
 	}

@@ -289,11 +289,28 @@ func (x *crossing) strand(at stage) (end func()) {
 		startAll(down...)
 		x.await(func() error { _, err := get(x.decider, x.anchor); return err })
 		led := time.Now()
+		x.await(func() error { _, err := get(x.locker, x.locked); return err })
 		if x.requireValue(x.locker, x.locked, valueAfter(at)); time.Since(led) > 2*time.Second {
 			x.t.Errorf("the lock lasted %v more", time.Since(led))
 		}
 		x.requireOnce()
 	}
+}
+
+func TestAStuckLockFailsOnlyTheItemsOfItsOwnKey(t *testing.T) {
+	slow.Test(t)
+	cross(t, func(x *crossing) {
+		end, other := x.strand(prepared), x.keyInGroup("other/", 0)
+		time.Sleep(4 * time.Second)
+		results := mustCall(x.locker, api.Write, &recantpb.WriteRequest{Writes: settingAll("2", x.locked, other, x.locked).Writes}).Results
+		records := mustCall(x.locker, api.Get, &recantpb.GetRequest{Keys: []string{x.locked, other, x.locked}}).Records
+		for i, want := range []recantpb.Code{recantpb.Code_CODE_UNAVAILABLE, 0, recantpb.Code_CODE_UNAVAILABLE} {
+			if results[i].Error.GetCode() != want || records[i].Error.GetCode() != want || records[i].Version != results[i].Version {
+				t.Errorf("write %d got %v, and its read %v", i, results[i], records[i])
+			}
+		}
+		end()
+	})
 }
 
 func TestALockOutlastsItsLogAndItsDisks(t *testing.T) {
@@ -403,8 +420,7 @@ func TestVerifyListsTheTransactionsThatARecoveryHasTorn(t *testing.T) {
 				x.standIn(left, lost...)
 				x.recoverWithLoss(left)
 				x.awaitRest()
-				checkpoint := askEvidence(x.scenario, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{})
-				v := askEvidence(x.scenario, recantpb.EvidenceClient.Verify, &recantpb.VerifyRequest{Checkpoint: checkpoint.Document})
+				v := x.verifyNow()
 				if v.TornCount != 1 || !proto.Equal(v.Torn[0], &recantpb.TornTransaction{Txn: torn.Txn, Changes: 2, Kept: 1}) {
 					t.Errorf("%s is torn, and verify says %v", torn.Txn, v)
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -94,6 +95,33 @@ func (b *bank) transfer(ctx context.Context, c *client.Client, customer int, lin
 	}
 }
 
+// A guard leaves only if another stays. Each writes only its own record, so nothing but the checks keeps one on duty.
+var guards = []string{"guard/ann", "guard/bob", "guard/cy"}
+
+func changeShift(ctx context.Context, c *client.Client, guard string) {
+	_, _ = c.Transact(ctx, func(tx *client.Tx) error { // history is judged, whatever the answer
+		all, err := tx.GetMany(guards)
+		here := slices.DeleteFunc(all, func(r client.Record) bool { return string(r.Value) == "false" })
+		leaves := len(here) > 1 && slices.ContainsFunc(here, func(r client.Record) bool { return r.Key == guard })
+		return cmp.Or(err, tx.Put(guard, strconv.AppendBool(nil, !leaves)))
+	})
+}
+
+func (b *bank) requireGuarded() {
+	away, left := map[string]bool{}, 0
+	for _, c := range answer(b.scenario, api.Audit, &recantpb.AuditRequest{Keys: guards, Limit: recantpb.MaxPageRows}).Changes {
+		if delete(away, c.Key); string(c.Value) == "false" {
+			away[c.Key], left = true, left+1
+		}
+		if len(away) == len(guards) {
+			b.t.Errorf("%v left nobody on duty", c)
+		}
+	}
+	if left == 0 {
+		b.t.Error("no guard ever left")
+	}
+}
+
 func (b *bank) requireBalanced(how string, records []*recantpb.Record) {
 	sums := map[string]int{}
 	for _, record := range records {
@@ -170,14 +198,21 @@ func (b *bank) trade(seed uint64) (stop func()) {
 	})
 	b.must(err)
 	ctx, cancel := context.WithCancel(client.ActingFor(b.t.Context(), "teller"))
+	// They start together, so that the groups' versions interleave.
+	const period = 100 * time.Millisecond
 	var staff sync.WaitGroup
 	for teller := range uint64(4) {
 		staff.Go(func() {
-			// They start together, so that the groups' versions interleave.
-			const period = 100 * time.Millisecond
 			for rng := rand.New(rand.NewPCG(seed, teller)); wait.Sleep(ctx, period-time.Since(b.began)%period); {
 				customer := min(rng.IntN(bankCustomers), rng.IntN(bankCustomers+2))
 				b.transfer(ctx, c, customer, fmt.Sprintf("bank/line/{c%d}/%x", customer, rng.Uint64()))
+			}
+		})
+	}
+	for _, guard := range guards {
+		staff.Go(func() {
+			for wait.Sleep(ctx, period-time.Since(b.began)%period) {
+				changeShift(client.ActingFor(ctx, "guard"), c, guard)
 			}
 		})
 	}
@@ -219,6 +254,7 @@ func (b *bank) history(via *machine) (ids []string, byLine map[string]string) {
 
 // requireKept holds history against what the tellers were told.
 func (b *bank) requireKept(via *machine) (ids []string) {
+	b.requireGuarded()
 	ids, byLine := b.history(via)
 	for line, id := range b.committed {
 		if byLine[line] != id {
@@ -306,6 +342,40 @@ func TestTheBooksBalanceAfterARecoveryWithLoss(t *testing.T) {
 		stop()
 		b.requireKept(left)
 	})
+}
+
+func TestARecoveryUnderLoadTearsExactlyWhatVerifyLists(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, twoTrios(), func(s *scenario) {
+		b, left, lost := s.openBank(acrossGroups), s.machines[2], slices.Clone(s.machines[:2])
+		stop := b.trade(1)
+		time.Sleep(time.Second + 15*time.Millisecond)
+		left.kill()
+		time.Sleep(3 * time.Second)
+		s.destroy(lost...) // with transactions under way
+		stop()
+		left.start()
+		s.standIn(left, lost...)
+		s.recoverWithLoss(left)
+		s.awaitRest()
+		partial, listed := map[string]uint32{}, map[string]uint32{}
+		for _, c := range answer(s, api.Audit, &recantpb.AuditRequest{Prefix: "bank/", Limit: recantpb.MaxPageRows}).Changes {
+			if partial[c.Txn]++; partial[c.Txn] == transferChanges {
+				delete(partial, c.Txn)
+			}
+		}
+		for _, torn := range s.verifyNow().Torn {
+			listed[torn.Txn] = torn.Kept
+		}
+		if len(partial) == 0 || !maps.Equal(partial, listed) {
+			t.Errorf("history has parts of %v, and verify lists %v", partial, listed)
+		}
+	})
+}
+
+func (s *scenario) verifyNow() *recantpb.Verification {
+	checkpoint := askEvidence(s, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{})
+	return askEvidence(s, recantpb.EvidenceClient.Verify, &recantpb.VerifyRequest{Checkpoint: checkpoint.Document})
 }
 
 func TestTheBooksBalanceInABackupThatWasTakenUnderLoad(t *testing.T) {

@@ -38,9 +38,20 @@ The merge already kept equal rows together. A summary's calls divide history by 
 
 ## Figures
 
-`recant-bench transactions -across -server-cores 8-13 -duration 4s -rounds 1`, on a machine whose other cores were busy, gave 112,726 changes a second in batches and 61,266 from 1,000 single callers.
+`recant-bench transactions -across -server-cores 8-13 -duration 5s`. The machine's other cores were overloaded, and the callers shared them. The host withheld about 3% of the busy time, and the callers' CPU was not recorded.
+
+| Calls | Plain writes a second | In transactions | Nodes' µs a change, plain; in transactions |
+| --- | --- | --- | --- |
+| 32 callers, 500 writes each | 412,094; 387,036; 349,030 | 108,621; 109,680; 99,311 | 12 to 13; 50 to 52 |
+| 1,000 callers, 4 writes each | 207,142; 175,807; 149,105 | 54,251; 51,415; 42,678 | 16 to 19; 66 to 87 |
+
+On the same machine, a variant of that benchmark that was not kept gave:
+
+- A person's transaction at half those rates: a median of 49 to 61 ms, and a p99 of 88 to 140 ms in six runs. The aim is 40 ms. The cause was not looked for.
+- Four unconditional writes, each to a key from Zipf 0.99 over 50,000, shared by all callers: 1,167 transactions a second with 64 callers, and 1,280 with 1,000. None failed.
 
 ## Left
 
-- A call that needs a key whose lock is stuck fails for all its keys in that group.
+- No test shows that a checkpoint or a copy keeps a lock. The scenario that empties each store in turn passes even if checkpoints drop them.
+- The cost to `standard` has not been measured.
 - A summary by hour counts each change in the hour of its version.

@@ -86,6 +86,7 @@ func (c *Control) downAfter(layout *cluster.Layout) time.Duration {
 func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 	var planned *cluster.Layout // with last, it gave no change
 	var last plan.Facts
+	var dividing time.Time  // when a group last was
 	var watched []time.Time // by node: since when its pulses would have been heard here
 	for woke := time.Now(); wait.Sleep(ctx, max(stepEvery, pulseEvery(c.host.Layout())/4)); woke = time.Now() {
 		layout := c.host.Layout()
@@ -96,6 +97,10 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 			watched = append(watched, time.Now())
 		}
 		facts := c.heard.facts(layout, watched, last.Weights, c.downAfter(layout))
+		if len(layout.Dividing) > 0 {
+			dividing = time.Now()
+		}
+		facts.SplitPace = c.splitPace(layout, time.Since(dividing))
 		if layout == planned && reflect.DeepEqual(facts, last) {
 			continue
 		}

@@ -38,6 +38,7 @@ type Facts struct {
 	Sound map[cluster.GroupID]bool
 	// Prepared and Divided have, for each group that is being split, the nodes that have prepared and started its heirs.
 	Prepared, Divided map[cluster.GroupID][]cluster.NodeID
+	SplitPace         SplitPace
 }
 
 // NodeFacts is about one node. It may be neither up nor overdue.

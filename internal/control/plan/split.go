@@ -14,6 +14,21 @@ import (
 // common history along, so the later the split, the fewer the copies. journal/splitting.md has the counts.
 const leastGroupsPerNode = 1.5
 
+// SplitPace holds back splits that have yet to be planned. The zero value holds back none.
+type SplitPace struct {
+	// NoRound lets no round begin.
+	NoRound bool
+	// Few allows one group in fewShare to be planned or divided at a time, and None allows no more.
+	Few, None bool
+}
+
+const fewShare = 8
+
+func (p *planner) paceAllows() bool {
+	pace := p.facts.SplitPace
+	return !pace.None && (!pace.Few || len(p.plannedParents())+len(p.Dividing) < max(len(p.Ranges)/fewShare, 1))
+}
+
 // finishSplits waits for every usable node. One that lost the parent first would need a copy of each heir, and
 // until it had them, they could not bear the loss of another.
 func (p *planner) finishSplits() {
@@ -43,7 +58,7 @@ func (p *planner) tooFewGroups() bool {
 }
 
 func (p *planner) beginRound() {
-	if p.tooFewGroups() && len(p.Moves) == 0 && !p.inRound() {
+	if p.tooFewGroups() && len(p.Moves) == 0 && !p.inRound() && !p.facts.SplitPace.NoRound {
 		p.splitAll(p.largerThan(1))
 	}
 }
@@ -84,7 +99,7 @@ func (p *planner) splitAll(groups []cluster.GroupID) (anyFit bool) {
 		}
 		anyFit = true
 		switch planned := len(p.PlannedFor(g)) > 0; {
-		case !planned && preparing.admit(wanted):
+		case !planned && p.paceAllows() && preparing.admit(wanted):
 			p.PlanSplit(g)
 		case planned && len(cluster.Without(wanted, p.facts.Prepared[g]...)) == 0 && dividing.admit(wanted):
 			p.count(g, -1)

@@ -1,9 +1,13 @@
 package trace
 
 import (
+	"cmp"
+	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // A save writes the checkpoint at the cut, and is then cut short by the end of its group.
@@ -44,5 +48,43 @@ func TestAPlanThatSavesAtTheCutKeepsItsCheckpointThere(t *testing.T) {
 				t.Errorf("seed %d: group %d has %+v at the cut %d: %v", seed, g.id, c, cut, err)
 			}
 		}
+	}
+}
+
+// An heir saves a range again that its parent had begun to, and is then split itself.
+func TestHeirsKeepPacksApartFromTheirOwnOfTheSameRange(t *testing.T) {
+	const keys = 2000
+	w, pack := newWorld(1, 500, 0), packName(0, keys)
+	rows := w.groups[0].rows
+	for every := 1; every <= 2; every *= 2 {
+		rows.Set(directoryRow(pack).Key, directoryRow(pack).Value)
+		for block := range packed(pack, func(yield func(name, value []byte) bool) {
+			for n := 0; n < keys && yield(appendRun(nil, nil, []unsaved{{from: 1, key: fmt.Appendf(nil, "%04d", n)}})); n += every {
+				continue
+			}
+		}) {
+			rows.Set(block.Key, block.Value)
+		}
+		heirs := []*group{w.newGroup(0), w.newGroup(0)}
+		heirOf := func(key string) int { n, _ := strconv.Atoi(key); return n / every % 2 }
+		for row, err := range rows.Scan("", "") {
+			if err := cmp.Or(err, Divide(row, 2, heirOf, func(heir int, row store.Row) { heirs[heir].rows.Set(row.Key, row.Value) })); err != nil {
+				t.Fatal(err)
+			}
+		}
+		rows = heirs[0].rows
+	}
+	if rows.Len() > keys/100 {
+		t.Errorf("a quarter of the keys take %d rows", rows.Len())
+	}
+	next := 0
+	for h, err := range Histories(rows, "", "", keys) {
+		if want := fmt.Sprintf("%04d", next); err != nil || h.Key != want || len(h.spans) != 1 {
+			t.Fatalf("in place of %s comes %v, %v", want, h, err)
+		}
+		next += 4
+	}
+	if next != keys {
+		t.Errorf("the keys end before %d", next)
 	}
 }

@@ -57,3 +57,19 @@ func TestReadsBeyondAFewWaitForALookUpOrTheMarks(t *testing.T) {
 		want(4)
 	})
 }
+
+func TestAPersonsLookUpWaitsForNoBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, loaded := newHurry(2), make(chan struct{})
+		defer close(loaded)
+		for range 3 {
+			go h.admit(batchKeys+1, loaded)
+		}
+		synctest.Wait()
+		admitted := make(chan func(), 1)
+		go func() { admitted <- h.admit(1, loaded) }()
+		if synctest.Wait(); len(admitted) == 0 {
+			t.Error("it waits")
+		}
+	})
+}

@@ -48,6 +48,8 @@ type state struct {
 	listed, marksLoaded chan struct{}
 	// unloaded are those of them that are still to be read. It is nil until they are known.
 	unloaded atomic.Pointer[[]string]
+	// lookedUp has the saved index of each of those that a read has needed.
+	lookedUp sync.Map
 	// began is the stamp that the group had applied when the term began.
 	began    hlc.Timestamp
 	outdated outdated
@@ -211,6 +213,7 @@ func (s *Index) loadMarks(st *state) error {
 // was to reach through, and may have been cut short.
 type saved struct {
 	rows           table.Space
+	packs          trace.Packs
 	whole, through hlc.Timestamp
 }
 
@@ -219,6 +222,9 @@ func savedIn(r *replica.Replica, id string) (s saved, err error) {
 	s.rows = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: id}))
 	if s.whole, err = trace.WholeThrough(s.rows); err == nil && s.whole != 0 {
 		s.through, err = table.ReadVersion(r.Store(), table.IndexList+id)
+	}
+	if err == nil {
+		s.packs, err = trace.PacksOf(s.rows)
 	}
 	return s, err
 }

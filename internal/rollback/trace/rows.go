@@ -159,11 +159,22 @@ func historiesWith(rows Rows, prefix, from string, asOf hlc.Timestamp, onlyListe
 
 // HistoryOf returns one key's spans, on the same terms as Histories.
 func HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
-	packs, err := listPacks(rows)
+	packs, err := PacksOf(rows)
 	if err != nil {
 		return nil, err
 	}
-	return historyOf(rows, packs, key, asOf)
+	return packs.HistoryOf(rows, key, asOf)
+}
+
+// Packs serve many look-ups, as of any moment that had been saved when they were listed.
+type Packs []string
+
+// PacksOf lists them.
+func PacksOf(rows Rows) (Packs, error) { return listPacks(rows) }
+
+// HistoryOf returns one key's spans.
+func (p Packs) HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
+	return historyOf(rows, p, key, asOf)
 }
 
 func historyOf(rows Rows, packs []string, key string, asOf hlc.Timestamp) (*History, error) {

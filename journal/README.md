@@ -36,6 +36,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |
 | [healing](healing.md) | Voting before history has arrived |
 | [splitting](splitting.md) | Splitting groups while they serve |
+| [split-pace](split-pace.md) | Resting between splits, and where their callers wait |
 | [placement-by-bytes](placement-by-bytes.md) | Disks of unequal size, and moves that settle |
 | [membership](membership.md) | Who decides a group's members, and how replicas move safely |
 | [scale](scale.md) | Relays, small parts of batches, and what runs on many machines showed |

@@ -188,11 +188,10 @@ type Space struct {
 // SpaceOf returns the rows under a prefix.
 func SpaceOf(r *replica.Replica, prefix string) Space { return Space{r, prefix, r.Store()} }
 
-// AsOfNow returns a space whose scans share a store.View, until done is called.
-func (s Space) AsOfNow() (_ Space, done func(), _ error) {
-	view, err := s.replica.Store().View()
+// In returns a space whose scans use a view of its group.
+func (s Space) In(view store.View) Space {
 	s.scanned = view
-	return s, view.Close, err
+	return s
 }
 
 // Scan implements trace.Rows.

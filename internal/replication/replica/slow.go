@@ -116,6 +116,9 @@ func (r *Replica) yieldIfSlow() {
 	if h.ticks < e.slowerFrom+r.tripTicks() { // the others may have slowed too, and their figures be on the way
 		return
 	}
+	if !r.inHandoverSlot() {
+		return
+	}
 	for _, id := range quicker {
 		if id != r.lead.Load().refusedBy && r.keepsUp(id) && r.fitToLead(id) {
 			h.Log.Info("handing over to a node that is much quicker", "shards", r, "peer", h.Layout().Node(id).Name)

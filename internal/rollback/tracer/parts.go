@@ -71,6 +71,9 @@ func (s *Tracer) handleStep(ctx context.Context, r *replica.Replica, req *pb.Ste
 	if err != nil {
 		return nil, err
 	}
+	if !req.GetAtRest() {
+		r.PutOffHandovers()
+	}
 	w, t := s.turnFor(all, req)
 	if t == nil {
 		return &pb.StepResponse{Lost: true}, nil

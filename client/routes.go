@@ -71,9 +71,19 @@ func (r *ring) live(start int) *node {
 }
 
 // anyNode returns a live node, or if there is none, one to try regardless.
-func (c *Client) anyNode() *node {
+func (c *Client) anyNode() *node { return c.nodeInTurn(c.calls.Add(1)) }
+
+// firstNodeFor keeps the pages of a conflict list to one node, which reads ahead for them.
+func (c *Client) firstNodeFor(req any) *node {
+	if list, ok := req.(*recantpb.ListConflictsRequest); ok && list.GetCursor() != "" {
+		return c.nodeInTurn(uint32(c.firstAsked))
+	}
+	return c.anyNode()
+}
+
+func (c *Client) nodeInTurn(turn uint32) *node {
 	all := c.routes.Load().all
-	start := int(c.calls.Add(1) % uint32(min(len(all.nodes), maxAsked)))
+	start := int(turn % uint32(min(len(all.nodes), maxAsked)))
 	if len(all.nodes) > maxAsked {
 		start = (start + c.firstAsked) % len(all.nodes)
 	}

@@ -79,10 +79,9 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 	retry, unsure := c.newRetrier(), false
 	written, isWrite := reply.(*recantpb.WriteResponse)
 	var attempts writeAttempts
-	for {
+	for n := c.firstNodeFor(req); ; n = c.anyNode() {
 		// An attempt can fail after its reply was decoded, and the codec merges into what is there.
 		proto.Reset(reply.(proto.Message))
-		n := c.anyNode()
 		e := n.invoke(ctx, retry.finalFrom(), method, req, reply, opts)
 		if isWrite {
 			attempts.note(written, e)

@@ -45,7 +45,12 @@ func (s *Lists) ListConflicts(ctx context.Context, by records.Author, req *recan
 
 // pageOf merges the groups' conflict indexes.
 func (s *Lists) pageOf(ctx context.Context, scope *pb.Scope, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
-	return fanout.FillPage(from, limit, func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+	name, err := scope.MarshalVT()
+	if err != nil {
+		return nil, "", err
+	}
+	// Only a recovery changes a list as of a moment, and that makes a new layout.
+	return s.ahead.FillPage(fmt.Sprintf("%d %s", s.rt.Layout().Version, name), from, limit, func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
 		resps, err := s.query.CallEvery(ctx, &pb.QueryRequest{Scope: scope, From: from, Limit: fanout.ShareOf(limit, s.rt.Layout().AllGroups())})
 		conflicts, next := fanout.MergeByKey(resps, (*pb.QueryResponse).GetConflicts)
 		return conflicts, next, err
@@ -63,11 +68,12 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 	by, listing := review.Facets(req.GetBy()), req.GetLimit() > 0
 	counter := review.NewCounter(by, d.Filter.GetPrefix())
 	resp, began, looked := &pb.QueryResponse{}, time.Now(), false
+	room := fanout.FetchBytes / len(s.rt.Layout().Ranges)
 	for h, err := range d.Keys(req.GetFrom()) {
 		if err != nil {
 			return nil, err
 		}
-		if listing && len(resp.Conflicts) == int(req.GetLimit()) || counter.Full() || looked && time.Since(began) > fanout.CallWork {
+		if listing && len(resp.Conflicts) == int(req.GetLimit()) || room < 0 || counter.Full() || looked && time.Since(began) > fanout.CallWork {
 			resp.Next = h.Key
 			break
 		}
@@ -77,7 +83,7 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 			return nil, err
 		case c == nil:
 		case listing:
-			resp.Conflicts = append(resp.Conflicts, c)
+			resp.Conflicts, room = append(resp.Conflicts, c), room-c.SizeVT()
 		default:
 			counter.Add(c, profile)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -39,6 +40,7 @@ type Lists struct {
 	trace     Trace
 	index     *index.Index
 	linked    *linked.Finder
+	ahead     fanout.ReadAhead[*recantpb.Conflict]
 
 	query   *route.Method[*pb.QueryRequest, *pb.QueryResponse]
 	detail  *route.Method[*pb.DetailRequest, *recantpb.ConflictDetail]

@@ -15,12 +15,17 @@ func PageRows(limit uint32) uint32 {
 	return min(cmp.Or(limit, recantpb.DefaultPageRows), recantpb.MaxPageRows)
 }
 
-// FillPage gathers up to limit rows that fit a page, in key order, and returns the key of the row after them, or ""
-// if there is none. fetch returns all the rows from one key up to a next one of its choosing.
-func FillPage[Row interface {
+type keyedRow interface {
 	GetKey() string
 	SizeVT() int
-}](from string, limit uint32, fetch func(from string, limit uint32) ([]Row, string, error)) ([]Row, string, error) {
+}
+
+// Fetch returns about limit rows: all from one key up to a next one of its choosing, which is "" at the end.
+type Fetch[Row any] = func(from string, limit uint32) (rows []Row, next string, _ error)
+
+// FillPage gathers up to limit rows that fit a page, in key order, and returns the key of the row after them, or ""
+// if there is none.
+func FillPage[Row keyedRow](from string, limit uint32, fetch Fetch[Row]) ([]Row, string, error) {
 	var page []Row
 	for {
 		rows, next, err := fetch(from, limit+1-uint32(len(page)))

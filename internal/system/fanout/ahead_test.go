@@ -1,0 +1,99 @@
+package fanout
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// madeUpList makes its rows afresh for each fetch. With rng, a fetch may fail, stop short, or give too many.
+type madeUpList struct {
+	keys    []string
+	rng     *rand.Rand
+	fetches int
+}
+
+func listOf(rows, keyBytes int) *madeUpList {
+	l := &madeUpList{}
+	for i := range rows {
+		l.keys = append(l.keys, fmt.Sprintf("%06d%s", i, strings.Repeat("x", keyBytes)))
+	}
+	return l
+}
+
+var errFetch = errors.New("a group is down")
+
+func (l *madeUpList) fetch(from string, limit uint32) (rows []*recantpb.Conflict, next string, _ error) {
+	if l.fetches++; l.rng != nil {
+		if l.rng.IntN(5) == 0 {
+			return nil, "", errFetch
+		}
+		limit = l.rng.Uint32N(limit) * l.rng.Uint32N(3)
+	}
+	first, _ := slices.BinarySearch(l.keys, from)
+	for _, key := range l.keys[first:] {
+		if len(rows) == int(limit) {
+			return rows, key, nil
+		}
+		rows = append(rows, &recantpb.Conflict{Key: key})
+	}
+	return rows, "", nil
+}
+
+func TestPagesThatWereReadAheadAreTheListsOwn(t *testing.T) {
+	for seed := range uint64(12) {
+		var ahead ReadAhead[*recantpb.Conflict]
+		l := listOf(12_000, []int{0, 1000}[seed%2])
+		l.rng = rand.New(rand.NewPCG(seed, 0))
+		for from, read := "", 0; read < len(l.keys); {
+			limit := []uint32{10, leastRowsAhead, leastRowsAhead, 5000}[l.rng.IntN(4)]
+			page, next, err := ahead.FillPage("list", from, limit, l.fetch)
+			if errors.Is(err, errFetch) {
+				continue
+			}
+			want, wantNext, _ := FillPage(from, limit, (&madeUpList{keys: l.keys}).fetch)
+			if next != wantNext || !slices.EqualFunc(page, want, func(a, b *recantpb.Conflict) bool { return a.Key == b.Key }) {
+				t.Fatalf("seed %d, after %d rows: got %d rows up to %.6s, want %d up to %.6s", seed, read, len(page), next, len(want), wantNext)
+			}
+			for _, row := range page {
+				row.Key = "changed by the caller"
+			}
+			if replyArrives := l.rng.IntN(6) > 0; replyArrives {
+				from, read = next, read+len(page)
+			}
+		}
+	}
+}
+
+func TestOnlyACallerWhoComesBackIsReadAheadFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ahead ReadAhead[*recantpb.Conflict]
+		l, from := listOf(40*leastRowsAhead, 0), ""
+		read := func(what, list string, pages, wantFetches int) {
+			t.Helper()
+			for l.fetches = 0; pages > 0; pages-- {
+				_, from, _ = ahead.FillPage(list, from, leastRowsAhead, l.fetch)
+			}
+			if l.fetches != wantFetches {
+				t.Errorf("%s: %d fetches, want %d", what, l.fetches, wantFetches)
+			}
+		}
+		read("fifteen pages", "list", 15, 3)
+		for i := range mostListsAhead + 1 {
+			read("another list from the same key", fmt.Sprint(i), 1, 1)
+		}
+		if len(ahead.held) != mostListsAhead {
+			t.Errorf("%d lists are held", len(ahead.held))
+		}
+		read("three pages", "list", 3, 2)
+		time.Sleep(keepAheadFor + time.Second)
+		read("after a pause", "list", 1, 1)
+	})
+}

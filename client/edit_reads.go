@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-
-	"github.com/harbor-mutual/recant/internal/base/change"
 )
 
 // declared is what one run of an edit has read.
@@ -62,7 +60,7 @@ func (d *declared) addBase(record Record) {
 	}
 }
 
-// addScan notes a range and the records in it, and joins it to the range that it goes on from.
+// addScan notes a range and the records in it, and joins it to the range that it goes on from. A lookup's pages are joined by the node.
 func (d *declared) addScan(r ScanRange, records ...Record) {
 	for _, record := range records {
 		if d.noteExtent(record); d.moments[r.AsOf] {
@@ -70,7 +68,7 @@ func (d *declared) addScan(r ScanRange, records ...Record) {
 		}
 	}
 	for i, earlier := range slices.Backward(d.scans) {
-		if earlier.AsOf == r.AsOf && earlier.Prefix == r.Prefix && earlier.Through == r.After && r.After != "" {
+		if earlier.AsOf == r.AsOf && earlier.Prefix == r.Prefix && earlier.Through == r.After && r.After != "" && earlier.Field+r.Field == "" {
 			d.scans[i].Through = r.Through
 			return
 		}
@@ -84,7 +82,7 @@ func (d *declared) baseOf(key string) (base Version, known bool) {
 		return base, true
 	}
 	return 0, slices.ContainsFunc(d.scans, func(r ScanRange) bool {
-		return d.moments[r.AsOf] && change.Scan{Prefix: r.Prefix, After: r.After, Through: r.Through}.Place(key) == 0
+		return d.moments[r.AsOf] && r.Field == "" && r.scan().Place(key) == 0
 	})
 }
 

@@ -11,6 +11,8 @@ func checkLists(req any) error {
 	switch r := req.(type) {
 	case *recantpb.ScanRequest:
 		return notEmpty("Fields", r.GetFields())
+	case *recantpb.QueryRequest:
+		return notEmpty("Fields", r.GetFields())
 	case *recantpb.AuditRequest:
 		return cmp.Or(notEmpty("Actors", r.GetActors()), notEmpty("Keys", r.GetKeys()))
 	case *recantpb.FeedRequest:

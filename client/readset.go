@@ -1,6 +1,8 @@
 package client
 
 import (
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -34,15 +36,28 @@ type ScanRange struct {
 	// An empty bound leaves that end open.
 	Prefix, After, Through string
 	AsOf                   Version
+	// With a Field it is a lookup, of the records that have these JSON values there, as in a [Query].
+	// After and Through then apply only to the keys with the lowest and the highest value.
+	Field, Equals, From, To string
 }
 
-func (r ScanRange) proto() *recantpb.ScanRange {
-	return &recantpb.ScanRange{Prefix: r.Prefix, After: r.After, Through: r.Through, AsOf: uint64(r.AsOf)}
+func (r ScanRange) proto() *recantpb.ScanRange { return r.scan().Proto() }
+
+func (r ScanRange) scan() change.Scan {
+	return change.Scan{Prefix: r.Prefix, After: r.After, Through: r.Through, AsOf: hlc.Timestamp(r.AsOf), Field: r.Field, Equals: r.Equals, From: r.From, To: r.To}
+}
+
+func pageOf(reply *recantpb.ScanResponse, err error) (Snapshot, error) {
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return Snapshot{AsOf: Version(reply.AsOf), Records: recordsOf(reply.Records), Cursor: reply.Cursor, Range: rangeOf(reply), Gaps: reply.Gaps}, nil
 }
 
 // rangeOf returns the keys that a page of a scan speaks for. If the page's read set does not say, as from
 // a node that is not yet upgraded, the range has no time, and a write that declares it is refused.
 func rangeOf(page *recantpb.ScanResponse) *ScanRange {
 	set, _ := readset.Decode(page.ReadSet)
-	return &ScanRange{Prefix: set.Scan.GetPrefix(), After: set.Scan.GetAfter(), Through: set.Scan.GetThrough(), AsOf: Version(set.Scan.GetAsOf())}
+	s := change.ScanOf(set.Scan)
+	return &ScanRange{Prefix: s.Prefix, After: s.After, Through: s.Through, AsOf: Version(s.AsOf), Field: s.Field, Equals: s.Equals, From: s.From, To: s.To}
 }

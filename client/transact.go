@@ -156,12 +156,25 @@ func (tx *Tx) Peek(key string) (Record, error) { return tx.GetAsOf(key, 0) }
 // show the saves made since. One that is created in its range meanwhile does not fail the transaction.
 func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		keys := change.Scan{Prefix: q.Prefix, After: q.After, Through: q.Through}
-		if i := slices.IndexFunc(tx.writes, func(w Write) bool { return keys.Place(w.Key) == 0 }); i >= 0 {
-			yield(Record{}, recantpb.Invalidf("a scan would not show the transaction's own save of %q; scan first", tx.writes[i].Key))
+		if err := tx.checkUnsaved(change.Scan{Prefix: q.Prefix, After: q.After, Through: q.Through}); err != nil {
+			yield(Record{}, err)
 			return
 		}
-		for record, err := range tx.reader.Scan(q) {
+		tx.withSaves(tx.reader.Scan(q))(yield)
+	}
+}
+
+func (tx *Tx) checkUnsaved(keys change.Scan) error {
+	if i := slices.IndexFunc(tx.writes, func(w Write) bool { return keys.Place(w.Key) == 0 }); i >= 0 {
+		return recantpb.Invalidf("a scan would not show the transaction's own save of %q; scan first", tx.writes[i].Key)
+	}
+	return nil
+}
+
+// withSaves notes the records of a list as seen, and shows the run's saves in their places.
+func (tx *Tx) withSaves(list iter.Seq2[Record, error]) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for record, err := range list {
 			if _, seen := tx.seen[record.Key]; err == nil && !seen && !record.Partial && tx.reader.read.base[record.Key] == record.Version {
 				kept := record
 				kept.Value = bytes.Clone(record.Value)

@@ -135,6 +135,69 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/query:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: query
+      tags: [records]
+      summary: Find records through an index, by value and then by key
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/indexes:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listIndexes
+      tags: [operations]
+      summary: List the indexes
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Indexes"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/indexes/{name}:
+    parameters: [{$ref: "#/components/parameters/index"}, {$ref: "#/components/parameters/after"}]
+    put:
+      operationId: createIndex
+      tags: [operations]
+      summary: Index a field of the records under a prefix
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NewIndex"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Index"}}}
+        default: {$ref: "#/components/responses/failure"}
+    get:
+      operationId: getIndex
+      tags: [operations]
+      summary: Get an index, with its state
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Index"}}}
+        default: {$ref: "#/components/responses/failure"}
+    delete:
+      operationId: deleteIndex
+      tags: [operations]
+      summary: Delete an index
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeletedIndex"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/audit:
     parameters: [{$ref: "#/components/parameters/after"}]
     post:
@@ -1040,6 +1103,7 @@ components:
     id: {name: id, in: path, required: true, schema: {type: string}, description: "A rollback's ID."}
     actor: {name: actor, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name."}
+    index: {name: name, in: path, required: true, schema: {type: string}, description: "An index's name."}
     as_of: {name: as_of, in: query, schema: {$ref: "#/components/schemas/Bound"}}
     only_fields: {name: field, in: query, schema: {$ref: "#/components/schemas/OnlyFields"}}
     turn_ms:
@@ -1116,9 +1180,13 @@ components:
         to: {$ref: "#/components/schemas/Time"}
     ScanRange:
       type: object
-      description: The keys with the prefix that are above after and at or below through, as they were at as_of, deletions included. An absent bound leaves that end open.
+      description: The keys with the prefix that are above after and at or below through, as they were at as_of, deletions included. An absent bound leaves that end open. With a field it is a lookup, and after and through apply only to the keys with its lowest and highest value.
       required: [as_of]
       properties:
+        field: {type: string}
+        equals: {$ref: "#/components/schemas/Scalar"}
+        from: {$ref: "#/components/schemas/Scalar"}
+        to: {$ref: "#/components/schemas/Scalar"}
         prefix: {type: string}
         after: {$ref: "#/components/schemas/Key"}
         through: {$ref: "#/components/schemas/Key"}
@@ -1265,6 +1333,43 @@ components:
         as_of: {$ref: "#/components/schemas/Bound"}
         fields: {$ref: "#/components/schemas/OnlyFields"}
         values: {type: boolean, default: true, description: "False gives versions alone. Not with fields."}
+    Scalar: {type: [string, number, boolean, "null"]}
+    Query:
+      type: object
+      description: Give equals, or either or both of from (inclusive) and to (exclusive). A range has values of one type only.
+      required: [index]
+      properties:
+        index: {type: string}
+        equals: {$ref: "#/components/schemas/Scalar"}
+        from: {$ref: "#/components/schemas/Scalar"}
+        to: {$ref: "#/components/schemas/Scalar"}
+        as_of: {$ref: "#/components/schemas/Bound"}
+        fields: {$ref: "#/components/schemas/OnlyFields"}
+        limit: {$ref: "#/components/schemas/Limit"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    NewIndex:
+      type: object
+      required: [prefix, field]
+      properties:
+        prefix: {type: string}
+        field: {type: string, description: "Such as address.city."}
+        since: {$ref: "#/components/schemas/Bound"}
+        reason: {type: string}
+    Index:
+      type: object
+      required: [name, prefix, field, since, state]
+      properties:
+        name: {type: string}
+        prefix: {type: string}
+        field: {type: string}
+        since: {type: string, format: date-time, description: "The earliest as_of that it answers for."}
+        state: {type: string, enum: [building, ready]}
+    Indexes:
+      type: object
+      required: [indexes]
+      properties:
+        indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
+    DeletedIndex: {type: object}
     OnlyFields:
       type: array
       description: Each value holds only these fields, such as address.city, nested as in the record.

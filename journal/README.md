@@ -44,6 +44,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [time](time.md) | What a version is, and why one wrong clock cannot move it |
 | **Storage** | |
 | [named-fields](named-fields.md) | Reading some fields, or versions alone, and never saving them as the whole |
+| [lookups](lookups.md) | Indexes on fields, their rows, and which lookups a bad change taints |
 | [cost-of-a-change](cost-of-a-change.md) | Packed blocks, loans, dated keys, other shapes of job, and the distance to the roofline |
 | [work-for-a-change](work-for-a-change.md) | Edits in place, quicker JSON, the heap's size, and what a change still costs |
 | [byte-deltas](byte-deltas.md) | Storing edits as byte deltas, not merge patches |

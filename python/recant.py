@@ -272,6 +272,10 @@ def _names(fields: Iterable[str] | None) -> list[str] | None:
     return None if fields is None else [fields] if isinstance(fields, str) else list(fields)
 
 
+def _index_path(name: str) -> str:
+    return "/v1/indexes/" + urllib.parse.quote(name, safe="")
+
+
 def _only_part(key: str) -> Error:
     return Error("invalid", f"only a part of {key!r} was read, so a put would drop the rest; patch it, or read it whole")
 
@@ -553,6 +557,34 @@ class Client:
         """Return one page of a scan."""
         query = {"prefix": prefix, "after": after, "through": through, "as_of": as_of, "limit": limit, "cursor": cursor, "field": _names(fields)}
         return Snapshot(self.call("GET", "/v1/records", query=query))
+
+    def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Scan:
+        """Iterate over the records whose indexed field equals a value, or is from from_ up to to, by value and then by key. It also takes as_of."""
+        return Scan(self._pages(self.query_page, index, fields=_names(fields), **options))
+
+    def query_page(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Snapshot:
+        """Return one page of a query. It also takes limit and cursor. equals=None looks for JSON's null."""
+        return Snapshot(self.call("POST", "/v1/query", {"index": index, "fields": _names(fields), **_fields(options)}, changes=False))
+
+    def create_index(self, name: str, prefix: str, field: str, *, since: str | None = None, reason: str | None = None, wait: bool = True) -> dict:
+        """Index a field of the records under a prefix and, unless wait is False, wait until that is ready."""
+        index = self.call("PUT", _index_path(name), {"prefix": prefix, "field": field, "since": since, "reason": reason})
+        while wait and index["state"] != "ready":
+            time.sleep(0.5)
+            index = self.index(name)
+        return index
+
+    def index(self, name: str) -> dict:
+        """Return an index, with its state."""
+        return self.call("GET", _index_path(name))
+
+    def indexes(self) -> list[dict]:
+        """Return all the indexes."""
+        return self.call("GET", "/v1/indexes")["indexes"]
+
+    def delete_index(self, name: str, *, reason: str | None = None) -> None:
+        """Delete an index."""
+        self.call("DELETE", _index_path(name), {"reason": reason})
 
     @staticmethod
     def _pages(fetch: Callable[..., Snapshot], name: str, **options: Any) -> Iterator[Snapshot]:
@@ -894,13 +926,21 @@ class Editor:
             if not as_of:
                 self._moments.add(page.as_of)
             for record in page:
-                self._note_extent(record)
-                if page.as_of in self._moments:
-                    self._note_base(record)
+                self._note_listed(record, page)
                 reach(page, record.key)
                 yield record
             if page.cursor is None:
                 reach(page, through)
+
+    def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Iterator[Record]:
+        """Do as Client.query does. It counts as one read, of all the pages that it has fetched."""
+        for page in self._client._pages(self._client.query_page, index, fields=_names(fields), **options):
+            if not options.get("as_of"):
+                self._moments.add(page.as_of)
+            self.declare(page.read_set)
+            for record in page:
+                self._note_listed(record, page)
+                yield record
 
     def declare(self, *read_sets: str) -> None:
         """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
@@ -934,6 +974,11 @@ class Editor:
     def _note_extent(self, record: Record) -> None:
         if record.exists:
             self._whole[record.key] = self._whole.get(record.key) or not record.partial
+
+    def _note_listed(self, record: Record, page: Snapshot) -> None:
+        self._note_extent(record)
+        if page.as_of in self._moments:
+            self._note_base(record)
 
     def _note(self, record: Record, present: bool) -> None:
         self._note_extent(record)
@@ -1034,10 +1079,24 @@ class Transaction:
         The records that it yields are checked, and show the saves made since.
         One that is created in its range meanwhile does not fail the transaction.
         """
+        self._check_unsaved(prefix, after, through)
+        yield from self._with_saves(self._reader.scan(prefix, after=after, through=through))
+
+    def query(self, index: str, **values: Any) -> Iterator[Record]:
+        """Do as scan does, through an index, with equals, or from_ and to."""
+        if unknown := values.keys() - {"equals", "from_", "to"}:
+            raise TypeError(f"a transaction's query takes no {min(unknown)}")
+        if self._saved:
+            self._check_unsaved(self._client.index(index)["prefix"], None, None)
+        yield from self._with_saves(self._reader.query(index, **values))
+
+    def _check_unsaved(self, prefix: str, after: str | None, through: str | None) -> None:
         for key in self._saved:
             if _in_range(key, prefix, after, through):
                 raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
-        for record in self._reader.scan(prefix, after=after, through=through):
+
+    def _with_saves(self, records: Iterator[Record]) -> Iterator[Record]:
+        for record in records:
             self._seen.setdefault(record.key, record)
             yield from (shown for shown in self.read([record.key]) if shown.exists)
 

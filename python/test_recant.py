@@ -129,6 +129,20 @@ class Calm(WithClient):
         self.assertEqual(self.history("sum/first")[0]["scans"][0]["through"], "sum/claim/0000")
         self.assertEqual(self.undo("bad-claim"), dict.fromkeys(["sum/all", "sum/none", "sum/then"], "sum/claim/2499"))
 
+    def test_a_rollback_follows_lookups(self):
+        self.client.write({"op": "put", "key": f"due/{i:04}", "value": {"day": i % 2 or None}} for i in range(2500))
+        self.assertEqual(self.client.create_index("due", "due/", "day")["state"], "ready")
+        self.assertEqual([record.key for record in self.client.query_page("due", equals=None, limit=2)], ["due/0000", "due/0002"])
+        self.client.patch("due/2499", {"day": 9}, unconditional=True, run="bad-day")
+        self.client.edit(lambda edit: edit.put("due-soon", len(list(edit.query("due", from_=1, to=2)))))
+        self.client.transact(lambda transaction: transaction.put("due-late", len(list(transaction.query("due", from_=5)))))
+        self.client.edit(lambda edit: edit.put("due-never", len(list(edit.query("due", equals=None)))))
+        self.assertEqual([record.value for record in self.client.read(["due-soon", "due-late", "due-never"])], [1249, 1, 1250])
+        self.assertEqual(self.undo("bad-day"), dict.fromkeys(["due-soon", "due-late"], "due/2499"))
+        self.assert_fails("invalid", self.client.transact, lambda transaction: (transaction.put("due/new", {}), list(transaction.query("due", equals=7))))
+        self.client.delete_index("due")
+        self.assertEqual(self.client.indexes(), [])
+
     def test_an_edit_declares_just_the_range_that_it_scanned(self):
         self.client.write({"op": "put", "key": f"range/{i}", "value": i} for i in range(6))
         self.client.edit(lambda edit: edit.put("ranged", [record.value for record in edit.scan("range/", after="range/1", through="range/35")]))

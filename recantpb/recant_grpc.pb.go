@@ -25,6 +25,11 @@ const (
 	Recant_Stream_FullMethodName            = "/recant.v1.Recant/Stream"
 	Recant_Read_FullMethodName              = "/recant.v1.Recant/Read"
 	Recant_Scan_FullMethodName              = "/recant.v1.Recant/Scan"
+	Recant_Query_FullMethodName             = "/recant.v1.Recant/Query"
+	Recant_CreateIndex_FullMethodName       = "/recant.v1.Recant/CreateIndex"
+	Recant_GetIndex_FullMethodName          = "/recant.v1.Recant/GetIndex"
+	Recant_ListIndexes_FullMethodName       = "/recant.v1.Recant/ListIndexes"
+	Recant_DeleteIndex_FullMethodName       = "/recant.v1.Recant/DeleteIndex"
 	Recant_Audit_FullMethodName             = "/recant.v1.Recant/Audit"
 	Recant_Feed_FullMethodName              = "/recant.v1.Recant/Feed"
 	Recant_Summarize_FullMethodName         = "/recant.v1.Recant/Summarize"
@@ -91,6 +96,13 @@ type RecantClient interface {
 	// Read reads all its keys from one snapshot.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Query finds records through an index, in the order of its field and then of their keys.
+	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// CreateIndex declares an index, which is then built while writes go on.
+	CreateIndex(ctx context.Context, in *CreateIndexRequest, opts ...grpc.CallOption) (*Index, error)
+	GetIndex(ctx context.Context, in *GetIndexRequest, opts ...grpc.CallOption) (*Index, error)
+	ListIndexes(ctx context.Context, in *ListIndexesRequest, opts ...grpc.CallOption) (*IndexList, error)
+	DeleteIndex(ctx context.Context, in *DeleteIndexRequest, opts ...grpc.CallOption) (*DeleteIndexResponse, error)
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditResponse, error)
 	// Feed returns the changes after a cursor, in history's order, and always the cursor to go on from.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*AuditResponse, error)
@@ -210,6 +222,56 @@ func (c *recantClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
 	err := c.cc.Invoke(ctx, Recant_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, Recant_Query_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) CreateIndex(ctx context.Context, in *CreateIndexRequest, opts ...grpc.CallOption) (*Index, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Index)
+	err := c.cc.Invoke(ctx, Recant_CreateIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) GetIndex(ctx context.Context, in *GetIndexRequest, opts ...grpc.CallOption) (*Index, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Index)
+	err := c.cc.Invoke(ctx, Recant_GetIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ListIndexes(ctx context.Context, in *ListIndexesRequest, opts ...grpc.CallOption) (*IndexList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IndexList)
+	err := c.cc.Invoke(ctx, Recant_ListIndexes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) DeleteIndex(ctx context.Context, in *DeleteIndexRequest, opts ...grpc.CallOption) (*DeleteIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteIndexResponse)
+	err := c.cc.Invoke(ctx, Recant_DeleteIndex_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -640,6 +702,13 @@ type RecantServer interface {
 	// Read reads all its keys from one snapshot.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Query finds records through an index, in the order of its field and then of their keys.
+	Query(context.Context, *QueryRequest) (*ScanResponse, error)
+	// CreateIndex declares an index, which is then built while writes go on.
+	CreateIndex(context.Context, *CreateIndexRequest) (*Index, error)
+	GetIndex(context.Context, *GetIndexRequest) (*Index, error)
+	ListIndexes(context.Context, *ListIndexesRequest) (*IndexList, error)
+	DeleteIndex(context.Context, *DeleteIndexRequest) (*DeleteIndexResponse, error)
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
 	// Feed returns the changes after a cursor, in history's order, and always the cursor to go on from.
 	Feed(context.Context, *FeedRequest) (*AuditResponse, error)
@@ -719,6 +788,21 @@ func (UnimplementedRecantServer) Read(context.Context, *ReadRequest) (*ReadRespo
 }
 func (UnimplementedRecantServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedRecantServer) Query(context.Context, *QueryRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Query not implemented")
+}
+func (UnimplementedRecantServer) CreateIndex(context.Context, *CreateIndexRequest) (*Index, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateIndex not implemented")
+}
+func (UnimplementedRecantServer) GetIndex(context.Context, *GetIndexRequest) (*Index, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetIndex not implemented")
+}
+func (UnimplementedRecantServer) ListIndexes(context.Context, *ListIndexesRequest) (*IndexList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListIndexes not implemented")
+}
+func (UnimplementedRecantServer) DeleteIndex(context.Context, *DeleteIndexRequest) (*DeleteIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteIndex not implemented")
 }
 func (UnimplementedRecantServer) Audit(context.Context, *AuditRequest) (*AuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
@@ -954,6 +1038,96 @@ func _Recant_Scan_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RecantServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_Query_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QueryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Query(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Query_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Query(ctx, req.(*QueryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_CreateIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).CreateIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_CreateIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).CreateIndex(ctx, req.(*CreateIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_GetIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).GetIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_GetIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).GetIndex(ctx, req.(*GetIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ListIndexes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListIndexesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ListIndexes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ListIndexes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ListIndexes(ctx, req.(*ListIndexesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_DeleteIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).DeleteIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_DeleteIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).DeleteIndex(ctx, req.(*DeleteIndexRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1704,6 +1878,26 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _Recant_Scan_Handler,
+		},
+		{
+			MethodName: "Query",
+			Handler:    _Recant_Query_Handler,
+		},
+		{
+			MethodName: "CreateIndex",
+			Handler:    _Recant_CreateIndex_Handler,
+		},
+		{
+			MethodName: "GetIndex",
+			Handler:    _Recant_GetIndex_Handler,
+		},
+		{
+			MethodName: "ListIndexes",
+			Handler:    _Recant_ListIndexes_Handler,
+		},
+		{
+			MethodName: "DeleteIndex",
+			Handler:    _Recant_DeleteIndex_Handler,
 		},
 		{
 			MethodName: "Audit",

@@ -20,12 +20,13 @@ const shards = 512
 // cluster is the nodes under test, in a temporary folder.
 type cluster struct {
 	*local.Cluster
-	dir string
+	dir  string
+	size int
 	// admin loads and checks. Timed calls have connections of their own.
 	admin *client.Client
 }
 
-// start runs three nodes. The caller must call remove even if it fails.
+// start runs the nodes. The caller must call remove even if it fails.
 func (c *cluster) start(ctx context.Context, binary, cores string) (err error) {
 	if binary, err = exec.LookPath(binary); err != nil {
 		return err
@@ -37,7 +38,7 @@ func (c *cluster) start(ctx context.Context, binary, cores string) (err error) {
 		return err
 	}
 	// Each node's log gives the address of its profiles.
-	c.Cluster, err = local.Up(ctx, local.Options{Dir: c.dir, Binary: binary, Shards: shards, Cores: cores, NodeArgs: []string{"--pprof=127.0.0.1:0"}})
+	c.Cluster, err = local.Up(ctx, local.Options{Dir: c.dir, Binary: binary, Nodes: c.size, Shards: shards, Cores: cores, NodeArgs: []string{"--pprof=127.0.0.1:0"}})
 	if err == nil {
 		c.admin, err = c.dial(ctx)
 	}

@@ -34,6 +34,7 @@ type rollbackCalls struct {
 	*suspension.Suspensions
 	repairs *repair.Repairs
 	system  *system.Records
+	terms   *term.Runner
 }
 
 // newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
@@ -64,5 +65,5 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	})
 	repairs := repair.New(rt, host, sys, terms)
 	repairs.Steps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
-	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys}
+	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms}
 }

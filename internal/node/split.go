@@ -6,6 +6,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
@@ -13,6 +14,10 @@ import (
 func DivideRows(heirs int, heirOf func(key string) int, give func(heir int, t store.Table, row store.Row)) store.RowDivider {
 	rollbacks := rollback.NewSplitter(heirs, heirOf, func(heir int, row store.Row) { give(heir, store.Rollbacks, row) })
 	return func(t store.Table, row store.Row) error {
+		if t.IsIndex() {
+			give(heirOf(fieldindex.KeyOf(row.Key)), t, row)
+			return nil
+		}
 		switch t {
 		case store.Retries, store.Suspensions, store.Signed, store.Commits:
 			if key, ok := records.KeyOfRetryRow(row); ok && t == store.Retries {

@@ -60,6 +60,11 @@ func Scans(scans []*recantpb.ScanRange) string {
 		if scan.After != "" || scan.Through != "" {
 			bounds = fmt.Sprintf("(%q,%q]", scan.After, scan.Through)
 		}
+		if len(scan.Equals) > 0 {
+			bounds = fmt.Sprintf("{%q=%s}%s", scan.Field, scan.Equals, bounds)
+		} else if scan.Field != "" {
+			bounds = fmt.Sprintf("{%q=%s..%s}%s", scan.Field, scan.From, scan.To, bounds)
+		}
 		parts[i] = fmt.Sprintf("%q%s@%s", scan.Prefix, bounds, Version(scan.AsOf))
 	}
 	return strings.Join(parts, " ")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -84,6 +85,9 @@ func bodyOfTransaction(t *recantpb.TransactRequest) uint32 {
 			hashText(&d, scan.After)
 			hashText(&d, scan.Through)
 			hashNumbers(&d, scan.AsOf)
+			if scan.Field != "" {
+				hashText(&d, readset.OfScan(scan))
+			}
 		}
 	}
 	hashNumbers(&d, sumOfRefs(t.Checks), sumOfRefs(t.Reads))

@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/arena"
 	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
@@ -167,6 +168,10 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			if s.table == Commits {
 				g.hasCommits.Store(true)
 			}
+			if s.table.IsIndex() {
+				g.setIndexRow(s)
+				continue
+			}
 			rowKey := s.table.rowKey(key)
 			if g.noteLate(s); s.table == Retries {
 				g.dirty.Scatter(rowKey, viewString(s.value))
@@ -178,6 +183,9 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 				g.suspensions[string(s.key)] = string(s.value)
 				if key == PartitionsRow {
 					g.partitioning.Store(ParsePartitioning(s.value))
+				}
+				if key == CatalogRow {
+					g.catalog.Store(fieldindex.Parse(s.value))
 				}
 			}
 		case stepDropRows:

@@ -11,8 +11,8 @@ import (
 const maxLateRows, maxLateBytes = 1 << 19, 128 << 20
 
 // earlyTables are too large to copy while the group's shards wait for Divide, so PrepareHeirs copies them.
-// One can hold twenty minutes of writes, and the other every key of every rollback. They are in order.
-var earlyTables = []Table{Retries, Rollbacks}
+// One can hold twenty minutes of writes, another every key of every rollback, and an index every record. They are in order.
+var earlyTables = append([]Table{Retries, Rollbacks}, indexTables()...)
 
 // lateRows is what has happened to the earlyTables since PrepareHeirs began to copy them.
 type lateRows struct {

@@ -82,7 +82,7 @@ func (s *step) read(r *codec.Reader) {
 		s.lender, s.lent = hlc.Timestamp(r.Uint64()), r.Bytes()
 	case stepSetRow, stepDropRows:
 		s.table, s.key, s.value = Table(r.Byte()), r.Bytes(), r.Bytes()
-		if (s.kind == stepSetRow) == (len(s.value) == 0) {
+		if (s.kind == stepSetRow) == (len(s.value) == 0) && !s.table.IsIndex() { // whose rows are deleted one by one
 			r.Fail()
 		}
 	default:

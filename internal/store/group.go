@@ -12,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
+	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 	"github.com/harbor-mutual/recant/internal/store/locks"
@@ -60,6 +61,8 @@ type Group struct {
 	preparation atomic.Pointer[preparation]
 	// knownShare is nil until the share's row has been read. Only a copy changes that row.
 	knownShare atomic.Pointer[share]
+	// catalog is the CatalogRow, decoded.
+	catalog atomic.Pointer[fieldindex.Catalog]
 	// partitioning is the PartitionsRow, decoded.
 	partitioning atomic.Pointer[Partitioning]
 	// hasCommits says that the Commits table has a row.
@@ -176,6 +179,7 @@ func (g *Group) adopt(state *groupState) error {
 	for ok := rows.Seek(prefix); ok && strings.HasPrefix(rows.Key, prefix); ok = rows.Next() {
 		g.suspensions[rows.Key[len(prefix):]] = rows.Value
 	}
+	g.catalog.Store(fieldindex.Parse([]byte(g.suspensions[CatalogRow])))
 	g.partitioning.Store(ParsePartitioning([]byte(g.suspensions[PartitionsRow])))
 	return cmp.Or(rows.Err(), g.adoptTransactions(rows))
 }

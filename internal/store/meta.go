@@ -98,6 +98,11 @@ func appendAfterReads(dst []byte, c *change.Change) []byte {
 	if len(c.Scans) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(c.Scans)))
 		for _, scan := range c.Scans {
+			if scan.IsLookup() {
+				for _, text := range [...]string{lookupMark, scan.Field, scan.Equals, scan.From, scan.To} {
+					dst = codec.AppendBytes(dst, text)
+				}
+			}
 			dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, scan.Prefix), scan.After), scan.Through)
 			dst = appendOlder(dst, c.Version, scan.AsOf)
 		}
@@ -112,6 +117,18 @@ func appendAfterReads(dst []byte, c *change.Change) []byte {
 		}
 	}
 	return dst
+}
+
+// lookupMark, since format 3, begins a scan that is a lookup. No prefix can be that.
+const lookupMark = "\xff"
+
+func readScan(r *codec.Reader, reader hlc.Timestamp) (s change.Scan) {
+	text := func() string { return viewString(r.Bytes()) }
+	if s.Prefix = text(); s.Prefix == lookupMark {
+		s.Field, s.Equals, s.From, s.To, s.Prefix = text(), text(), text(), text(), text()
+	}
+	s.After, s.Through, s.AsOf = text(), text(), readOlder(r, reader)
+	return s
 }
 
 // viewString returns a string that is valid only while data stays unchanged.
@@ -147,9 +164,7 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte, from *le
 	}
 	if flags&metaScans != 0 {
 		for range r.Count() {
-			c.Scans = append(c.Scans, change.Scan{
-				Prefix: viewString(r.Bytes()), After: viewString(r.Bytes()), Through: viewString(r.Bytes()), AsOf: readOlder(&r, version),
-			})
+			c.Scans = append(c.Scans, readScan(&r, version))
 		}
 	}
 	if c.Txn, c.Members = (change.TxnID{}), 0; r.More() {

@@ -138,7 +138,10 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 	full := false
 	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); ok = p.rows.Next() {
 		name := p.rows.Key[len(tablePrefix):]
-		if !Table(name[0]).restorable() || Table(name[0]) == Suspensions && (name[1:] == readOnlyRow || name[1:] == repairedRow || name[1:] == PartitionsRow) {
+		if Table(name[0]).IsIndex() { // they come last, and a restored cluster builds them again
+			break
+		}
+		if !Table(name[0]).restorable() || Table(name[0]) == Suspensions && slices.Contains([]string{readOnlyRow, repairedRow, PartitionsRow, CatalogRow}, name[1:]) {
 			continue
 		}
 		if full {

@@ -45,7 +45,8 @@ type Writer struct {
 	fetched fetchedRecords
 
 	appender
-	packer fragmentPacker
+	packer  fragmentPacker
+	indexer fieldIndexer
 }
 
 // fragment is an encoded fragment, and what is needed to read it and to forget it.
@@ -341,11 +342,17 @@ func (w *Writer) ReadsOf(version hlc.Timestamp) ([]change.Ref, error) {
 
 // Row is Group.Row over the Writer's view.
 func (w *Writer) Row(t Table, key string) ([]byte, error) {
-	if value, ok := w.newRows[rowID{t, key}]; ok {
+	if value, ok := w.ownRow(t, key); ok {
 		return bytes.Clone(value), nil
 	}
-	if row, ok := w.rows[rowID{t, key}]; ok {
-		return bytes.Clone(row.value), nil
-	}
 	return w.group.Row(t, key)
+}
+
+// ownRow looks a row up in the overlay.
+func (w *Writer) ownRow(t Table, key string) (value []byte, ok bool) {
+	if value, ok = w.newRows[rowID{t, key}]; ok {
+		return value, true
+	}
+	row, ok := w.rows[rowID{t, key}]
+	return row.value, ok
 }

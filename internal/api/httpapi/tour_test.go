@@ -127,6 +127,14 @@ func visitOperations(t *tour) {
 	t.call(`PUT /v1/partitions {"prefix":"account/","reason":"for transfers"}`)
 	t.call("GET /v1/partitions")
 	t.call(`POST /v1/transact {"writes":[{"op":"put","key":"account/{1}/a","value":1},{"op":"put","key":"account/{1}/b","value":2}],"checks":[{"key":"account/{1}/c"}]}`)
+	for t.call(`PUT /v1/indexes/balances {"prefix":"account/","field":".","reason":"for reports"}`)["state"] != "ready" {
+		t.Log("the index is being built")
+	}
+	t.call("GET /v1/indexes/balances")
+	t.call("GET /v1/indexes")
+	t.call(`PUT /v1/records/sum {"value":3,"read_sets":[%q]}`, t.call(`POST /v1/query {"index":"balances","from":1,"limit":1}`)["read_set"])
+	t.call(`POST /v1/audit {"keys":["sum"]}`)
+	t.call("DELETE /v1/indexes/balances")
 	t.call(`POST /v1/audit {"prefix":"account/"}`)
 	t.call("DELETE /v1/suspensions/job")
 	if vouched := t.call("POST /v1/nodes/n3/vouch")["nodes"]; fmt.Sprint(vouched) != "[n3]" {

@@ -84,6 +84,12 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{anyRole, "any", "GET /v1/nodes/n3", &pb.GetNodeRequest{Node: "n3"}},
 		{"operator", "p/", `PUT /v1/partitions {"prefix":"p/new/"}`, &pb.DeclarePartitionRequest{Prefix: "p/new/"}},
 		{anyRole, "any", "GET /v1/partitions", &pb.ListPartitionsRequest{}},
+		{"operator", "p/", `PUT /v1/indexes/byn {"prefix":"p/","field":"n"}`, &pb.CreateIndexRequest{Name: "byn", Prefix: "p/", Field: "n"}},
+		{anyRole, "p/", "GET /v1/indexes/byn", &pb.GetIndexRequest{Name: "byn"}},
+		{anyRole, "any", "GET /v1/indexes", &pb.ListIndexesRequest{}},
+		{"operator", "any", "DELETE /v1/indexes/none", &pb.DeleteIndexRequest{Name: "none"}},
+		{read, "p/", `POST /v1/query {"index":"byn","equals":1}`, &pb.QueryRequest{Index: "byn", Equals: []byte("1")}},
+		{"auditor", "p/", fmt.Sprintf(`POST /v1/query {"index":"byn","equals":1,"as_of":"%s"}`, past), nil},
 		{anyRole, "any", "GET /v1/status", &pb.StatusRequest{}},
 		{anyRole, "any", "GET /v1/routes", &pb.RoutesRequest{}},
 	}
@@ -140,6 +146,9 @@ func TestEveryCallAgainstEveryKindOfToken(t *testing.T) {
 	slow.Test(t)
 	l := startLive(t)
 	id := l.badDay()
+	for !strings.Contains(l.mustHTTP(l.Token, `PUT /v1/indexes/byn {"prefix":"p/","field":"n","since":"2001-01-01T00:00:00Z"}`).text, "ready") {
+		t.Log("the index is being built")
+	}
 	table := accessTable(id, must[hlc.Timestamp](t)(hlc.Parse(l.mustHTTP(l.Token, "GET /v1/records/p/1").Version)))
 	table = append(table, l.evidenceAccess()...)
 	table = append(table, l.resolveAccess(id)...)

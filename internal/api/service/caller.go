@@ -23,6 +23,8 @@ const (
 type Caller struct {
 	token  string
 	claims *auth.Claims
+	// service is nil outside a node.
+	service *Service
 	// void is why the token is good for nothing but finishing the recovery that it applied, or nil.
 	void error
 	// actor is whom a delegate acts for, or "".
@@ -57,7 +59,7 @@ func (s *Service) Authenticate(header func(name string) []string) (Caller, error
 	actor, errActor := atMostOne(header, HeaderActor)
 	after, errAfter := atMostOne(header, HeaderAfter)
 	key, errKey := atMostOne(header, HeaderIdempotencyKey)
-	c := Caller{token: token, claims: claims, void: void, actor: actor, IdempotencyKey: key}
+	c := Caller{token: token, claims: claims, service: s, void: void, actor: actor, IdempotencyKey: key}
 	if err := cmp.Or(errActor, errAfter, errKey, c.checkActingFor(actor), checkIdempotencyKey(len(key))); err != nil {
 		return Caller{}, err
 	}

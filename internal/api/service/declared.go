@@ -67,7 +67,11 @@ func checkDeclaredBytes(w *recantpb.Write) error {
 }
 
 func (c Caller) checkScan(scan *recantpb.ScanRange) error {
-	return cmp.Or(c.checkRange(scan.GetPrefix(), scan.GetAfter(), scan.GetThrough()), require(scan.GetAsOf() != 0, "a scan needs the as_of of its reply"))
+	timed := require(scan.GetAsOf() != 0, "a scan needs the as_of of its reply")
+	if len(scan.GetField())+len(scan.GetEquals())+len(scan.GetFrom())+len(scan.GetTo()) > 0 {
+		return cmp.Or(c.checkLookup(scan), timed)
+	}
+	return cmp.Or(c.checkRange(scan.GetPrefix(), scan.GetAfter(), scan.GetThrough()), timed)
 }
 
 func (c Caller) checkRange(prefix, after, through string) error {

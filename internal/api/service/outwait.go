@@ -59,11 +59,13 @@ func (s *Service) judgedAt(failure *recantpb.Error) hlc.Timestamp {
 	}
 }
 
-// AfterReply is After for a call that has succeeded. An audit's page gets the lowest token that covers it. The
+// AfterReply is After for a call that has succeeded. A page of changes or records gets the lowest token that covers it. The
 // caller's next cut must reach that, so a later one would cost every quiet group a barrier.
 func (s *Service) AfterReply(c Caller, resp any) hlc.Timestamp {
-	if page, ok := resp.(*recantpb.AuditResponse); ok && page.GetAsOf() != 0 {
-		if token := max(c.After, hlc.Timestamp(page.GetAsOf())).Lettered(); token.CheckUnit() == nil {
+	switch resp.(type) {
+	case *recantpb.AuditResponse, *recantpb.ScanResponse:
+		asOf := s.newestShown(resp, nil)
+		if token := max(c.After, asOf).Lettered(); asOf != 0 && token.CheckUnit() == nil {
 			return token
 		}
 	}

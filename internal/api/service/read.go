@@ -187,14 +187,17 @@ func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest)
 		if err != nil {
 			return nil, err
 		}
-		resp, err := s.deps.Records.Scan(ctx, c.author(), req)
-		if err != nil {
-			return nil, err
-		}
-		s.seal(&resp.Cursor)
-		resp.Gaps = s.gapsAt(resp.AsOf, nil)
-		return resp, nil
+		return s.finishPage(s.deps.Records.Scan(ctx, c.author(), req))
 	})
+}
+
+func (s *Service) finishPage(resp *recantpb.ScanResponse, err error) (*recantpb.ScanResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	s.seal(&resp.Cursor)
+	resp.Gaps = s.gapsAt(resp.AsOf, nil)
+	return resp, nil
 }
 
 // gapsAt returns the gaps in which a past moment of some keys lies.

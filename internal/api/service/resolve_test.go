@@ -42,6 +42,8 @@ func (l live) resolveAccess(id string) []access {
 // after the caller has been let in.
 func (a access) onceAdmitted() string {
 	switch {
+	case strings.HasSuffix(a.http, "/indexes/none"):
+		return "not_found"
 	case strings.Contains(a.http, "/resolve "):
 		return "version_mismatch"
 	case strings.Contains(a.http, "/resolutions/") && strings.HasSuffix(a.http, "/cancel"), strings.Contains(a.http, "/recovery "):

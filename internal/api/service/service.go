@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/query"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -27,6 +28,7 @@ type Deps struct {
 	Clock      Clock
 	Router     Router
 	Records    Records
+	Indexes    *query.Indexes
 	Audits     Audits
 	Rollbacks  Rollbacks
 	Cluster    Cluster

@@ -71,14 +71,16 @@ type ref struct {
 func refForm(r *recantpb.Ref) ref { return ref{r.Key, version(r.Version)} }
 
 type scanRange struct {
-	Prefix  string  `json:"prefix"`
-	After   string  `json:"after,omitzero"`
-	Through string  `json:"through,omitzero"`
-	AsOf    version `json:"as_of"`
+	Prefix  string      `json:"prefix"`
+	Field   string      `json:"field,omitzero"`
+	Values  fieldValues `json:",embed"`
+	After   string      `json:"after,omitzero"`
+	Through string      `json:"through,omitzero"`
+	AsOf    version     `json:"as_of"`
 }
 
 func scanRangeForm(s *recantpb.ScanRange) scanRange {
-	return scanRange{s.Prefix, s.After, s.Through, version(s.AsOf)}
+	return scanRange{s.Prefix, s.Field, fieldValues{document(s.Equals), document(s.From), document(s.To)}, s.After, s.Through, version(s.AsOf)}
 }
 
 type record struct {

@@ -52,7 +52,10 @@ func (s *scans) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 		if scan.AsOf == 0 { // as for reads
 			return recantpb.Invalidf("each scan needs the as_of of its reply")
 		}
-		*s = append(*s, &recantpb.ScanRange{Prefix: scan.Prefix, After: scan.After, Through: scan.Through, AsOf: uint64(scan.AsOf)})
+		equals, from, to := scan.Values.given()
+		*s = append(*s, &recantpb.ScanRange{
+			Prefix: scan.Prefix, After: scan.After, Through: scan.Through, AsOf: uint64(scan.AsOf), Field: scan.Field, Equals: equals, From: from, To: to,
+		})
 		return nil
 	})
 }

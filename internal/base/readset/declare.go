@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/fieldrange"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -49,24 +51,35 @@ func Expand(w *recantpb.Write) error {
 }
 
 // Join returns the same reads as scans, in order, with each run of ranges that meet or overlap made
-// one. Only ranges with the same prefix and time are joined. It leaves scans as it is.
+// one. Only ranges with the same prefix, field and time are joined. It leaves scans as it is.
 func Join(scans []*recantpb.ScanRange) []*recantpb.ScanRange {
 	if len(scans) < 2 {
 		return scans
 	}
-	sorted := slices.SortedFunc(slices.Values(scans), func(a, b *recantpb.ScanRange) int {
-		return cmp.Or(strings.Compare(a.Prefix, b.Prefix), cmp.Compare(a.AsOf, b.AsOf), strings.Compare(a.After, b.After))
-	})
-	var joined []*recantpb.ScanRange
-	var last *recantpb.ScanRange
-	for _, s := range sorted {
-		switch {
-		case last == nil || last.Prefix != s.Prefix || last.AsOf != s.AsOf || last.Through != "" && last.Through < s.After:
-			last = &recantpb.ScanRange{Prefix: s.Prefix, After: s.After, Through: s.Through, AsOf: s.AsOf}
-			joined = append(joined, last)
-		case last.Through != "" && (s.Through == "" || s.Through > last.Through):
-			last.Through = s.Through
+	type placed struct {
+		change.Scan
+		fieldrange.Range
+	}
+	sorted := make([]placed, len(scans))
+	for i, s := range scans {
+		if sorted[i].Scan = change.ScanOf(s); s.Field != "" {
+			sorted[i].Range = fieldrange.Of(s)
+		} else {
+			sorted[i].Range = fieldrange.Range{Low: s.After, High: cmp.Or(s.Through, "\xff")}
 		}
 	}
-	return joined
+	kin := func(a, b placed) int {
+		return cmp.Or(strings.Compare(a.Prefix, b.Prefix), cmp.Compare(a.AsOf, b.AsOf), strings.Compare(a.Field, b.Field), strings.Compare(a.Equals, b.Equals))
+	}
+	slices.SortFunc(sorted, func(a, b placed) int { return cmp.Or(kin(a, b), strings.Compare(a.Low, b.Low)) })
+	var joined []*recantpb.ScanRange
+	last := sorted[0]
+	for _, s := range sorted[1:] {
+		if kin(last, s) != 0 || last.High < s.Low {
+			joined, last = append(joined, last.Proto()), s
+		} else if s.High > last.High {
+			last.High, last.To, last.Through = s.High, s.To, s.Through
+		}
+	}
+	return append(joined, last.Proto())
 }

@@ -22,6 +22,7 @@ const (
 	kindRefs    byte = iota + 1 // any number of keys, each with a version
 	kindScan                    // a prefix, two bounds and a time
 	kindTooMany                 // nothing; it stands for more versions than any write may declare
+	kindLookup                  // a scan, and then a field and three values
 
 	checksumBytes = 4
 	headerBytes   = checksumBytes + 1
@@ -62,13 +63,19 @@ func OfRecords(records []*recantpb.Record) string {
 	return finish(b)
 }
 
-// OfScan returns the set for a range of keys.
+// OfScan returns the set for a range of keys, or a lookup.
 func OfScan(scan *recantpb.ScanRange) string {
 	b := begin(kindScan)
 	for _, text := range [...]string{scan.Prefix, scan.After, scan.Through} {
 		b = protowire.AppendString(b, text)
 	}
-	return finish(protowire.AppendFixed64(b, scan.AsOf))
+	if b = protowire.AppendFixed64(b, scan.AsOf); scan.Field != "" {
+		b[checksumBytes] = kindLookup
+		for _, text := range [...][]byte{[]byte(scan.Field), scan.Equals, scan.From, scan.To} {
+			b = protowire.AppendBytes(b, text)
+		}
+	}
+	return finish(b)
 }
 
 func begin(kind byte) []byte { return append(make([]byte, checksumBytes, 64), kind) }
@@ -95,13 +102,16 @@ func Decode(text string) (Set, error) {
 	}
 	var set Set
 	f := fields{rest: b[headerBytes:]}
-	switch b[checksumBytes] {
+	switch kind := b[checksumBytes]; kind {
 	case kindRefs:
 		for len(f.rest) > 0 && len(set.Refs) < maxRefs {
 			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.text(), Version: f.version()})
 		}
-	case kindScan:
+	case kindScan, kindLookup:
 		set.Scan = &recantpb.ScanRange{Prefix: f.text(), After: f.text(), Through: f.text(), AsOf: f.version()}
+		if s := set.Scan; kind == kindLookup {
+			s.Field, s.Equals, s.From, s.To = f.text(), []byte(f.text()), []byte(f.text()), []byte(f.text())
+		}
 	case kindTooMany:
 		return Set{}, errTooMany
 	default:

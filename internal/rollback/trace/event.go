@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -162,9 +161,8 @@ func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 	if kind.reads() && len(c.Scans) > 0 {
 		scans := make([]change.Scan, len(c.Scans))
 		for i, s := range c.Scans {
-
-			scans[i] = change.Scan{Prefix: strings.Clone(s.Prefix), After: strings.Clone(s.After), Through: strings.Clone(s.Through), AsOf: s.AsOf}
-			x.scanBytes += bytesPerScan + len(s.Prefix) + len(s.After) + len(s.Through)
+			own, bytes := s.Clone()
+			scans[i], x.scanBytes = own, x.scanBytes+bytesPerScan+bytes
 		}
 		x.scanners = append(x.scanners, scanner{number, scans})
 	}

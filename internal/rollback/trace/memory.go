@@ -25,6 +25,7 @@ func (p *Part) Unload() {
 	p.DropStep()
 	p.table, p.histories, p.scans, p.progress = nil, nil, nil, p.saved.clone()
 	p.backlog.clear()
+	p.lookups.Forget()
 	p.publish(nil)
 	p.account()
 }
@@ -38,7 +39,7 @@ func (p *Part) Light() bool {
 func (p *Part) account() int64 {
 	keys, backlog := p.countedKeys, p.countedBacklog
 	if p.countedKeys, p.countedBacklog = 0, p.backlog.bytes(); p.table != nil {
-		p.countedKeys = p.table.used + p.scans.size()
+		p.countedKeys = p.table.used + p.scans.size() + p.lookups.Size()
 	}
 	p.Memory.backlogs.Add(int64(p.countedBacklog - backlog))
 	return p.Memory.keys.Add(int64(p.countedKeys - keys))

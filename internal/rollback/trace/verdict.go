@@ -158,6 +158,10 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 	if x.root == nil {
 		return nil, ctx.Err()
 	}
+	lookups, err := s.judgeLookups(ctx, x.root)
+	if err != nil {
+		return nil, err
+	}
 	for i, scan := range j.scans {
 		shown, known := j.shown[scan.AsOf]
 		if !known {
@@ -166,7 +170,10 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 			}
 			j.shown[scan.AsOf] = shown
 		}
-		key := x.root.firstShown(scan, shown, pace)
+		key := lookups[i]
+		if !scan.IsLookup() {
+			key = x.root.firstShown(scan, shown, pace)
+		}
 		if key == j.first[i] {
 			continue
 		}

@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -165,18 +166,24 @@ func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *p
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.ScanTaintResponse{}
+	var failure error
 	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), through, 1, func(h *trace.History) int {
 		place := scan.Place(h.Key)
 		if place < 0 || place == 0 && h.TaintedSince(max(scan.AsOf, shown[h.Key])) == 0 {
 			return 0
 		}
-		if place == 0 {
-			resp.Key = h.Key
+		if place > 0 {
+			return 1
 		}
+		read, err := h.ReadBy(scan, r.Store(), func() error { return job.Step(ctx) })
+		if !read && err == nil {
+			return 0
+		}
+		resp.Key, failure = h.Key, err
 		return 1
 	})
 	if resp.GetKey() == "" && scan.Place(next) == 0 {
 		resp.Next = next
 	}
-	return resp, err
+	return resp, cmp.Or(failure, err)
 }

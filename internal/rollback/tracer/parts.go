@@ -179,7 +179,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
-		MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
+		History: r.Store(), MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 		Publish: func(overlay *trace.Overlay) { s.index.Publish(all.lead, p, overlay) },
 		Confirm: func(ctx context.Context) (err error) {
 			if _, err := r.Confirm(ctx); err != nil {

@@ -114,7 +114,10 @@ func (s *Tracer) ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb
 		var key string
 		err := fanout.ReadThrough(ctx, s.rt.Layout().AllGroups(),
 			func(ctx context.Context, g cluster.GroupID, from string) (*pb.ScanTaintResponse, error) {
-				return s.scanTaint.Call(ctx, g, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: max(from, scan.GetAfter()), Caller: caller})
+				if scan.GetField() == "" {
+					from = max(from, scan.GetAfter())
+				}
+				return s.scanTaint.Call(ctx, g, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: from, Caller: caller})
 			},
 			func(resp *pb.ScanTaintResponse) error {
 				if found := resp.GetKey(); found != "" && (key == "" || found < key) {

@@ -38,9 +38,12 @@ func (db *DB) NewBatch() (*Batch, error) {
 	return &Batch{db: db, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
 }
 
-// Set adds one key.
+// Set adds one key or, given no value, deletes it.
 func (b *Batch) Set(space Space, key, value string) error {
 	b.key, b.value = space.appendKey(b.key[:0], key), append(b.value[:0], value...)
+	if value == "" {
+		return b.writer.Delete(b.key)
+	}
 	return b.writer.Set(b.key, b.value)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/tidwall/btree"
 )
 
 // Cursor reads one space in key order, as it was when the cursor was made. It must be closed.
@@ -22,10 +21,18 @@ type Cursor struct {
 
 type layerCursor struct {
 	*Layer
-	iter  btree.MapIter[string, string]
+	// iter is nil until the first seek.
+	iter  rowIter
 	valid bool
-	// sorted says that the layer's scattered rows are in a layer of their own, just before it.
-	sorted bool
+	// sorted says that the layer's scattered rows are in a layer of their own, just before it, and merged says the same of its logged rows.
+	sorted, merged bool
+}
+
+type rowIter interface {
+	Seek(key string) bool
+	Next() bool
+	Key() string
+	Value() string
 }
 
 // NewCursor returns a cursor over the layers, newest first, and the DB below them. It does no I/O.
@@ -59,8 +66,14 @@ func (c *Cursor) SeekWithin(prefix, key string) bool {
 			l.sorted = true
 			c.layers = slices.Insert(c.layers, i, layerCursor{Layer: l.sortScattered()})
 		}
+		if l := &c.layers[i]; !l.merged && l.logged.mayHave(prefix, key) {
+			l.merged = true
+			c.layers = slices.Insert(c.layers, i, layerCursor{Layer: &Layer{}, iter: &loggedIter{layer: l.Layer, runs: l.sortedRuns()}})
+		}
 		l := &c.layers[i]
-		l.iter = l.rows.Iter()
+		if l.rows != nil {
+			l.iter = new(l.rows.Iter())
+		}
 		l.valid = l.iter.Seek(key)
 	}
 	c.seekKey = c.space.appendKey(c.seekKey[:0], key)
@@ -106,7 +119,7 @@ func (c *Cursor) settle() bool {
 		if source < 0 || c.err != nil {
 			return false
 		}
-		if !slices.ContainsFunc(c.layers[:source], func(l layerCursor) bool { return l.hides(c.Key) }) {
+		if c.Value != "" && !slices.ContainsFunc(c.layers[:source], func(l layerCursor) bool { return l.hides(c.Key) }) {
 			return true
 		}
 	}

@@ -16,13 +16,14 @@ const (
 	refsPerChunk     = 2 << 10
 )
 
-// Layer holds writes to one space that are newer than the layers and the DB below it. Values are
-// never empty. A nil Layer is an empty one that cannot be written.
+// Layer holds writes to one space that are newer than the layers and the DB below it. An empty
+// value deletes its row. A nil Layer is an empty one that cannot be written.
 type Layer struct {
 	rows      *btree.Map[string, string]
 	dropped   []span // in order and disjoint; they hide what lies below, not rows
 	deferred  refList
 	scattered scattered
+	logged    logged
 	// chunks holds the text of all of them, so that the collector finds few objects to mark. Only the last one grows.
 	chunks [][]byte
 	bytes  int
@@ -95,6 +96,7 @@ func (l *Layer) Drop(prefix, before string) {
 	}
 	drop := span{prefix, prefix + before}
 	l.dropScattered(drop)
+	l.dropLogged(drop)
 	var doomed []string
 	l.rows.Ascend(drop.from, func(key, _ string) bool {
 		if key < drop.before {
@@ -140,8 +142,8 @@ func (l *Layer) Bytes() int {
 // Clone returns a copy for a cursor, which shares memory until l is written. It counts as a write to l.
 func (l *Layer) Clone() *Layer {
 	clone := &Layer{rows: l.rows.Copy(), dropped: slices.Clone(l.dropped)}
-	if l.scattered.refs != nil {
-		clone.scattered, clone.chunks = l.scattered.clone(), slices.Clone(l.chunks)
+	if l.scattered.refs != nil || l.logged.refs != nil {
+		clone.scattered.unsorted, clone.logged, clone.chunks = l.scattered.clone(), logged{l.logged.clone(), l.logged.runs}, slices.Clone(l.chunks)
 	}
 	return clone
 }

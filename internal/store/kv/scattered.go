@@ -9,12 +9,28 @@ import (
 // scattered holds a layer's rows whose keys come in no order, and are seldom listed. In a tree, each would
 // miss the cache some twenty times. They are sorted for the DB, and for a cursor that may meet them.
 type scattered struct {
-	refs refList
+	unsorted
 	// newest has the place in refs of each key's last row, by the key's hash. It is nil in a Clone.
 	newest map[uint64]uint32
+}
+
+// unsorted is some of a layer's rows, in order of writing.
+type unsorted struct {
+	refs refList
 	// The keys lie within these.
 	lowest, highest string
 }
+
+func (u *unsorted) add(l *Layer, ref textRef) (place uint32) {
+	key, _ := l.text(ref)
+	if u.refs == nil {
+		u.lowest = key
+	}
+	u.lowest, u.highest = min(u.lowest, key), max(u.highest, key)
+	return u.refs.add(ref)
+}
+
+func (u *unsorted) meets(s span) bool { return u.lowest < s.before && s.from <= u.highest }
 
 var scatterSeed = maphash.MakeSeed()
 
@@ -25,11 +41,10 @@ func (l *Layer) Scatter(key, value string) {
 		l.Set(key, value)
 		return
 	}
-	ref := l.keep(key, value)
-	if key, _ = l.text(ref); s.newest == nil {
-		s.newest, s.lowest = map[uint64]uint32{}, key
+	if s.newest == nil {
+		s.newest = map[uint64]uint32{}
 	}
-	s.newest[hash], s.lowest, s.highest = s.refs.add(ref), min(s.lowest, key), max(s.highest, key)
+	s.newest[hash] = s.add(l, l.keep(key, value))
 }
 
 func (l *Layer) scatteredAt(hash uint64) (key, value string, ok bool) {
@@ -51,7 +66,7 @@ func (l *Layer) getScattered(key string) (value string, known bool) {
 // dropScattered makes a new list, as clones share the old one.
 func (l *Layer) dropScattered(drop span) {
 	s := &l.scattered
-	if drop.before <= s.lowest || drop.from > s.highest {
+	if !s.meets(drop) {
 		return
 	}
 	var kept refList
@@ -66,8 +81,8 @@ func (l *Layer) dropScattered(drop span) {
 }
 
 // mayHave reports whether any of the keys may have a prefix and be at or above from.
-func (s *scattered) mayHave(prefix, from string) bool {
-	return s.refs != nil && from <= s.highest && (s.lowest <= prefix || strings.HasPrefix(s.lowest, prefix))
+func (u *unsorted) mayHave(prefix, from string) bool {
+	return u.refs != nil && from <= u.highest && (u.lowest <= prefix || strings.HasPrefix(u.lowest, prefix))
 }
 
 // sortScattered returns a layer that has only those rows, in its tree.
@@ -93,6 +108,4 @@ func (r *refList) add(ref textRef) (place uint32) {
 
 func (r refList) at(place uint32) textRef { return r[place/refsPerChunk][place%refsPerChunk] }
 
-func (s *scattered) clone() scattered {
-	return scattered{refs: slices.Clone(s.refs), lowest: s.lowest, highest: s.highest}
-}
+func (u *unsorted) clone() unsorted { return unsorted{slices.Clone(u.refs), u.lowest, u.highest} }

@@ -12,7 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestScatteredRowsBehaveAsOthersDo(t *testing.T) {
+func TestScatteredRowsBehaveAsOthersDo(t *testing.T) { compareWithTree(t, false) }
+
+func TestLoggedRowsAreListedAsOthersAre(t *testing.T) { compareWithTree(t, true) }
+
+func compareWithTree(t *testing.T, logged bool) {
+	write, count := (*Layer).Scatter, 20_000
+	if logged {
+		write, count = (*Layer).Log, 60_000 // the last have no drop, and so fill the longest run
+	}
 	db, err := Open(vfs.NewMem(), "rows", Options{Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
@@ -34,19 +42,19 @@ func TestScatteredRowsBehaveAsOthersDo(t *testing.T) {
 	}
 	r, got, want := rand.New(rand.NewPCG(1, 2)), NewLayer(), NewLayer()
 	gotBefore, wantBefore := got.Clone(), want.Clone()
-	for n := range 20_000 {
+	for n := range count {
 		prefix, rest := string("asssz"[r.IntN(5)]), fmt.Sprint(r.IntN(900))
 		if want.Set(prefix+rest, fmt.Sprint(n)); prefix == "s" {
-			got.Scatter(prefix+rest, fmt.Sprint(n))
+			write(got, prefix+rest, fmt.Sprint(n))
 		} else {
 			got.Set(prefix+rest, fmt.Sprint(n))
 		}
-		if r.IntN(3000) == 0 {
+		if r.IntN(3000) == 0 && n < 20_000 {
 			got.Drop(prefix, rest)
 			want.Drop(prefix, rest)
 		}
 		key := fmt.Sprint(prefix, r.IntN(1000))
-		if a, b := fmt.Sprint(got.Get(key)), fmt.Sprint(want.Get(key)); a != b {
+		if a, b := fmt.Sprint(got.Get(key)), fmt.Sprint(want.Get(key)); a != b && !logged {
 			t.Fatalf("%s is %s, want %s", key, a, b)
 		}
 		if n%200 == 0 {

@@ -9,12 +9,16 @@ import (
 
 // sortDeferred sorts all the rows that are not in the tree.
 func (l *Layer) sortDeferred(pace func()) iter.Seq[textRef] {
-	return l.sort(slices.Concat(l.deferred, l.scattered.refs), pace)
+	return l.sort(slices.Concat(l.deferred, l.scattered.refs, l.logged.refs), pace)
 }
 
 // sort returns each key's last row, in order.
 func (l *Layer) sort(list refList, pace func()) iter.Seq[textRef] {
-	items := make([]radix.Item, 0, len(list)*refsPerChunk)
+	count := 0
+	for _, refs := range list {
+		count += len(refs)
+	}
+	items := make([]radix.Item, 0, count)
 	for chunk, refs := range list {
 		for i := range refs {
 			items = append(items, radix.Item{Place: uint32(chunk*refsPerChunk + i)})

@@ -31,7 +31,7 @@ func (s *scanned) add(page string) {
 	case s.whole == nil:
 		s.whole = set.Scan
 	default:
-		s.whole.Through = set.Scan.Through
+		s.whole.To, s.whole.Through = set.Scan.To, set.Scan.Through
 	}
 }
 

@@ -182,27 +182,42 @@ func (a *app) scanCommand() *cobra.Command {
 	cmd.Flags().StringVar(&req.After, "after", "", "list only the keys above this `key`")
 	cmd.Flags().StringVar(&req.Through, "through", "", "list only the keys up to and including this `key`")
 	boundFlag(cmd.Flags(), &req.AsOf, "as-of", "list them as they were at this `time` or version")
-	fieldsFlag(cmd, &req.Fields)
-	options, saveReadSet := listFlags(cmd), readSetFileFlag(cmd)
-	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.listingRecords(cmd, &req.Fields, func(ctx context.Context, c *client.Client, args []string) (recordPages, error) {
 		if len(args) > 0 {
 			if req.Prefix != "" {
-				return recantpb.Invalidf("give the prefix once")
+				return nil, recantpb.Invalidf("give the prefix once")
 			}
 			req.Prefix = args[0]
 		}
+		return func(cursor string, limit uint32) (*recantpb.ScanResponse, error) {
+			req.Cursor, req.Limit = cursor, limit
+			return c.Service().Scan(ctx, &req)
+		}, nil
+	})
+}
+
+type recordPages func(cursor string, limit uint32) (*recantpb.ScanResponse, error)
+
+// listingRecords makes cmd print the pages that begin gives it.
+func (a *app) listingRecords(cmd *cobra.Command, fields *[]string, begin func(context.Context, *client.Client, []string) (recordPages, error)) *cobra.Command {
+	fieldsFlag(cmd, fields)
+	options, saveReadSet := listFlags(cmd), readSetFileFlag(cmd)
+	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		fetch, err := begin(ctx, c, args)
+		if err != nil {
+			return err
+		}
 		columns := []string{"key", "version", "time", "actor", "value"}
-		if len(req.Fields) > 0 { // so that an import cannot take the values for whole ones
+		if len(*fields) > 0 { // so that an import cannot take the values for whole ones
 			columns = append(columns, "partial")
 		}
 		var shown scanned
 		var marked markedRecords
-		err := printList(a, options, list[*recantpb.Record]{
+		err = printList(a, options, list[*recantpb.Record]{
 			name:    "records",
 			readSet: shown.readSet,
 			fetch: func(cursor string, limit uint32) (page[*recantpb.Record], error) {
-				req.Cursor, req.Limit = cursor, limit
-				reply, err := c.Service().Scan(ctx, &req)
+				reply, err := fetch(cursor, limit)
 				shown.add(reply.GetReadSet())
 				marked.add(reply.GetRecords())
 				return page[*recantpb.Record]{asOf: reply.GetAsOf(), rows: reply.GetRecords(), cursor: reply.GetCursor()}, err

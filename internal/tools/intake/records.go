@@ -263,7 +263,10 @@ func writeOf(w *recantpb.Write, defaults client.Write) client.Write {
 		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
 	}
 	for _, scan := range w.Scans {
-		write.Scans = append(write.Scans, client.ScanRange{Prefix: scan.Prefix, After: scan.After, Through: scan.Through, AsOf: client.Version(scan.AsOf)})
+		write.Scans = append(write.Scans, client.ScanRange{
+			Prefix: scan.Prefix, After: scan.After, Through: scan.Through, AsOf: client.Version(scan.AsOf),
+			Field: scan.Field, Equals: string(scan.Equals), From: string(scan.From), To: string(scan.To),
+		})
 	}
 	for _, set := range w.ReadSets {
 		write.ReadSets = append(write.ReadSets, client.ReadSet(set))

@@ -27,6 +27,7 @@ func TestSpec(t *testing.T) {
 		"limits":           testLimits,
 		"snapshots":        testSnapshots,
 		"read sets":        testReadSets,
+		"lookups":          testLookups,
 		"named fields":     testNamedFields,
 		"transactions":     testTransactions,
 		"units":            testUnits,

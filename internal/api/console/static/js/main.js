@@ -7,6 +7,7 @@ import { auditPage } from './pages/audit.js';
 import { clusterPage } from './pages/cluster.js';
 import { conflictPage } from './pages/conflict.js';
 import { groupsPage } from './pages/groups.js';
+import { lookupPage } from './pages/lookup.js';
 import { planPage } from './pages/plan.js';
 import { recordPage, recordsPage } from './pages/records.js';
 import { resolutionPage } from './pages/resolution.js';
@@ -21,7 +22,7 @@ import { button, empty, heading } from './ui/parts.js';
 /** The sections of the menu. Each one's first page is where its link leads. */
 const SECTIONS = [
   { name: 'Audit', shortcut: 'g a', pages: { audit: auditPage } },
-  { name: 'Records', shortcut: 'g r', pages: { records: recordsPage, record: recordPage } },
+  { name: 'Records', shortcut: 'g r', pages: { records: recordsPage, record: recordPage, lookup: lookupPage } },
   {
     name: 'Rollbacks', shortcut: 'g b',
     pages: {

@@ -7,8 +7,8 @@ const differences = ({ fields = [], fields_omitted: omitted }) =>
   fields.map(({ path, before, after }) => `${fieldLabel(path)}: ${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
     .concat(omitted ? `and ${omitted} more` : []).join(', ');
 
-const scanText = ({ prefix = '', after = '', through = '', as_of: asOf }) =>
-  `${JSON.stringify(prefix)}${after || through ? `(${JSON.stringify(after)},${JSON.stringify(through)}]` : ''}@${asOf}`;
+const scanText = ({ prefix = '', after = '', through = '', field, from = '', to = '', equals = `${from}..${to}`, as_of: asOf }) =>
+  `${JSON.stringify(prefix)}${field ? `{${JSON.stringify(field)}=${equals}}` : ''}${after || through ? `(${JSON.stringify(after)},${JSON.stringify(through)}]` : ''}@${asOf}`;
 
 const COLUMNS = {
   time: (c) => c.time, version: (c) => c.version, key: (c) => c.key, actor: (c) => c.actor, via: (c) => c.via, op: (c) => c.op,

@@ -97,10 +97,14 @@ export function parseReply(text) {
   if (text[0] !== '{') return JSON.parse(text);
   const members = items(text).map(splitMember);
   return Object.fromEntries(members.map(([name, value]) => {
-    if (name === 'scans') return [name, JSON.parse(value)]; // a scan's `after` is a key
+    if (name === 'scans') return [name, items(value).map(parseScan)];
     return [name, DOCUMENTS.has(name) ? new Doc(value) : parseReply(value)];
   }));
 }
+
+/** A scan's `after` is a key, and a lookup's values stay as they are written. */
+const parseScan = (text) =>
+  Object.fromEntries(items(text).map(splitMember).map(([name, value]) => [name, ['equals', 'from', 'to'].includes(name) ? value : JSON.parse(value)]));
 
 /** The inverse of parseReply. Members that are undefined are left out. */
 export function stringify(value) {

@@ -13,31 +13,32 @@ import { neverStarted, statusOf } from './rollback.js';
 import { timeline } from './timeline.js';
 
 /** Calls read(), or read(asOf) if that is forbidden: an auditor who is not also a reader may read only as of a time. */
-const readAsAllowed = (read) =>
+export const readAsAllowed = (read) =>
   read().catch(async (error) => (error.code === 'forbidden' && hasRole('auditor') ? read(await api.now()) : Promise.reject(error)));
 
 /** Splits a list at its commas, but not at those in a quoted name. */
-const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?.map((name) => name.trim());
+export const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?.map((name) => name.trim());
+
+export const recordTable = (records) => table([
+  { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
+  { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'By', cell: actor, style: 'name' },
+  { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
+], records);
 
 export function recordsPage({ prefix, after, through, fields }) {
   let asOf;
   const fetchPage = (cursor) => readAsAllowed((now) => api.get('/v1/records', { prefix, after, through, field: fieldNames(fields), limit: 50, cursor, as_of: (asOf ??= now) }));
   const timelineLink = prefix && h('a', { href: href('record', { key: prefix }) }, 'open the timeline of this exact key');
-  const draw = (records) => table([
-    { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
-    { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
-    { title: 'By', cell: actor, style: 'name' },
-    { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
-  ], records);
   const whenEmpty = after || through ? empty('No record is in this range now') : prefix
     ? empty('No record has this prefix now', 'A deleted record keeps its history: ', timelineLink, '.')
     : empty('There are no records yet', 'Write one with ', h('code', 'recant put'), '.');
   return [
-    heading('Records'),
+    heading('Records', { controls: button('Find by field', () => go('lookup')) }),
     form('card filters', (given) => go('records', given), field('Key or key prefix', 'prefix', prefix, { placeholder: 'policy/' }),
       field('After the key', 'after', after), field('Through the key', 'through', through),
       field('Show only these fields', 'fields', fields, { placeholder: 'premium, address.city' }), submitButton('Find')),
-    h('section.card', paged('records', fetchPage, draw, whenEmpty)),
+    h('section.card', paged('records', fetchPage, recordTable, whenEmpty)),
   ];
 }
 

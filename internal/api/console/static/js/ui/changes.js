@@ -18,10 +18,11 @@ export const fetchChanges = (filter, cursor) => api.ask('/v1/audit', { ...filter
 export const versionLink = ({ key, version }) =>
   h('span', recordLink(key, { href: href('record', { key, from: version }) }), h('span.muted', ' at ', time(version)));
 
-/** A range of keys that a change declared it had scanned. */
-const scanned = ({ prefix, after, through, as_of: asOf }) => h('span',
-  'A scan of ', prefix ? h('a.mono', { href: href('records', { prefix }) }, prefix) : 'all keys',
-  after && [h('span.muted', ' after '), h('code', after)], through && [h('span.muted', ' through '), h('code', through)], h('span.muted', ' at ', time(asOf)));
+/** A range of keys that a change declared it had scanned, or a lookup. */
+const scanned = ({ prefix, after, through, field, equals, from, to, as_of: asOf }) => h('span',
+  field ? 'A lookup in ' : 'A scan of ', prefix ? h('a.mono', { href: href('records', { prefix }) }, prefix) : 'all keys',
+  Object.entries({ of: field, 'equal to': equals, from, after, to, through }).map(([word, text]) => text && [h('span.muted', ` ${word} `), h('code', text)]),
+  h('span.muted', ' at ', time(asOf)));
 
 /** What a change was built on, apart from the version that it replaced. */
 export function builtOn(change) {

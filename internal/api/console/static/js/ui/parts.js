@@ -6,8 +6,8 @@ import { href } from '../lib/route.js';
 import { whyNot } from '../lib/session.js';
 
 const TONES = {
-  good: ['complete', 'resolved', 'reverted', 'up', 'leader'],
-  busy: ['running', 'planning', 'revert', 'resolve'],
+  good: ['complete', 'resolved', 'reverted', 'up', 'leader', 'ready'],
+  busy: ['running', 'building', 'planning', 'revert', 'resolve'],
   warn: ['open', 'open_conflict', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
   bad: ['down', 'delete', 'deleted', 'would delete', 'disk_full', 'fenced', 'frozen', 'disputed'],
 };

@@ -1,0 +1,74 @@
+package apijson
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// fieldValues are those that a lookup asks for.
+type fieldValues struct {
+	Equals jsontext.Value `json:"equals,omitzero"`
+	From   jsontext.Value `json:"from,omitzero"`
+	To     jsontext.Value `json:"to,omitzero"`
+}
+
+// given takes a null for an absent field, as everywhere, unless it is what the lookup equals.
+func (v fieldValues) given() (equals, from, to []byte) {
+	unlessNull := func(value jsontext.Value) []byte {
+		if value.Kind() == 'n' {
+			return nil
+		}
+		return value
+	}
+	if from, to = unlessNull(v.From), unlessNull(v.To); len(from)+len(to) > 0 {
+		return unlessNull(v.Equals), from, to
+	}
+	return v.Equals, nil, nil
+}
+
+// DecodeQuery decodes a lookup.
+func DecodeQuery(body []byte) (*recantpb.QueryRequest, error) {
+	var form struct {
+		Index  string         `json:"index"`
+		Values fieldValues    `json:",embed"`
+		AsOf   instant        `json:"as_of"`
+		Fields someOf[string] `json:"fields"`
+		Limit  uint32         `json:"limit"`
+		Cursor string         `json:"cursor"`
+	}
+	err := Decode(body, &form)
+	req := &recantpb.QueryRequest{Index: form.Index, AsOf: uint64(form.AsOf), Fields: form.Fields, Limit: form.Limit, Cursor: form.Cursor}
+	req.Equals, req.From, req.To = form.Values.given()
+	return req, err
+}
+
+// DecodeCreateIndex decodes a request for an index with a name.
+func DecodeCreateIndex(name string, body []byte) (*recantpb.CreateIndexRequest, error) {
+	var form struct {
+		Prefix string  `json:"prefix"`
+		Field  string  `json:"field"`
+		Since  instant `json:"since"`
+		Reason string  `json:"reason"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.CreateIndexRequest{Name: name, Prefix: form.Prefix, Field: form.Field, Since: uint64(form.Since), Reason: form.Reason}, err
+}
+
+func indexForm(x *recantpb.Index) any {
+	return struct {
+		Name   string  `json:"name"`
+		Prefix string  `json:"prefix"`
+		Field  string  `json:"field"`
+		Since  instant `json:"since"`
+		State  string  `json:"state"`
+	}{x.Name, x.Prefix, x.Field, instant(x.Since), Name(x.State)}
+}
+
+func indexesForm(list *recantpb.IndexList) any {
+	return struct {
+		Indexes []*recantpb.Index `json:"indexes"`
+	}{list.Indexes}
+}
+
+func deletedIndexForm(*recantpb.DeleteIndexResponse) struct{} { return struct{}{} }

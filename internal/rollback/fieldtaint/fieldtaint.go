@@ -1,0 +1,188 @@
+// Package fieldtaint says which declared lookups a rollback's taint has reached.
+//
+// A lookup reads each record that is tainted at its moment, and that had a place in its range at any time from just
+// before that taint began. So it reads a record that a bad job moved out of its result, as well as one that it showed.
+// A revert or a resolve may bring back an earlier taint, so after one of those the time counts from before the record's first.
+//
+// All of this comes from history. It needs no index, and holds for the time before one was made and after it is deleted.
+package fieldtaint
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// History is a store.Group.
+type History interface {
+	RecordIn(keep store.Keep, key string, asOf hlc.Timestamp) (store.Record, error)
+	VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error)
+	KeyVersions(key string, span store.Range) iter.Seq2[store.KeyVersion, error]
+	ChangeWithoutReads(version hlc.Timestamp) (*change.Change, error)
+}
+
+// Spell is the versions of a key from a tainted one up to, but not including, its next clean one, or hlc.Max.
+type Spell struct{ From, Until hlc.Timestamp }
+
+// Judge remembers what it has read of one group's history. The zero Judge is ready for use.
+type Judge struct {
+	trails map[fieldOfKey]*trail
+	size   int
+}
+
+type fieldOfKey struct{ field, key string }
+
+// Size returns how many versions it remembers.
+func (j *Judge) Size() int { return j.size }
+
+// Forget frees its memory.
+func (j *Judge) Forget() { *j = Judge{} }
+
+// Case is some lookups of one field under one prefix. The group must have reached their moments.
+type Case struct {
+	History History
+	Lookups []change.Scan
+	// Keys yields, in order, at least those under the prefix that are tainted at any of the moments, each with all its spells.
+	Keys iter.Seq2[string, []Spell]
+	// Pace is called for each piece of work, and its error ends the case.
+	Pace func() error
+	// Room is the most that the judge may remember.
+	Room int
+}
+
+// First returns, for each lookup, the first key of which it read a tainted version, or "".
+func (j *Judge) First(c Case) ([]string, error) {
+	field := c.Lookups[0].Field
+	path, err := jsondoc.ParseName(field)
+	if err != nil {
+		return nil, err
+	}
+	if j.trails == nil {
+		j.trails = map[fieldOfKey]*trail{}
+	}
+	open := newOpenLookups(c.Lookups)
+	for key, spells := range c.Keys {
+		name := fieldOfKey{field, key}
+		t, known := j.trails[name]
+		if known {
+			j.size -= len(t.steps)
+		} else {
+			t = new(trail)
+		}
+		err := t.extend(c, key, path, spells[0].From, open.latest)
+		if j.size+len(t.steps) > c.Room {
+			delete(j.trails, name)
+		} else if j.size += len(t.steps); !known {
+			j.trails[name] = t
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range spells {
+			t.accuse(key, s, open)
+		}
+		if open.count == 0 {
+			break
+		}
+	}
+	return open.first, nil
+}
+
+// trail is a run of one key's versions, from the one before its first taint.
+type trail struct {
+	steps []step
+	// moves are the places in steps at which the field changed, and restores those of reverts and resolves.
+	moves, restores []int32
+}
+
+type step struct {
+	// Lookups go by commit times, and spells by versions.
+	version, commit hlc.Timestamp
+	sortKey         string
+}
+
+// extend reads on until the trail has every version that was committed by a moment.
+func (t *trail) extend(c Case, key string, path []string, firstTainted, moment hlc.Timestamp) error {
+	sortKeyAt := func(version hlc.Timestamp) (string, error) {
+		record, err := c.History.RecordIn(func(value []byte) []byte { return jsondoc.AppendSortKey([]byte{}, jsondoc.FieldAt(value, path)) }, key, version)
+		return string(record.Value), err
+	}
+	if len(t.steps) < 2 || t.steps[1].version != firstTainted {
+		var clean step
+		version, err := c.History.VersionAt(key, firstTainted-1)
+		if err == nil && version != 0 {
+			clean.sortKey, err = sortKeyAt(version)
+		}
+		if *t = (trail{steps: append(make([]step, 0, 2), clean)}); err != nil {
+			return err
+		}
+		t.steps[0].version = firstTainted - 1
+	}
+	last := t.steps[len(t.steps)-1]
+	if last.commit > moment {
+		return c.Pace()
+	}
+	for later, err := range c.History.KeyVersions(key, store.Range{After: last.version, UpTo: hlc.Max}) {
+		var made *change.Change
+		next := step{version: later.Version}
+		if err == nil {
+			made, err = c.History.ChangeWithoutReads(next.version)
+		}
+		if err == nil {
+			next.sortKey, err = sortKeyAt(next.version)
+		}
+		if err != nil {
+			return err
+		}
+		if next.commit = made.Commit(); next.sortKey == last.sortKey {
+			next.sortKey = last.sortKey // they share its memory
+		} else {
+			t.moves = append(t.moves, int32(len(t.steps)))
+		}
+		if made.Op == change.Revert || made.Op == change.Resolve {
+			t.restores = append(t.restores, int32(len(t.steps)))
+		}
+		t.steps, last = append(t.steps, next), next
+		if err := c.Pace(); err != nil || last.commit > moment {
+			return err
+		}
+	}
+	return c.Pace()
+}
+
+// accuse settles the lookups that read the key during one of its spells.
+func (t *trail) accuse(key string, s Spell, open *openLookups) {
+	placeOf := func(version hlc.Timestamp) int32 {
+		return int32(sort.Search(len(t.steps), func(i int) bool { return t.steps[i].version >= version }))
+	}
+	begin, end, until := placeOf(s.From), placeOf(s.Until), hlc.Max
+	if int(end) < len(t.steps) {
+		until = t.steps[end].commit
+	}
+	if begin == end || until <= open.earliest {
+		return
+	}
+	// The place that it had at one step counts from another.
+	count := func(had, from int32) { open.settle(t.steps[had].sortKey, key, t.steps[from].commit, until) }
+	count(begin-1, begin)
+	for _, i := range between(t.moves, begin, end) {
+		count(i, i)
+	}
+	if restores := between(t.restores, begin, end); len(restores) > 0 {
+		count(0, restores[0])
+		for _, i := range between(t.moves, 0, begin) {
+			count(i, restores[0])
+		}
+	}
+}
+
+func between(sorted []int32, from, before int32) []int32 {
+	i, _ := slices.BinarySearch(sorted, from)
+	j, _ := slices.BinarySearch(sorted, before)
+	return sorted[i:j]
+}

@@ -18,6 +18,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |
 | [scheduler](scheduler.md) | One queue for all work that can wait, and one thread a core |
 | [early-refusals](early-refusals.md) | Why an outdated save does not wait for a sync |
+| [last-microseconds](last-microseconds.md) | Small savings on `standard`, checkpoints together, and the distance to the roofline |
 | [yielding](yielding.md) | The pace of undos and exports while jobs are behind |
 | [idle-cores](idle-cores.md) | A core for each busy thread, and work that waits for a lull |
 | [first-full-runs](first-full-runs.md) | `long` and `large` at full size, after the first steps of the redesign |

@@ -167,7 +167,7 @@ function overview(rollback) {
         name: plan ? 'Would revert' : 'Reverted', value: counts.reverted, tone: undoneBy ? 'warn' : 'good',
         note: revertedNote(rollback, plan),
       },
-      { name: 'Edited since', value: counts.conflict - (counts.linked ?? 0), note: counts.linked ? `keys left untouched, with ${count(counts.linked)} linked` : 'keys left untouched' },
+      { name: 'Edited since', value: (counts.conflict ?? 0) - (counts.linked ?? 0), note: counts.linked ? `keys left untouched, with ${count(counts.linked)} linked` : 'keys left untouched' },
       { name: 'Derived', value: midway ? '–' : counts.derived, note: midway ? 'known at the end' : 'other keys built on them' },
       { name: 'Already undone', value: counts.already_undone, note: 'keys that need nothing' },
       { name: 'Open conflicts', value: counts.open, note: `${count(counts.resolved)} resolved`, tone: counts.open > 0 && 'warn' },

@@ -7,5 +7,5 @@ const (
 	Protocol       = "2"
 )
 
-// EarlyRefusalsHeader, with any value, says that a stream's client takes an EarlyRefusal before a request's reply.
+// EarlyRefusalsHeader says, with any value, that a stream's client takes an EarlyRefusal before a request's reply.
 const EarlyRefusalsHeader = "recant-early-refusals"

@@ -194,3 +194,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [The empty disk of a node that was away kept two rebooted ones in doubt](bugs/away-nodes-empty-disk-blocks-reboots.md).
 - [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md). Open.
 - [One lagging follower could have its two healthy peers killed for want of memory](bugs/lagging-follower-fills-leaders-memory.md).
+- [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).

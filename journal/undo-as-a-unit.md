@@ -29,7 +29,7 @@ A plan judges its units as of one moment. Judged live, one group could call a ke
 ## Speed
 
 `go test ./internal/rollback -run '^$' -bench Units -benchtime 1x` undoes 300,000 changes, four to a customer, with three nodes in one process on six cores and no other traffic.
-A skewed 3,000 edits leave 99.5% of single changes to revert, and 98.0% of those in transactions. The machine's other cores were busy, and withheld time was not recorded.
+A skewed 3,000 edits leave 99.5% of single changes to revert, and 98.0% of those in transactions. For this table the machine's other cores were busy, and withheld time was not recorded.
 
 | Way | Seconds | µs of CPU a change |
 | --- | --- | --- |
@@ -37,3 +37,21 @@ A skewed 3,000 edits leave 99.5% of single changes to revert, and 98.0% of those
 | Across groups, a two-phase commit for each unit | 6.62, 4.98 | 94, 83 |
 | With many units to each commit, and no second search for single targets | 4.52 | 63 |
 | With each key's target stored beside it, so that it is not read again | 4.72 | 58 |
+
+The last step showed in CPU and not in time. The limit was then the 2,048 members that a node lets jobs have under way. Over twelve groups and three steps, that fills a fragment with only about 50.
+These took turns on an idle machine, whose host withheld 0.4 to 17 core-seconds of each run of 43 to 84 s. One person edited and one audited meanwhile.
+
+| Keys under way | Across groups, s | Single, just before, s | Ratio | In partitions, s | Slowest audit; edit, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2,048 | 5.73, 5.08, 4.88 | 1.81, 1.06, 1.22 | 3.2, 4.8, 4.0 | 2.35, 2.99, 1.79 | 52; 45 |
+| 8,192, as chosen | 3.23, 3.43, 3.10 | 1.04, 1.07, 1.04 | 3.1, 3.2, 3.0 | 2.55, 2.07, 2.77 | 54; 48 |
+| 16,384 | 3.36, 3.45, 3.43 | 1.20, 1.35, 1.30 | 2.8, 2.6, 2.6 | 2.48, 3.16, 2.16 | 59; 56 |
+
+The aim was 3 times at most, and it is narrowly missed. Single changes took 0.71 to 1.13 s when undone last, on a cluster that by then had transactions, and against those the chosen row is 3.4 to 4.5 times.
+
+## Left
+
+- Linking has no revert beside it, and one goroutine joins the units and sends their rows.
+- A prepare reads ahead its keys' current values, which a revert does not need. Each key is also decoded from about eight messages.
+- The driver holds every key of every unit while it links, which sets the limit of about 4 million.
+- Units were not timed beside heavy traffic, nor were bulk resolves of linked conflicts, which take a two-phase commit for each set.

@@ -30,6 +30,9 @@ func gapsOf(layout *cluster.Layout, rec *record.Record) []*recantpb.Gap {
 	if !rec.Ended() && rec.State != record.Planned {
 		last = hlc.Max
 	}
+	if rec.Units != nil { // transactions lead to other keys
+		keys = nil
+	}
 	return layout.GapsBetween(first, last, keys)
 }
 

@@ -54,6 +54,9 @@ func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Re
 	unsettled := trace.Unsettled()
 	for _, rec := range recs {
 		names = append(names, table.FenceRow(rec.ID))
+		if links := rec.Units.Links(); links != nil {
+			names = append(names, table.WholeLinksRow(links))
+		}
 		for _, p := range passesOf(rec.ID) {
 			names = append(names, table.TallyRow(p), table.TraceRows(p)+unsettled.Key)
 		}
@@ -89,10 +92,12 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 		}
 	}
 	state := found.stateAfter(rec.State)
-	if rec.Linking() && found.closedUnits { // to link again would number the batches afresh, under the groups' cursors
+	// Its lists need it linked again. That numbers the batches afresh, under the groups' cursors, so it can decide no more.
+	if found.lostLinks || rec.Linking() && found.closedUnits {
 		state, rec.Abandoned = record.Cancelled, !found.started
+		rec.Units = &record.Units{SplitLarge: rec.Units.SplitLarge, Within: rec.Units.Within, Refusal: lostUnits}
 	}
-	if state == rec.State && !found.overtaken {
+	if state == rec.State && !found.overtaken && !found.lostLinks {
 		return nil
 	}
 	if state != rec.State {
@@ -102,6 +107,8 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 	return err
 }
 
+const lostUnits = "A recovery lost some of its work, which may have left transactions half undone. A new rollback with the same selector finishes it."
+
 // remains is what a recovery has left of a rollback in the groups.
 type remains struct {
 	// unfinished says that some group has yet to finish the record's pass, and unfinishedInGap that one with a gap has.
@@ -110,6 +117,8 @@ type remains struct {
 	started bool
 	// closedUnits says that some group has given outcomes to a batch of units, in either pass.
 	closedUnits bool
+	// lostLinks says that some group no longer has all its part of the units.
+	lostLinks bool
 	// overtaken says that some group has obeyed a later version of the record. orderMayBeLost says that there may have been one.
 	overtaken, orderMayBeLost bool
 }
@@ -121,7 +130,13 @@ func (r *remains) add(rec *record.Record, rows table.Reader, hasGap bool) error 
 	r.unfinished, r.unfinishedInGap = r.unfinished || !tally.GetDone(), r.unfinishedInGap || hasGap && !tally.GetDone()
 	r.started, r.overtaken = r.started || reverts.GetDecidedAt() != 0, r.overtaken || fence > rec.Version
 	r.closedUnits = r.closedUnits || decide.Closed(tally, 0) || decide.Closed(reverts, 0)
-	return cmp.Or(errTally, errReverts, errFence)
+	var errLinks error
+	if links := rec.Units.Links(); links != nil {
+		var whole []byte
+		whole, errLinks = rows.Row(store.Rollbacks, table.WholeLinksRow(links))
+		r.lostLinks = r.lostLinks || whole == nil
+	}
+	return cmp.Or(errTally, errReverts, errFence, errLinks)
 }
 
 // stateAfter returns the state that is true of a rollback whose record has another. Nothing is reverted again until an operator says so.

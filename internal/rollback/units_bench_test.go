@@ -1,13 +1,16 @@
 package rollback_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -35,15 +38,43 @@ func BenchmarkUnits(b *testing.B) {
 			}
 			busiest := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, customers-1)
 			h.write(edits, func(int) *recantpb.Write { return patch("clerk", key(records*int(busiest.Uint64()))) })
-			cpu, began := cpuTime(b), time.Now()
+			cpu, began, stop := cpuTime(b), time.Now(), h.timePeople(b)
 			counts := h.await(h.create(&recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: job}}), complete).GetCounts()
 			b.ReportMetric(float64(time.Since(began)), "ns/op")
 			b.ReportMetric(float64((cpuTime(b)-cpu).Microseconds())/float64(len(good)), "cpu-µs/target")
+			stop()
 			b.ReportMetric(100*float64(counts.GetReverted())/float64(len(good)), "%reverted")
 			if edited := counts.GetConflict() - counts.GetLinked(); counts.GetReverted()+counts.GetConflict() != customers*records || way != "single" && counts.GetLinked() != edited*(records-1) {
 				b.Fatalf("the counts are %v", counts)
 			}
 		})
+	}
+}
+
+// timePeople has one person edit another record and one audit it, and reports their slowest calls once it is stopped.
+func (h *harness) timePeople(b *testing.B) (stop func()) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	var people sync.WaitGroup
+	var slowest [2]time.Duration
+	for i, call := range []func(){
+		func() {
+			_, _ = h.nodes[0].Write(ctx, &recantpb.WriteRequest{Writes: []*recantpb.Write{put("ann", fmt.Sprint("note/", rand.IntN(100)), "1")}})
+		},
+		func() { _, _ = h.nodes[1].Audit(ctx, &recantpb.AuditRequest{Actors: []string{"ann"}, Limit: 10}) },
+	} {
+		people.Go(func() {
+			for wait.Sleep(ctx, 50*time.Millisecond) {
+				began := time.Now()
+				call()
+				slowest[i] = max(slowest[i], time.Since(began))
+			}
+		})
+	}
+	return func() {
+		cancel()
+		people.Wait()
+		b.ReportMetric(float64(slowest[0].Milliseconds()), "edit-ms")
+		b.ReportMetric(float64(slowest[1].Milliseconds()), "audit-ms")
 	}
 }
 

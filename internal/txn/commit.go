@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -12,8 +14,16 @@ type Coordinator struct {
 	*Hub
 	name string
 	kind Kind
+	// bulk has room for bulkRoom members.
+	bulk     *semaphore.Weighted
+	bulkRoom int
 	// lines has a *line for each lineID.
 	lines sync.Map
+}
+
+// LimitBulk replaces bulkMembers for the kind. Call it before the node runs.
+func (c *Coordinator) LimitBulk(members int) {
+	c.bulk, c.bulkRoom = semaphore.NewWeighted(int64(members)), members
 }
 
 var (

@@ -16,8 +16,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -73,7 +71,7 @@ type Judge interface {
 	Append(header []byte, m *Member, join func(*change.Change)) error
 }
 
-// bulkMembers of jobs' transactions may be under way from one node. They take their turn before they lock anything and
+// bulkMembers of one kind's bulk transactions may be under way from one node. They take their turn before they lock anything and
 // none afterwards, since people wait for locks. So this bounds what they take from people.
 const bulkMembers = 2048
 
@@ -84,7 +82,6 @@ type Hub struct {
 	kinds  map[string]*Coordinator
 	steps  *route.Method[*txnpb.Steps, *txnpb.Answers]
 	await  *route.Method[*txnpb.Want, *txnpb.Waited]
-	bulk   *semaphore.Weighted
 
 	// An attempt goes on when its caller has left, or its locks would wait for a timer.
 	ctx  context.Context
@@ -94,7 +91,7 @@ type Hub struct {
 
 // NewHub registers the node's handlers. Close must be called before the store is closed.
 func NewHub(rt *route.Router, host *replica.Host) *Hub {
-	h := &Hub{router: rt, host: host, kinds: map[string]*Coordinator{}, bulk: semaphore.NewWeighted(bulkMembers)}
+	h := &Hub{router: rt, host: host, kinds: map[string]*Coordinator{}}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	// A decision is sent once. If a repeat found a key busy, the locks would be freed while the first copy could still commit.
 	h.steps = route.Register(rt, "txn.Steps", route.Leader|route.Once, h.serveSteps).Divided().Brief(func(*txnpb.Steps) bool { return true })
@@ -112,6 +109,7 @@ func (h *Hub) Close() {
 // Register returns the coordinator of a kind. Locks store its name. Call it before the node runs.
 func (h *Hub) Register(name string, kind Kind) *Coordinator {
 	h.kinds[name] = &Coordinator{Hub: h, name: name, kind: kind}
+	h.kinds[name].LimitBulk(bulkMembers)
 	return h.kinds[name]
 }
 

@@ -16,6 +16,9 @@ import (
 // bundleKeys keep a group's write lock for about a millisecond. One edit fails a whole bundle, so each retry has bundleShrink times fewer.
 const bundleKeys, bundleShrink = 512, 8
 
+// keysUnderWay fill each group's fragments. With more, locks would last longer, and audits wait for those.
+const keysUnderWay = 8192
+
 // bundle is units whose first keys are in one group.
 type bundle struct {
 	units        []uint32

@@ -49,6 +49,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *reco
 	s.judgeUnits = route.Register(rt, "rollback.judgeUnits", route.Leader, s.handleJudge)
 	s.closeUnits = route.Register(rt, "rollback.closeUnits", route.Leader, s.handleClose)
 	s.undos = hub.Register("undo", undoKind{})
+	s.undos.LimitBulk(keysUnderWay)
 	return s
 }
 

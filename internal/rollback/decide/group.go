@@ -46,11 +46,7 @@ func (g *Group) setOf(ctx context.Context, rt *route.Router, r *replica.Replica,
 // new one. holds says which keys are the group's own.
 func (g *Group) decideFor(ctx context.Context, w *worker, holds func(key string) bool, spell time.Duration) (_ *pb.Tally, err error) {
 	if links := w.req.GetTargets().GetLinks(); links != nil && !links.GetSingles() {
-		if whole, err := table.HasLinks(w.replica.Store(), links); err != nil {
-			return nil, err
-		} else if whole {
-			return w.finish(ctx, w.commitUpTo(ctx, hlc.Timestamp(w.req.GetTargets().GetCut()), true))
-		}
+		return w.finish(ctx, w.commitUpTo(ctx, hlc.Timestamp(w.req.GetTargets().GetCut()), true))
 	}
 	if w.met, err = g.takeFilter(ctx, w); err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func (s *Linker) Link(ctx context.Context, rec *record.Record) (*record.Units, e
 	l.end, l.found.First = target.SetOf(l.targets).End(), hlc.Max
 	err := l.gather(ctx)
 	if why, refused := errors.AsType[refusal](err); refused {
-		return &record.Units{Refusal: string(why)}, nil
+		return &record.Units{Refusal: "It has changed nothing. " + string(why)}, nil
 	}
 	if transactions, _ := l.graph.Size(); transactions == 0 || err != nil {
 		return nil, err

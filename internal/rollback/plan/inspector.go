@@ -33,6 +33,7 @@ type inspector struct {
 	review.Reader
 	req   *pb.InspectRequest
 	holds func(key string) bool
+	setIn func(*pb.Targets) (*target.Set, error)
 	cut   hlc.Timestamp
 	// after is where the last call stopped.
 	after hlc.Timestamp
@@ -49,6 +50,7 @@ func (s *Planner) serveInspection(inspect func(inspector) error) handler {
 			return nil, err
 		}
 		in := inspector{req: req, holds: fanout.HeldBy(s.rt, r), began: time.Now(), resp: &pb.InspectResponse{}}
+		in.setIn = func(t *pb.Targets) (*target.Set, error) { return target.SetIn(ctx, s.rt, r, t) }
 		in.cut = cmp.Or(hlc.Timestamp(req.GetTargets().GetCut()), r.Store().Applied().Stamp)
 		var err error
 		if req.GetFrom() != "" {
@@ -306,6 +308,15 @@ func (in inspector) belowEdits(version hlc.Timestamp) (hlc.Timestamp, error) {
 // broughtBack counts, for each of the other rollbacks, the keys on which one of its targets is restored.
 func (in inspector) broughtBack() error {
 	others := target.ManyOf(in.req.GetOthers())
+	for id, targets := range in.req.GetOthers() {
+		if targets.GetLinks().GetExtra() {
+			set, err := in.setIn(targets)
+			if err != nil {
+				return err
+			}
+			others.Add(id, set)
+		}
+	}
 	return in.eachRevert(0, func(_, restored []*change.Change) {
 		for _, id := range others.Targeting(restored) {
 			in.count(id)

@@ -43,12 +43,6 @@ func ExtraRows(l *pb.Links) string { return l.GetRows() + extraTag }
 // WholeLinksRow is the last of them that each group stores.
 func WholeLinksRow(l *pb.Links) string { return l.GetRows() + wholeTag }
 
-// HasLinks is false only if a recovery may have lost some of a group's rows.
-func HasLinks(rows Reader, l *pb.Links) (bool, error) {
-	row, err := rows.Row(store.Rollbacks, WholeLinksRow(l))
-	return row != nil, err
-}
-
 // ReadTies returns a group's keys in a batch.
 func ReadTies(rows Reader, l *pb.Links, batch uint32) ([]*pb.Tie, error) {
 	value, err := rows.Row(store.Rollbacks, TieRow(l, batch))

@@ -63,3 +63,6 @@ func (m *Many) Targeting(changes []*change.Change) (ids []string) {
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }
+
+// Add takes a set with extra targets, which may have none of its selector's names.
+func (m *Many) Add(id string, set *Set) { m.unnamed = append(m.unnamed, member{id, set}) }

@@ -66,7 +66,7 @@ func Of(r *recantpb.Rollback) (warnings []string) {
 
 func ofUnits(u *recantpb.Units) (warnings []string) {
 	if why := u.GetRefusal(); why != "" {
-		warnings = append(warnings, "This rollback was cancelled before it changed anything. "+why)
+		warnings = append(warnings, "The cluster cancelled this rollback. "+why)
 	}
 	if n := u.GetAdded(); n > 0 {
 		warnings = append(warnings, fmt.Sprintf("A transaction is undone whole, so the targets include %s that the selector does not name.", names.Counted(n, "change")))

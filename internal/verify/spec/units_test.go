@@ -11,7 +11,7 @@ import (
 func testUnits(c caller) {
 	c.runAll(map[string]func(caller){
 		"random": testRandomUnits, "too many keys": unitsWithTooManyKeys, "too many bytes": unitsWithTooManyBytes,
-		"prefixes": unitsKeepToATokensPrefixes, "review": linkedConflictsAreSettledAsReviewed,
+		"prefixes": unitsKeepToATokensPrefixes, "brings back": aPlanWarnsOfAnAddedTarget, "review": linkedConflictsAreSettledAsReviewed,
 	})
 }
 
@@ -218,4 +218,12 @@ func linkedConflictsAreSettledAsReviewed(c caller) {
 	id = c.undo(c.everythingBy("bot")).ID
 	resolve(c, object{"action": "restore", "alone": true}).ok()
 	same(c.T, "what that leaves open", c.conflictKeys(id, bigPage, "state", "open", "kind", "linked"), []string{c.name("b")})
+}
+
+func aPlanWarnsOfAnAddedTarget(c caller) {
+	c.actingFor("job").commit(c.putting("a", 1), c.putting("b", 1))
+	first := c.undo(filter{Actor: []string{c.name("job")}, Keys: []string{c.name("a")}, AllTime: true}).ID
+	plan := c.await(c.createRollback(object{"select": filter{Rollback: first}, "dry_run": true}).ID, "planned").ID
+	back := decode[object](c.call("GET", rollbackPath(plan), nil).ok())["brings_back"]
+	same(c.T, "what it brings back", back, any([]any{object{"name": first, "count": 2.0}}))
 }

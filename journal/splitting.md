@@ -81,7 +81,7 @@ parent's checkpoint, the syncs of the heirs' files, the ingest, and the other sp
 
 ## Limits
 
-- Disks are not relieved of history from before a split, unless there is an archive. A scan of that history costs each heir what it cost the parent.
+- Disks are not relieved of history from before a split, unless there is an archive, though [heirs are kept together](history-after-growth.md). A scan of that history costs each heir what it cost the parent.
 - Each heir builds its index of reads anew. Until it has, a trace or a summary of old history reads that history.
 - A backup of heirs is restored as it is, and the shared history is read once for each, as it is in a refill. [The disk keeps one copy](bugs/replaced-disk-overflows-after-split.md), which `stored_bytes` counts for each.
 - The tables are divided after the seal, so a group with the rows of many large rollbacks keeps callers waiting longer. So does a node that restarts between preparing and dividing, if it is needed for a majority.

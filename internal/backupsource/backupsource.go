@@ -104,10 +104,13 @@ func (s *Source) pinAll(ctx context.Context, layout *cluster.Layout, cut, missed
 	if err != nil {
 		return nil, nil, err
 	}
-	begun := &evidence.Checkpoint{Backup: &evidence.Backup{Replicas: layout.Replicas(), Final: true}}
+	begun := &evidence.Checkpoint{Backup: &evidence.Backup{Replicas: layout.Replicas(), Final: true, Lineages: map[int][]byte{}}}
 	for i, g := range groups {
 		if pinned[g].Node == 0 {
 			return nil, nil, store.ErrMissed
+		}
+		if len(pinned[g].Lineage) > 0 {
+			begun.Backup.Lineages[i], pinned[g].Lineage = pinned[g].Lineage, nil
 		}
 		cursor, err := s.cursor(&evidence.Rows{Cut: evidence.Stamp(cut), Group: i}, pinned[g])
 		if err != nil {
@@ -135,12 +138,16 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 	}
 	readOnly, err := pin.ReadOnly()
 	partitions, rowErr := pin.Partitioning()
-	if err := cmp.Or(err, rowErr); err != nil {
+	lineage, shareErr := r.Store().Ancestors()
+	if err := cmp.Or(err, rowErr, shareErr); err != nil {
 		pin.Close()
 		return nil, err
 	}
 	s.held.add(r.ID(), cut, pin)
-	pinned := &sourcepb.Position{Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self), ReadOnly: readOnly, Partitions: partitions.Prefixes, Claimed: partitions.Claimed}
+	pinned := &sourcepb.Position{
+		Cut: req.Cut, Group: uint32(r.ID()), Node: uint32(s.host.Self),
+		ReadOnly: readOnly, Partitions: partitions.Prefixes, Claimed: partitions.Claimed, Lineage: lineage.Append(nil),
+	}
 	// Either the log or the layout may be the first to show a finalize.
 	if format := max(r.Store().Format(), s.router.Layout().ActiveFormat()); format >= cluster.Format3 {
 		pinned.Format = uint32(format)
@@ -226,7 +233,7 @@ func (s *Source) ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackup
 
 func (s *Source) serveHistory(ctx context.Context, r *replica.Replica, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error) {
 	span := store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
-	if err := s.router.Reach(ctx, r, span.UpTo); err != nil {
+	if err := s.router.ReachStamp(ctx, r, span.UpTo); err != nil {
 		return nil, err
 	}
 	job := s.host.Budget.Start(budget.Export, budgetCaller)

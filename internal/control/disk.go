@@ -32,7 +32,7 @@ func (d *diskGauge) watch(ctx context.Context, st *store.Store) {
 	for awake := true; awake; awake = wait.Sleep(ctx, measureEvery) {
 		var replicas []*wire.ReplicaSize
 		for _, g := range st.Groups() {
-			replicas = append(replicas, &wire.ReplicaSize{Group: uint32(g.ID()), Bytes: g.DiskBytes()})
+			replicas = append(replicas, &wire.ReplicaSize{Group: uint32(g.ID()), Bytes: g.DiskBytes(), Inherited: g.MostlyInherited()})
 		}
 		if usage, err := st.DiskUsage(); err == nil { // the host's own measure stops the node
 			d.note(volume, room.Of(usage), replicas)
@@ -56,9 +56,14 @@ func diskFacts(d *wire.Disk) *plan.Disk {
 	if d == nil {
 		return nil
 	}
-	replicas := make(map[cluster.GroupID]int64, len(d.Replicas))
-	for _, r := range d.Replicas {
-		replicas[cluster.GroupID(r.Group)] = r.Bytes
+	facts := &plan.Disk{
+		Volume: d.Volume, Size: d.SizeBytes, Reserve: d.ReserveBytes, LeastFree: d.LeastFreeBytes, MostFree: d.MostFreeBytes,
+		Replicas: make(map[cluster.GroupID]int64, len(d.Replicas)),
 	}
-	return &plan.Disk{Volume: d.Volume, Size: d.SizeBytes, Reserve: d.ReserveBytes, LeastFree: d.LeastFreeBytes, MostFree: d.MostFreeBytes, Replicas: replicas}
+	for _, r := range d.Replicas {
+		if facts.Replicas[cluster.GroupID(r.Group)] = r.Bytes; r.Inherited {
+			facts.Inherited = append(facts.Inherited, cluster.GroupID(r.Group))
+		}
+	}
+	return facts
 }

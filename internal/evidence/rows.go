@@ -18,6 +18,8 @@ type Backup struct {
 	Final bool `json:"final,omitzero"`
 	// Format is the newest in which any group had written. Format 2 leaves it out.
 	Format cluster.Format `json:"format,omitzero"`
+	// Lineages has the store.Lineage of each group that has one, by its position.
+	Lineages map[int][]byte `json:"lineages,omitempty"`
 }
 
 // Rows states what one group's rows were at a backup's cut, as far as they have been handed out.

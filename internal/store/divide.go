@@ -14,7 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
 
-// An heir has links to its parent's finished files, copies of the few that still grow, and a copy of the rows. Most of those
+// An heir has links to its parent's finished files and to one sealed copy of those that still grew, and a copy of the rows. Most of those
 // can be written while the parent serves. What is left at its end is what a sequel would carry (sequel.go).
 
 // Division says what a group that has ended is divided into.
@@ -149,7 +149,7 @@ func (g *Group) Divide(ctx context.Context, d Division) (err error) {
 	return inParallel(heirs.due, (*unborn).finish)
 }
 
-// shareFiles takes a checkpoint of the group alone, and returns its rows and its state. Meanwhile work gives heirs its files.
+// shareFiles takes a checkpoint of the group alone, and returns its rows and its heirs' state. Meanwhile work gives heirs its files.
 func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, groupState, error) {
 	s := g.store
 	s.syncMu.Lock() // until the work is done, or a copy or the archive could take files away
@@ -162,16 +162,23 @@ func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, g
 		s.syncMu.Unlock()
 		return nil, state, err
 	}
-	columns := state.columns
+	var dirs []string
+	var shares []func() error
+	for _, u := range heirs {
+		dirs, shares = append(dirs, u.dir()), append(shares, func() error { return g.live.files.Share(u.dir()) })
+	}
+	for i, col := range g.columns {
+		legacy, err := col.Legacy(state.columns[i], state.format >= cluster.Format3)
+		if err != nil {
+			rows.Close()
+			s.syncMu.Unlock()
+			return nil, state, err
+		}
+		state.columns[i], shares = legacy.State, append(shares, func() error { return legacy.Share(dirs) })
+	}
 	work.Go(func() error {
 		defer s.syncMu.Unlock()
-		return inParallel(heirs, func(u *unborn) error {
-			shares := []func() error{func() error { return g.live.files.Share(u.dir()) }}
-			for i, col := range g.columns {
-				shares = append(shares, func() error { return col.Share(columns[i], u.dir()) })
-			}
-			return inParallel(shares, func(share func() error) error { return share() })
-		})
+		return inParallel(shares, func(share func() error) error { return share() })
 	})
 	return rows, state, nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +60,9 @@ func (d dice) checkHeir(t *testing.T, heir *Group, m model, chain Hash) {
 			counted += int(c.Changes)
 		}
 	}
+	if len(must(heir.Ancestors())(t)) > 0 { // its counts are of its siblings' changes too
+		counted -= len(m.siblings) - len(m.changes)
+	}
 	same(t, "the changes counted", counted, len(m.changes))
 	var read []hlc.Timestamp
 	for _, c := range m.changes {
@@ -87,8 +91,16 @@ func (c linkingInTurn) Link(from, to string) error {
 func TestACrashAtAnyWriteOfADivisionLeavesEachHeirWholeOrAbsent(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
+	for _, format := range []cluster.Format{cluster.FirstRolling, cluster.Format3} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { crashDivision(t, format) })
+	}
+}
+
+func crashDivision(t *testing.T, format cluster.Format) {
 	d, disk := newDice(1), newCrashRecorder(t)
 	parent, log := d.lead(t, linkingInTurn{disk}, 40)
+	check(t, parent.store.Close())
+	parent = openStore(t, linkingInTurn{disk}, inFormat(format, tiny)).Group(parent.id)
 	all := cluster.Span{Last: testShards - 1}
 	check(t, parent.PrepareHeirs(t.Context(), halves(parent, 10, all)))
 	for w := parent.NewWriter(); len(log) < 46; log.catchUp(t, parent) {
@@ -143,6 +155,29 @@ func TestHeirsOfHeirsShareTheArchiveAndAreCopiedAsTheyAre(t *testing.T) {
 		archived += must(heir.ArchiveMarks())(t).Bytes
 	}
 	same(t, "the archive's size, over all heirs", archived, marks.Bytes)
+}
+
+func TestAnHeirIsMostlyInheritedUntilItHasAsMuchOfItsOwn(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, newDisk(t), inFormat(cluster.Format3, catalogued()))
+	grow := func(g *Group, entries int) {
+		for w := g.NewWriter(); entries > 0; entries-- {
+			w.Begin(1)
+			check(t, w.Append(&change.Change{Key: "k", Op: change.Put, Actor: "ann"}, Content{Value: fmt.Appendf(nil, "%q", rand.Text()+rand.Text())}))
+			fragment, _ := w.Commit()
+			check(t, g.Load(fragment))
+		}
+	}
+	parent := s.Group(testGroups[0])
+	grow(parent, 1000)
+	division := halves(parent, 10, cluster.Span{Last: testShards - 1})
+	check(t, parent.Divide(t.Context(), division))
+	heir := s.Group(division.Heirs.Holding(recantpb.ShardOf("k", testShards)).Group)
+	for _, want := range []bool{true, true, false} {
+		same(t, "it is mostly inherited", heir.MostlyInherited(), want)
+		grow(heir, 650)
+		check(t, s.Checkpoint())
+	}
 }
 
 func TestAGroupThatIsDroppedLeavesNothingOfItsPreparedHeirs(t *testing.T) {

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"errors"
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -20,24 +20,41 @@ type Ancestor struct {
 	End    Place
 }
 
-func (a Ancestor) append(dst []byte) []byte {
-	return append(codec.AppendUvarints(dst, uint64(a.Shards.First), uint64(a.Shards.Last), uint64(a.End.Stamp)), a.End.Chain[:]...)
+// Lineage is a group's ancestors, the oldest first. Its open segments were sealed at the End of each.
+type Lineage []Ancestor
+
+// Append appends the encoded lineage.
+func (l Lineage) Append(dst []byte) []byte {
+	for _, a := range l {
+		dst = a.End.append(codec.AppendUvarints(dst, uint64(a.Shards.First), uint64(a.Shards.Last)))
+	}
+	return dst
 }
 
-func readAncestor(r *codec.Reader) (a Ancestor) {
-	a.Shards, a.End.Stamp = cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, hlc.Timestamp(r.Uvarint())
-	copy(a.End.Chain[:], r.Take(uint64(len(a.End.Chain))))
-	return a
+func readLineage(r *codec.Reader) (l Lineage) {
+	for r.More() {
+		l = append(l, Ancestor{cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, readPlace(r)})
+	}
+	return l
 }
 
-// Ancestors returns those that the group remembers, the oldest first. The caller must not change them.
-func (g *Group) Ancestors() ([]Ancestor, error) {
+// ParseLineage decodes what Append wrote.
+func ParseLineage(data []byte) (Lineage, error) {
+	r := codec.NewReader(data)
+	if l := readLineage(&r); r.Done() {
+		return l, nil
+	}
+	return nil, errors.New("the list of a group's splits is malformed")
+}
+
+// Ancestors returns those that the group remembers. The caller must not change them.
+func (g *Group) Ancestors() (Lineage, error) {
 	s, err := g.share()
 	return s.ancestors, err
 }
 
 // ancestorsOfHeirs goes by the group's own format, so that every replica's heirs have the same.
-func (g *Group) ancestorsOfHeirs(heirs cluster.Ranges, end *groupState) ([]Ancestor, error) {
+func (g *Group) ancestorsOfHeirs(heirs cluster.Ranges, end *groupState) (Lineage, error) {
 	if end.format < cluster.Format3 {
 		return nil, nil
 	}

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/harbor-mutual/recant/internal/base/hlc"
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
 
 // Load applies fragments as the next entry of a group that has no log yet. Replicas that load the same
 // entries can start as one group. Unlike Apply it keeps no buffer for the next entry, as one process
@@ -18,6 +22,18 @@ func (g *Group) Load(fragments []byte) error {
 		col.ReleaseBuffer()
 	}
 	return err
+}
+
+// SealAtSplit has a group that is being loaded cut its segments where a split did, so that they become the same bundles.
+// It does nothing unless the history ends just there. The next entry makes it durable.
+func (g *Group) SealAtSplit(lineage Lineage) {
+	g.applyMu.Lock()
+	defer g.applyMu.Unlock()
+	if slices.ContainsFunc(lineage, func(a Ancestor) bool { return a.End.Chain == g.chain.sum }) {
+		for _, col := range g.columns {
+			col.Seal()
+		}
+	}
 }
 
 // LoadRows loads a page from Pin.Rows, which may be empty, with a stamp above the given one.

@@ -25,7 +25,7 @@ type share struct {
 	shards    uint32
 	own       cluster.Span
 	upTo      hlc.Timestamp
-	ancestors []Ancestor
+	ancestors Lineage
 	// partitions are not in the row.
 	partitions recantpb.Partitions
 }
@@ -47,11 +47,7 @@ func (s *share) hides(version hlc.Timestamp, record []byte) bool {
 }
 
 func (s *share) encode() string {
-	row := codec.AppendUvarints(nil, uint64(s.shards), uint64(s.own.First), uint64(s.own.Last), uint64(s.upTo))
-	for _, a := range s.ancestors {
-		row = a.append(row)
-	}
-	return string(row)
+	return string(s.ancestors.Append(codec.AppendUvarints(nil, uint64(s.shards), uint64(s.own.First), uint64(s.own.Last), uint64(s.upTo))))
 }
 
 func (g *Group) share() (s share, err error) {
@@ -73,10 +69,7 @@ func (g *Group) storedShare() (s share, _ error) {
 	}
 	r := codec.NewReader([]byte(row))
 	s = share{shards: uint32(r.Uvarint()), own: cluster.Span{First: uint32(r.Uvarint()), Last: uint32(r.Uvarint())}, upTo: hlc.Timestamp(r.Uvarint())}
-	for r.More() {
-		s.ancestors = append(s.ancestors, readAncestor(&r))
-	}
-	if !r.Done() || s.shards == 0 {
+	if s.ancestors = readLineage(&r); !r.Done() || s.shards == 0 {
 		return share{}, codec.Damaged("the share of group %d is malformed", g.id)
 	}
 	return s, nil
@@ -94,7 +87,7 @@ func CountWithin(changes []*Packed, span cluster.Span, shards uint32, partitions
 }
 
 // Narrow makes an heir of a group that has been loaded with an heir's history. It must not run beside Load.
-func (g *Group) Narrow(own cluster.Span, shards uint32) (err error) {
+func (g *Group) Narrow(own cluster.Span, shards uint32, ancestors Lineage) (err error) {
 	if err := g.store.Checkpoint(); err != nil {
 		return err
 	}
@@ -102,7 +95,7 @@ func (g *Group) Narrow(own cluster.Span, shards uint32) (err error) {
 	if err != nil {
 		return err
 	}
-	s, added := share{shards: shards, own: own, upTo: state.position.Stamp, partitions: g.Partitions()}, kv.NewLayer()
+	s, added := share{shards: shards, own: own, upTo: state.position.Stamp, ancestors: ancestors, partitions: g.Partitions()}, kv.NewLayer()
 	added.Set(shareKey, s.encode())
 	rows, err := g.cursor(added)
 	if err != nil {

@@ -1,7 +1,8 @@
-# Splitting a few groups into hundreds multiplies the disk that they use
+# Splitting a few groups into hundreds multiplied the disk that they use
 
 - **Found by:** A model, while timing summaries after splits.
-- **How it shows:** A local cluster with 5.5 million changes grew from 2.6 GB to 30 GB when its 6 groups became 512. It was seen once.
-- **Likely cause:** An heir links to its parent's finished files, but takes its own copy of each open segment. This has not been confirmed.
-- **Meanwhile:** Create a cluster with the groups that it will need, or double them once at a time and watch the disks.
-- **Test:** None yet.
+- **How it showed:** A local cluster with 5.5 million changes grew from 2.6 GB to 30 GB when its 6 groups became 512.
+- **Cause:** Each heir took its own copy of its parent's open segments.
+- **Fix:** From format 3, [heirs share one sealed copy](../history-after-growth.md). With 6 million small changes, the same split took history from 603 MB to 615.
+- **What is left:** Each heir has its own rows of the chain and the index, so those stores as a whole went from 716 MB to 1,368.
+- **Test:** `sim.TestHeirsKeepOneCopyOfTheirParentsOpenSegments`.

@@ -40,7 +40,9 @@ type Position struct {
 	// In the answer to a pin: the group's format just after the cut, unless that is format 2.
 	Format uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	// In the answer to a pin: the prefix that the group held empty for a declaration at the cut.
-	Claimed       string `protobuf:"bytes,10,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Claimed string `protobuf:"bytes,10,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// In the answer to a pin: the group's store.Lineage.
+	Lineage       []byte `protobuf:"bytes,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *Position) GetClaimed() string {
 	return ""
 }
 
+func (x *Position) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -201,7 +210,7 @@ var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\n" +
-	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\xfb\x01\n" +
+	"+internal/backupsource/sourcepb/source.proto\x12\rrecant.backup\"\x95\x02\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -215,7 +224,8 @@ const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"partitions\x12\x16\n" +
 	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
 	"\aclaimed\x18\n" +
-	" \x01(\tR\aclaimed\".\n" +
+	" \x01(\tR\aclaimed\x12\x18\n" +
+	"\alineage\x18\v \x01(\fR\alineage\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"

@@ -37,8 +37,17 @@ func Reweigh(last map[cluster.GroupID]int, loads []float64) map[cluster.GroupID]
 }
 
 // balanceReplicas moves a group from a node with many to one with few if that brings the two closer,
-// leaves the group no more crowded, and leaves room on the disk.
+// leaves the group no more crowded, and leaves room on the disk. It scatters families only once no other move will do.
 func (p *planner) balanceReplicas() {
+	if p.balanceBy(p.keepsTogether); len(p.families) > 0 && !p.familiesMoving() {
+		p.balanceBy(func(cluster.GroupID, cluster.NodeID) bool { return true })
+	}
+}
+
+// moveFilter reports whether a group may go to a node.
+type moveFilter func(cluster.GroupID, cluster.NodeID) bool
+
+func (p *planner) balanceBy(allows moveFilter) {
 	nodes := slices.Clone(p.usable)
 	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return p.tallies[a].held - p.tallies[b].held })
 	for _, from := range slices.Backward(nodes) {
@@ -46,7 +55,7 @@ func (p *planner) balanceReplicas() {
 			return g == cluster.ControlGroup || !p.canImprove(g)
 		})
 		for _, to := range nodes {
-			if p.tallies[from].held-p.tallies[to].held > 1 && p.canReceive(to, balanceCopies) && p.shift(movable, from, to) {
+			if p.tallies[from].held-p.tallies[to].held > 1 && p.canReceive(to, balanceCopies) && p.shift(movable, from, to, allows) {
 				break
 			}
 		}
@@ -54,18 +63,15 @@ func (p *planner) balanceReplicas() {
 }
 
 // shift moves the group that gives its new node the fewest new peers.
-func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID) bool {
+func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID, allows moveFilter) bool {
 	var best cluster.GroupID
 	var bestRest []cluster.NodeID
 	fewest := math.MaxInt
 	for _, g := range groups {
-		if p.tallies[from].held-p.tallies[to].held <= p.weight(g) || slices.Contains(p.Wanted(g), to) || !p.staysPut(g, from, to, fillSlack) {
+		if p.tallies[from].held-p.tallies[to].held <= p.weight(g) || !allows(g, to) || !p.canShift(g, from, to) {
 			continue
 		}
 		rest := cluster.Without(p.Wanted(g), from)
-		if p.CrowdingWith(rest, to) > p.CrowdingWith(rest, from) {
-			continue
-		}
 		if strangers := p.strangers(to, rest); strangers < fewest {
 			best, bestRest, fewest = g, rest, strangers
 		}
@@ -74,6 +80,15 @@ func (p *planner) shift(groups []cluster.GroupID, from, to cluster.NodeID) bool 
 		p.place(best, append(bestRest, to))
 	}
 	return fewest < math.MaxInt
+}
+
+// canShift reports whether a replica would have room on another node, and leave its group no more crowded.
+func (p *planner) canShift(g cluster.GroupID, from, to cluster.NodeID) bool {
+	if slices.Contains(p.Wanted(g), to) || !p.staysPut(g, from, to, fillSlack) {
+		return false
+	}
+	rest := cluster.Without(p.Wanted(g), from)
+	return p.CrowdingWith(rest, to) <= p.CrowdingWith(rest, from)
 }
 
 // balanceLeaders changes which replica a group prefers. A node that is briefly down stays the

@@ -27,6 +27,8 @@ type Disk struct {
 	LeastFree, MostFree int64
 	// Replicas has the size of each that the node has, wanted or not.
 	Replicas map[cluster.GroupID]int64
+	// Inherited has those of them that are mostly their family's common history.
+	Inherited []cluster.GroupID
 }
 
 // volume adds up the replicas of the nodes that share a filesystem.

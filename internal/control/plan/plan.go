@@ -2,7 +2,7 @@
 // same layout and facts give the same next layout.
 //
 // In order, it replaces replicas on dead nodes, empties draining ones, relieves disks that are filling, separates replicas
-// that share a machine or a zone, and evens out replicas and then leaders. Each step of the last four strictly
+// that share a machine or a zone, evens out replicas, gathers heirs that share history, and evens out leaders. Each step of the last five strictly
 // improves a score, so under steady facts the plans come to an end. A cluster that has outgrown its groups then splits them.
 package plan
 
@@ -68,6 +68,7 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 			p.spread()
 			p.balanceReplicas()
 			p.makeRoomToSplit()
+			p.gatherFamilies()
 			p.beginRound()
 		}
 		p.balanceLeaders()
@@ -86,6 +87,8 @@ type planner struct {
 	usable  []cluster.NodeID
 	// sizes has the bytes of each group's largest replica.
 	sizes map[cluster.GroupID]int64
+	// families has each heir's, if that is worth keeping together.
+	families map[cluster.GroupID]*family
 }
 
 type tally struct {
@@ -104,6 +107,7 @@ func (p *planner) takeStock() {
 	}
 	p.tallies = make([]tally, len(p.Nodes)+1)
 	p.measureDisks()
+	p.findFamilies()
 	needed := map[cluster.NodeID]bool{}
 	for _, g := range p.WithControl() {
 		p.count(g, +1)
@@ -130,6 +134,7 @@ func (p *planner) count(g cluster.GroupID, sign int) {
 	wanted, joining := p.Wanted(g), p.Moves[g].Joining
 	for _, id := range wanted {
 		p.countBytes(g, id, int64(sign))
+		p.families[g].count(id, sign)
 		t := &p.tallies[id]
 		if t.held += sign * p.weight(g); sign > 0 {
 			t.groups = append(t.groups, g)

@@ -24,6 +24,8 @@ type world struct {
 	copies        int
 	// upgraded nodes run a build with a newer format.
 	upgraded map[cluster.NodeID]bool
+	// inherited says that the nodes measure their disks, and that nearly all history is from before any split.
+	inherited bool
 }
 
 func node(i int, zone, machine any) cluster.Node {
@@ -73,6 +75,9 @@ func (w *world) step(arrives func() bool) bool {
 		facts.Nodes = append(facts.Nodes, NodeFacts{Up: !w.down[n.ID], Overdue: w.overdue[n.ID], Format: w.ActiveFormat()})
 		if w.upgraded[n.ID] {
 			facts.Nodes[n.ID-1].Format++
+		}
+		if w.inherited {
+			facts.Nodes[n.ID-1].Disk = &Disk{Size: 1 << 40, LeastFree: 1 << 40, MostFree: 1 << 40, Inherited: w.GroupsOn(n.ID)}
 		}
 	}
 	facts.Prepared = map[cluster.GroupID][]cluster.NodeID{}

@@ -108,10 +108,11 @@ func TestAParentStaysUntilEveryNodeHasItsHeirsOrIsDead(t *testing.T) {
 
 func TestAnyHistoryOfSplitsEndsWithGroupsAlike(t *testing.T) {
 	slow.Test(t)
-	for seed := range uint64(10) {
+	for seed := range uint64(14) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		w := newWorld(t, 3, 3, 3, 1+rng.IntN(7))
 		first := w.Layout
+		w.inherited = seed >= 10
 		for range 150 {
 			switch id := cluster.NodeID(1 + rng.IntN(len(w.Nodes))); rng.IntN(20) {
 			case 0:

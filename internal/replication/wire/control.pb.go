@@ -321,9 +321,11 @@ func (x *Disk) GetReplicas() []*ReplicaSize {
 }
 
 type ReplicaSize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Bytes int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Most of that is history which its whole family has.
+	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *ReplicaSize) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *ReplicaSize) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 type LedGroup struct {
@@ -974,10 +983,11 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\x03 \x01(\x03R\freserveBytes\x12(\n" +
 	"\x10least_free_bytes\x18\x04 \x01(\x03R\x0eleastFreeBytes\x12&\n" +
 	"\x0fmost_free_bytes\x18\x05 \x01(\x03R\rmostFreeBytes\x124\n" +
-	"\breplicas\x18\x06 \x03(\v2\x18.recant.wire.ReplicaSizeR\breplicas\"9\n" +
+	"\breplicas\x18\x06 \x03(\v2\x18.recant.wire.ReplicaSizeR\breplicas\"W\n" +
 	"\vReplicaSize\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x97\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x97\x01\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x121\n" +

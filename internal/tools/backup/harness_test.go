@@ -87,7 +87,7 @@ func (s *site) putNoise(records int) {
 	for i := 0; records > 0; i++ {
 		if s.Layout.GroupOf(policy(i)) == 0 {
 			must(dice.Read(noise))
-			must(s.Put(s.t.Context(), client.Write{Key: policy(i), Value: must(json.Marshal(noise))}))
+			must(s.Put(s.t.Context(), client.Write{Key: policy(i), Value: must(json.Marshal(noise)), Overwrite: true}))
 			records--
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,30 +130,55 @@ func (l *loader) pack(g int, changes []*store.Packed, upTo hlc.Timestamp) ([][]b
 	return fragments, err
 }
 
-// loadHistory gives each replica the runs that it lacks. A run is one entry for every heir, even one
-// that it has no change for, so a replica's stamp says which runs it has.
+// lineage returns the splits that a group's history went through, if it is restored as the heir that it was.
+func (l *loader) lineage(g int) (store.Lineage, error) {
+	if r := l.layout.RangeOf(l.heirs[g][0]); r.Stored() == r.Span() || l.Checkpoint.Backup == nil {
+		return nil, nil
+	}
+	return store.ParseLineage(l.Checkpoint.Backup.Lineages[g])
+}
+
+// loadHistory gives each replica the runs that it lacks. A run, or each part of it between splits, is one entry for
+// every heir, even one that it has no change for, so a replica's stamp says which it has.
 func (l *loader) loadHistory(ctx context.Context, progress *Progress) error {
 	err := eachGroup(ctx, l.Groups, func(ctx context.Context, g int) error {
+		lineage, err := l.lineage(g)
+		if err != nil {
+			return err
+		}
 		held, _ := l.stamps(g)
 		return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
-			fragments, err := l.pack(g, changes, upTo)
-			if err != nil {
-				return err
-			}
-			if size := int64(len(fragments[0])); l.loadedBytes.Add(size)%historyBytes < size {
-				if err := l.checkpoint(0); err != nil {
-					return err
+			for _, a := range lineage {
+				if n := slices.IndexFunc(changes, func(c *store.Packed) bool { return c.Version() > a.End.Stamp }); n > 0 {
+					if err := l.loadChanges(g, lineage, changes[:n], a.End.Stamp); err != nil {
+						return err
+					}
+					changes = changes[n:]
 				}
 			}
-			return l.toHeirs(g, func(heir int, replica *store.Group) error {
-				if replica.Applied().Stamp >= upTo {
-					return nil
-				}
-				return replica.Load(fragments[heir])
-			})
+			return l.loadChanges(g, lineage, changes, upTo)
 		})
 	})
 	return errors.Join(err, l.checkpoint(0))
+}
+
+func (l *loader) loadChanges(g int, lineage store.Lineage, changes []*store.Packed, upTo hlc.Timestamp) error {
+	fragments, err := l.pack(g, changes, upTo)
+	if err != nil {
+		return err
+	}
+	if size := int64(len(fragments[0])); l.loadedBytes.Add(size)%historyBytes < size {
+		if err := l.checkpoint(0); err != nil {
+			return err
+		}
+	}
+	return l.toHeirs(g, func(heir int, replica *store.Group) error {
+		if replica.Applied().Stamp >= upTo {
+			return nil
+		}
+		replica.SealAtSplit(lineage)
+		return replica.Load(fragments[heir])
+	})
 }
 
 // loadRows takes every replica past the cut, after which no more history can be added.
@@ -164,6 +190,10 @@ func (l *loader) loadRows(ctx context.Context) error {
 }
 
 func (l *loader) loadRowsOf(ctx context.Context, g int) error {
+	lineage, err := l.lineage(g)
+	if err != nil {
+		return err
+	}
 	splitter := heirs{l.layout, l.heirs[g]}.newRowSplitter()
 	// Each page takes one stamp above the cut, so a replica's stamp says which pages it has.
 	stamp := l.Cut()
@@ -177,6 +207,7 @@ func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 			if replica.Applied().Stamp >= stamp {
 				return nil
 			}
+			replica.SealAtSplit(lineage)
 			return replica.LoadRows(pages[heir], l.Cut())
 		})
 	}
@@ -188,7 +219,7 @@ func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 		return err
 	}
 	if r := l.layout.RangeOf(l.heirs[g][0]); r.Stored() != r.Span() {
-		return l.toHeirs(g, func(_ int, replica *store.Group) error { return replica.Narrow(r.Span(), l.layout.Shards) })
+		return l.toHeirs(g, func(_ int, replica *store.Group) error { return replica.Narrow(r.Span(), l.layout.Shards, lineage) })
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"context"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -153,5 +155,41 @@ func TestRestoredHeirsShareTheFilesOfTheirCommonHistory(t *testing.T) {
 	}
 	if len(large) != 2 || !os.SameFile(large[0], large[1]) {
 		t.Errorf("the %d full segments are not two names of one file", len(large))
+	}
+}
+
+// segmentSums returns the checksums of the groups' large files of one name.
+func segmentSums(dir, name string) (sums []uint32) {
+	for _, path := range must(filepath.Glob(filepath.Join(node.StoreDir(filepath.Join(dir, "n1")), "history/*", name))) {
+		if data := must(os.ReadFile(path)); len(data) > 1<<19 {
+			sums = append(sums, crc32.ChecksumIEEE(data))
+		}
+	}
+	slices.Sort(sums)
+	return sums
+}
+
+// A lost bundle can be made again only if the restore has the very same files.
+func TestARestoreSealsSegmentsWhereSplitsDid(t *testing.T) {
+	slow.Test(t)
+	original := start(t, 1)
+	groups := len(original.Layout.Groups)
+	for range 2 {
+		original.putNoise(3)
+		groups *= 2
+		original.splitInto(groups)
+	}
+	taken, _ := original.take(folderShelf(t.TempDir()))
+	restored := restore(t, taken, 1)
+	taken, _ = restored.take(folderShelf(t.TempDir()))
+	again := restore(t, taken, 1)
+	original.Stop(0)
+	for _, name := range []string{"copy-000000-*.seg", "copy-000001-*.seg"} {
+		want := segmentSums(original.Dir, name)
+		for _, s := range []*site{restored, again} {
+			if got := segmentSums(s.Dir, name); len(got) < 2 || slices.ContainsFunc(got, func(sum uint32) bool { return !slices.Contains(want, sum) }) {
+				t.Errorf("the files %s have the checksums %x, and had %x", name, got, want)
+			}
+		}
 	}
 }

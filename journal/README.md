@@ -54,6 +54,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [storage-large](storage-large.md) | Data larger than memory, and restarts |
 | [live-state](live-state.md) | One read for a cold value, at any age |
 | [cold-data](cold-data.md) | What a change asks of the disk, and who goes first there |
+| [history-after-growth](history-after-growth.md) | One copy of a split group's history on each node, and few such nodes |
+| [archived-indexes](archived-indexes.md) | Packing the rows of archived history, and archiving its index of reads |
 | [archive-upkeep](archive-upkeep.md) | Fewer background reads for the floor, followers' kits and the scrub, and Pebble's filters |
 | [archive](archive.md) | Moving old history off the replicas, and costs that followed all of it |
 | [archive-limits](archive-limits.md) | The archive on a short disk, over a slow link, and for an emptied node |

@@ -173,6 +173,11 @@ func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica
 	raised, floorErr := a.raiseFloor(job, g, p, before)
 	evictErr := p.work.Evict(min(g.Floor(), before))
 	err := cmp.Or(uploadErr, readErr, releaseErr, floorErr, evictErr)
+	if err == nil && !settings.Off {
+		var shrunk bool
+		shrunk, err = p.work.Shrink(ctx, job)
+		more = more || shrunk
+	}
 	return (more || raised) && err == nil, err
 }
 

@@ -46,7 +46,7 @@ func (g *Group) IndexBeatsKeys(span Range, anyOf []Term, keys []string) (upTo hl
 		return 0, false
 	}
 	defer rows.Close()
-	listed, blocks := postings{rows: rows, upTo: min(span.UpTo, local-1)}, []hlc.Timestamp{span.After + 1}
+	listed, blocks := postings{unpack: unpacker{group: g}, rows: rows, upTo: min(span.UpTo, local-1)}, []hlc.Timestamp{span.After + 1}
 	for _, term := range anyOf {
 		listed.add(string(term.appendPrefix(nil)), span.After+1)
 	}

@@ -38,6 +38,7 @@ type Archiving struct {
 	waiting time.Time
 	// uploaded has the bundles that Upload has read back, until ReadBack comes to them.
 	uploaded map[archive.Bundle]time.Time
+	packing  packing
 }
 
 // Archiving returns an Archiving that has read nothing back. The store must have an archive.

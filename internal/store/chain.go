@@ -37,7 +37,7 @@ func (g *Group) Chain(upTo hlc.Timestamp) (Hash, error) {
 		return Hash{}, nil
 	}
 	if g.LocalFrom() != 0 { // at the end of a block the kept value will do, and that block may be in the archive
-		if row, err := g.get(chainPrefix + versionText(upTo+1)); err != nil || len(row) == len(Hash{}) {
+		if row, err := g.get(chainPrefix + versionText(upTo+1)); err != nil || len(row) >= len(Hash{}) {
 			var sum Hash
 			copy(sum[:], row)
 			return sum, err
@@ -63,7 +63,9 @@ func (g *Group) chainBefore(block hlc.Timestamp) (sum Hash, err error) {
 	lacking := g.checkOldRows(block)
 	row, err := g.get(chainPrefix + versionText(block))
 	if err == nil && copy(sum[:], row) != len(sum) {
-		err = cmp.Or(lacking, g.checkOldRows(block), codec.Damaged("no hash is kept for the block at %v", block))
+		if err = lacking; err == nil {
+			return g.chainBeforePacked(block)
+		}
 	}
 	return sum, err
 }

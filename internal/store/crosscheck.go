@@ -149,12 +149,13 @@ func (g *Group) checkIndexed(s *step, block hlc.Timestamp, indexed map[string]bo
 		if indexed[prefix] {
 			continue
 		}
-		if row, err := g.storedRow(prefix + versionText(block)); err != nil {
-			return err
-		} else if row == "" {
-			return codec.Damaged("the index lacks the change at %v", s.version)
+		row, err := g.storedRow(prefix + versionText(block))
+		if indexed[prefix] = row != ""; err == nil && row == "" { // a peer that had evicted the block may have given its rows packed
+			err = g.eachListedBlock([]string{prefix}, block, block, func(hlc.Timestamp) bool { indexed[prefix] = true; return false })
 		}
-		indexed[prefix] = true
+		if err != nil || !indexed[prefix] {
+			return cmp.Or(err, codec.Damaged("the index lacks the change at %v", s.version))
+		}
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func (g *Group) addToIndex(term Term, block hlc.Timestamp) {
 	g.rowKey = term.appendPrefix(g.rowKey[:0])
 	if g.dirtyIndex.add(g.headSeeds.hash(viewString(g.rowKey)), block) {
 		g.rowKey = append(g.rowKey, versionText(block)...)
-		g.dirty.Defer(viewString(g.rowKey), "\x01")
+		g.dirty.Defer(viewString(g.rowKey), plainPosting)
 	}
 }
 
@@ -71,11 +71,13 @@ type posting struct {
 
 // postings merges the index entries of several terms: the stored ones, through one cursor, and the recent.
 type postings struct {
+	unpack unpacker
+	err    error
 	rows   *kv.Cursor
 	at     posting // where rows stands, if that is known
 	upTo   hlc.Timestamp
 	queue  []posting       // by descending block
-	recent []hlc.Timestamp // ascending
+	recent []hlc.Timestamp // ascending, with those that packed rows list
 }
 
 // add queues a term's first block at or above from, if there is one in range.
@@ -84,6 +86,12 @@ func (p *postings) add(prefix string, from hlc.Timestamp) {
 	p.at = posting{}
 	if found := follows && p.rows.Next() || !follows && p.rows.Seek(prefix+versionText(from)); !found || !strings.HasPrefix(p.rows.Key, prefix) {
 		return
+	}
+	if isPacked(p.rows.Key, p.rows.Value) {
+		listed, err := p.unpack.postings(p.rows.Key, p.rows.Value, from, p.upTo)
+		p.recent, p.err = slices.Concat(p.recent, listed), cmp.Or(p.err, err)
+		slices.Sort(p.recent)
+		p.recent = slices.Compact(p.recent)
 	}
 	if block := versionOf(p.rows.Key[len(prefix):]); block >= from && block <= p.upTo {
 		i, _ := slices.BinarySearchFunc(p.queue, block, func(q posting, b hlc.Timestamp) int { return cmp.Compare(b, q.block) })
@@ -94,7 +102,7 @@ func (p *postings) add(prefix string, from hlc.Timestamp) {
 
 // next returns the lowest block that has not been returned, or zero at the end or on an error.
 func (p *postings) next() hlc.Timestamp {
-	if len(p.queue)+len(p.recent) == 0 || p.rows.Err() != nil {
+	if len(p.queue)+len(p.recent) == 0 || p.err != nil || p.rows.Err() != nil {
 		return 0
 	}
 	block := hlc.Max
@@ -148,7 +156,7 @@ func (g *Group) eachListedBlock(prefixes []string, first, upTo hlc.Timestamp, vi
 	if err := g.checkOldRows(first); err != nil {
 		return err
 	}
-	blocks := postings{upTo: upTo, recent: g.recentBlocks(prefixes, first, upTo)}
+	blocks := postings{unpack: unpacker{group: g}, upTo: upTo, recent: g.recentBlocks(prefixes, first, upTo)}
 	// A block leaves the recent ones only once it is stored, so the cursor must be the younger.
 	rows, err := g.cursor()
 	if err != nil {
@@ -167,5 +175,5 @@ func (g *Group) eachListedBlock(prefixes []string, first, upTo hlc.Timestamp, vi
 			return nil
 		}
 	}
-	return rows.Err()
+	return cmp.Or(blocks.err, rows.Err())
 }

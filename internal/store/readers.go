@@ -90,11 +90,13 @@ func (s *Store) indexDir(id cluster.GroupID) string {
 
 func (g *Group) indexDir() string { return g.store.indexDir(g.id) }
 
+// blocksPerSegment is of change records.
+func (s *Store) blocksPerSegment() int { return max(int(s.opts.SegmentBytes)/(2*s.opts.BlockBytes), 1) }
+
 func (g *Group) newIndex() *index.Index {
-	opts := g.store.opts
-	blocksPerSegment := int(opts.SegmentBytes) / (2 * opts.BlockBytes)
+	s := g.store
 	return index.New(indexedHistory{g}, index.Options{
-		FS: g.store.fs, Dir: g.indexDir(), PartBlocks: max(blocksPerSegment/partsPerSegment, 2), Log: opts.Log,
+		FS: s.fs, Dir: g.indexDir(), PartBlocks: max(s.blocksPerSegment()/partsPerSegment, 2), Log: s.opts.Log, Archived: s.archivedPart,
 	})
 }
 

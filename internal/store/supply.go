@@ -153,17 +153,25 @@ func (g *Group) supplyOldRows(out *chunkWriter, request *codec.Reader) error {
 	if err := g.checkOldRows(0); err != nil {
 		return err
 	}
-	w, next := rowWriter{out: out}, ""
+	last, err := g.columns[metaColumn].BlockOf(at.Stamp)
+	if err != nil {
+		return err
+	}
+	// Another peer may have rows that this one has packed, so the caller goes on just after the last that was seen.
+	w, unpack, next := rowWriter{out: out}, unpacker{group: g}, ""
 	for left, ok := max(g.store.opts.SegmentBytes, 4*int64(g.store.opts.BlockBytes))/suppliedRowBytes, rows.Seek(max(from, chainPrefix)); ok && rows.Key < afterIndexRows; left-- {
 		switch {
 		case left == 0:
-			next, ok = rows.Key, false
+			next, ok = from, false
 		case rows.Key >= afterChainRows && rows.Key < indexPrefix:
-			ok = rows.Seek(indexPrefix)
+			from, ok = indexPrefix, rows.Seek(indexPrefix)
 		default:
-			if isOldRow(rows.Key, at.Stamp) {
+			if isPacked(rows.Key, rows.Value) && blockOfRow(rows.Key) >= last {
+				err = unpack.plainRows(rows.Key, rows.Value, from, at.Stamp, w.add)
+			} else if isOldRow(rows.Key, at.Stamp) {
 				err = w.add(rows.Key, rows.Value)
 			}
+			from = rows.Key + "\x00"
 			ok = err == nil && rows.Next()
 		}
 	}

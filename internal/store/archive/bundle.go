@@ -28,11 +28,16 @@ type Bundle struct {
 	column.Entry
 	// Hash is that of the whole object, and names it. TableHash lets a reader check a part.
 	Hash, TableHash hash
+	// derived says that it is a piece of a Derived file.
+	derived bool
 }
 
 // Name returns the object's name.
 func (b Bundle) Name() string {
 	text := hex.EncodeToString(b.Hash[:])
+	if b.derived {
+		return "indexes/" + text[:2] + "/" + text
+	}
 	return "bundles/" + text[:2] + "/" + text
 }
 
@@ -76,7 +81,7 @@ func Pack(e column.Entry, file []byte, step func() error) (_ Bundle, object []by
 	}
 	whole.Write(object[len(file):])
 	e.Generation = 0 // it is one replica's own
-	return Bundle{e, hash(whole.Sum(nil)), sha256.Sum256(object[len(file):])}, object, nil
+	return Bundle{Entry: e, Hash: hash(whole.Sum(nil)), TableHash: sha256.Sum256(object[len(file):])}, object, nil
 }
 
 // holds reports whether an object is the bundle. Each chunk is checked as a reader of it would check it, and

@@ -113,7 +113,10 @@ func (x *Index) readPart(path string) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := readFooter(file, info.Size())
+	p, err := readStub(file, info.Size())
+	if err != nil {
+		p, err = readFooter(file, info.Size())
+	}
 	if err == nil {
 		p.path = path
 	}
@@ -187,9 +190,9 @@ func (x *Index) addFile(epoch uint64, write func(io.Writer) (*part, error)) erro
 	return errors.Join(err, x.replace(func(old *part) bool { return old.overlaps(p.Range) }, p))
 }
 
-// yieldsTo reports whether a new file must give way to another part: a file that it overlaps, unless it extends that.
+// yieldsTo reports whether a new file must give way to another part: a file that it overlaps, unless it extends that or is its stub.
 func (p *part) yieldsTo(other *part) bool {
-	return other.inFile() && other.overlaps(p.Range) && (!p.contains(other.Range) || p.Range == other.Range)
+	return other.inFile() && other.overlaps(p.Range) && (!p.contains(other.Range) || p.Range == other.Range && p.stub == nil)
 }
 
 func (x *Index) newDraft() (_ vfs.File, path string, err error) {

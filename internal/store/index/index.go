@@ -59,6 +59,8 @@ type Options struct {
 	// PartBlocks is the number of blocks in a full part that has not been merged.
 	PartBlocks int
 	Log        *slog.Logger
+	// Archived returns a reader of what Archive was given a ticket for. It fails with ErrLost if waiting would not help.
+	Archived func(ticket []byte) func(buf []byte, offset int64) error
 }
 
 // Index is one group's. Its methods are safe beside each other. Those that take a pace function call
@@ -134,6 +136,8 @@ func (x *Index) open(p *part) (vfs.File, error) {
 	file, err := x.opts.FS.Open(p.path)
 	if errors.Is(err, fs.ErrNotExist) { // it has been merged, or lost
 		return nil, badPartf("%v", err)
+	} else if err == nil && p.stub != nil {
+		file = stubFile{file, p.stub.keptFrom, x.opts.Archived(p.stub.ticket)}
 	}
 	return file, err
 }

@@ -77,7 +77,7 @@ func dueToMerge(parts []*part, durable hlc.Timestamp, maxBlocks uint64) (due []*
 		var blocks, largest, size uint64
 		for i, p := range parts[:min(len(parts), maxInputs)] {
 			blocks, largest, size = blocks+p.blocks, max(largest, p.blocks), size+p.size
-			if i > 0 && p.After != parts[i-1].UpTo || p.UpTo > durable || blocks > maxBlocks || size > maxPartBytes {
+			if i > 0 && p.After != parts[i-1].UpTo || p.stub != nil || p.UpTo > durable || blocks > maxBlocks || size > maxPartBytes {
 				break
 			}
 			if blocks >= growth*largest {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"sort"
@@ -66,6 +67,9 @@ func readPage(buf []byte, file io.ReaderAt, ref pageRef) ([]byte, error) {
 	}
 	buf = slices.Grow(buf[:0], int(ref.size))[:ref.size]
 	if n, err := file.ReadAt(buf, int64(ref.offset)); n < len(buf) {
+		if away, ok := errors.AsType[awayError](err); ok {
+			return nil, away.error
+		}
 		return nil, badPartf("reading the page at %d: %v", ref.offset, err)
 	}
 	payload := buf[:len(buf)-checksumBytes]

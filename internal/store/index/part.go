@@ -46,6 +46,8 @@ type part struct {
 	// A part is either in a file or in memory.
 	path string
 	data []byte
+	// stub is set if most of the file is in the archive.
+	stub *stub
 }
 
 func (p *part) inFile() bool { return p.path != "" }
@@ -60,20 +62,31 @@ func (p *part) writeFooter(w *pageWriter) error {
 	for _, root := range p.roots {
 		footer = appendRefs(footer, root)
 	}
-	w.write(append(binary.LittleEndian.AppendUint32(nil, uint32(w.page(0, footer).size)), partMagic...))
+	w.end(footer, partMagic)
 	p.size = w.offset
 	return w.err
 }
 
-// readFooter returns the part that a file holds.
-func readFooter(file io.ReaderAt, size int64) (*part, error) {
+// end writes a file's last page, and the trailer that leads to it.
+func (w *pageWriter) end(payload []byte, magic string) {
+	w.write(append(binary.LittleEndian.AppendUint32(nil, uint32(w.page(0, payload).size)), magic...))
+}
+
+// readLastPage returns what end was given, and where it lies.
+func readLastPage(file io.ReaderAt, size int64, magic string) (payload []byte, offset int64, err error) {
 	var trailer [trailerBytes]byte
 	end := size - int64(trailerBytes)
-	if n, err := file.ReadAt(trailer[:], max(end, 0)); n < trailerBytes || string(trailer[4:]) != partMagic {
-		return nil, badPartf("no trailer: %v", err)
+	if n, err := file.ReadAt(trailer[:], max(end, 0)); n < trailerBytes || string(trailer[4:]) != magic {
+		return nil, 0, badPartf("no trailer: %v", err)
 	}
-	footerBytes := uint64(binary.LittleEndian.Uint32(trailer[:]))
-	footer, err := readPage(nil, file, pageRef{offset: uint64(end) - footerBytes, size: footerBytes})
+	length := int64(binary.LittleEndian.Uint32(trailer[:]))
+	payload, err = readPage(nil, file, pageRef{offset: uint64(end - length), size: uint64(length)})
+	return payload, end - length, err
+}
+
+// readFooter returns the part that a file holds.
+func readFooter(file io.ReaderAt, size int64) (*part, error) {
+	footer, _, err := readLastPage(file, size, partMagic)
 	if err != nil {
 		return nil, err
 	}

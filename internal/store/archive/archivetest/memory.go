@@ -93,12 +93,15 @@ func (m *Memory) Reads() int {
 }
 
 // Bundles returns the bundles by name. They must not be changed.
-func (m *Memory) Bundles() map[string][]byte {
+func (m *Memory) Bundles() map[string][]byte { return m.Under("bundles/") }
+
+// Under returns the objects whose names have a prefix.
+func (m *Memory) Under(prefix string) map[string][]byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	bundles := maps.Clone(m.objects)
-	maps.DeleteFunc(bundles, func(name string, _ []byte) bool { return !strings.HasPrefix(name, "bundles/") })
-	return bundles
+	objects := maps.Clone(m.objects)
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return !strings.HasPrefix(name, prefix) })
+	return objects
 }
 
 // Replace changes an object, or with nil deletes it, whatever the fault.

@@ -56,3 +56,13 @@ We had guessed 1 µs for a row in the tree. It took about 2.5, nearly all in cac
 ## What lookups pay
 
 The first lookups took 9 to 13 ms on an idle cluster. Each reply's token was the node's clock, so the next cut cost every group a barrier, as [audits](quiet-cuts.md) once did. With the exact token they took 2.9 ms. Scans now get that token too.
+
+## Against the targets
+
+The aims were a p99 of 10 ms for ten rows among ten million, and 15% on writes. [The manual](../docs/lookups.md#speed) has the runs.
+
+On three nodes, writes miss theirs. A change took 18.9 to 26.8 µs with no index, about 4 more with an index on another field, and 8 to 10 more if it moved the indexed one.
+Those records are small, and the field is near their end. On 48 nodes the difference was within the runs' spread.
+
+Straight after a load of ten million, lookups missed theirs by far. The nodes used three cores with one caller, and a profile showed the scrub that follows a start, checkpoints and compactions.
+The benchmark now waits for those to end. With two million records, the p99 was 6.4 ms for one caller, 12.3 for eight, and 16.9 for eight beside 10,000 changes a second, in one run each.

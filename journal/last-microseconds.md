@@ -4,7 +4,7 @@
 
 `standard` on six cores cost 43 to 56 µs a change, by the host's speed, and the goal of 150,000 a second leaves 40. [Earlier work](cost-of-a-change.md) had left a flat profile.
 
-**No large saving was found.** The steps below add up to about a twentieth of a change's cost, and remove one cliff. The staff's gate gained more, from [early refusals](early-refusals.md).
+**No large saving was found.** The steps below add up, by the profiles, to about a twentieth of a change's cost, and remove one cliff. The staff's gate gained more, from [early refusals](early-refusals.md).
 
 ## Each step by itself
 
@@ -48,6 +48,20 @@ The last two columns allow for that.
 - **A profile-guided build** gains about 4%, and in a pair of profiles judging fell by a tenth. But Go then compiles every package a second time, for 400 s of CPU. Not kept.
 - **Pebble's blocks of rows** take a head in 140 ns and 9 bytes, against 200 to 250 ns and 13 in columns. But a table's footer has no checksum, so every release takes an older format's number for damage. Not kept.
 
+## The checked runs
+
+`56bc5105`, which also has the round's other work, on the same kind of machine. Every answer was checked, and none was wrong. No older build took turns with it, so these runs do not show a gain.
+Each run but the first loaded its records while the one before was being checked on other cores.
+
+| Offered, in order | Gates | Changes a second | Saves' p99, ms | Undos, s | Servers; drill, µs | Withheld from the servers; all, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 110,000 | **59,000 changes dropped** | 108,440 | 15.5 | 5.7; 5.3; 6.9 | 48.7; 24.3 | 0.1; 0.6 |
+| 110,000 | Held | 109,055 | 18.3 | 6.2; 4.6; 6.5 | 48.8; 26.3 | 0.1; 0.2 |
+| 130,000, two fields | Held | 128,426 | 15.5 | 5.6; 3.7; 5.8 | 41.9; 17.8 | 0.1; 0.2 |
+| 110,000 | Held | 108,219 | 19.8 | 6.6; 5.3; 6.6 | 50.0; 27.4 | 0.5; 2.6 |
+
+**The savings do not show here.** The servers took 1.8 to 2.0 times the drill's CPU, where `b9e661a` took 1.8 to 1.9 at that rate. Features added since `3291f7e0` may have used them up. That, and the dropped work, were not traced.
+
 ## Wrong guesses
 
 - That half the syncs would be worth 6 to 12%, as [4 ms beats had seemed to be](fixed-cost.md). Early refusals were built to pay for that.
@@ -69,4 +83,4 @@ By the profiles' shares, scaled to the real mix and to 41 µs:
 | The export and audits | 2 | Not worked out |
 
 So the parts that have a roofline are about four times from it. Between undos six cores carry 150,000 to 165,000 a second, and in one second of a third undo, 20,000 to 50,000.
-A person's visit, of ten reads and a save, costs about 100 µs, or four of a job's changes. Twice the peak doubles those visits, and that alone takes about a sixth of the rate.
+A person's visit, of ten reads and a save, costs about 100 µs, or four of a job's changes. Twice the peak doubles those visits, and by arithmetic that alone takes about a sixth of the rate.

@@ -111,5 +111,6 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [runs-main-job](runs-main-job.md) | The main job, PostgreSQL, overload, failures and cold data |
 | [runs-interfaces](runs-interfaces.md) | Single edits, and each call through each interface |
 | [runs-many-machines](runs-many-machines.md) | From 6 machines to 991 |
+| [true-size](true-size.md) | The peak with cold data on separate machines, and why an undo is slow among hundreds |
 | [runs-faults](runs-faults.md) | The fault suite and the simulation |
 | [runs-parts](runs-parts.md) | Rollbacks, storage, backups and the console |

@@ -135,6 +135,7 @@ func amongFirst(keys []string, key string) []string {
 var outcomeOf = map[trace.Kind]recantpb.Outcome{
 	trace.Conflict:      recantpb.Outcome_OUTCOME_CONFLICT,
 	trace.Overtaken:     recantpb.Outcome_OUTCOME_CONFLICT,
+	trace.Linked:        recantpb.Outcome_OUTCOME_CONFLICT,
 	trace.Revertible:    recantpb.Outcome_OUTCOME_REVERTED,
 	trace.AlreadyUndone: recantpb.Outcome_OUTCOME_ALREADY_UNDONE,
 }

@@ -12,7 +12,22 @@ func testUnits(c caller) {
 	c.runAll(map[string]func(caller){
 		"random": testRandomUnits, "too many keys": unitsWithTooManyKeys, "too many bytes": unitsWithTooManyBytes,
 		"prefixes": unitsKeepToATokensPrefixes, "brings back": aPlanWarnsOfAnAddedTarget, "review": linkedConflictsAreSettledAsReviewed,
+		"preview": aPreviewCallsALinkedKeyAConflict,
 	})
+}
+
+func aPreviewCallsALinkedKeyAConflict(c caller) {
+	edited, linked := c.name("a"), c.name("b")
+	c.actingFor("job").commit(object{"op": "put", "key": edited, "value": 1}, object{"op": "put", "key": linked, "value": 1})
+	c.set(edited, 2)
+	type sample struct {
+		Key     string `json:"key"`
+		Outcome string `json:"outcome"`
+	}
+	preview := decode[struct {
+		Samples []sample `json:"samples"`
+	}](c.call("GET", rollbackPath(c.plan(c.everythingBy("job")))+"/preview", nil).ok())
+	same(c.T, "the samples", preview.Samples, []sample{{edited, "conflict"}, {linked, "conflict"}})
 }
 
 // transact makes some writes as one. Every member declares what any of them was built on.

@@ -195,3 +195,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md). Open.
 - [One lagging follower could have its two healthy peers killed for want of memory](bugs/lagging-follower-fills-leaders-memory.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
+- [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).

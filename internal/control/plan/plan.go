@@ -64,8 +64,8 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 		p.finishSplits()
 		p.repair()
 		p.relieveDisks()
+		p.spread() // a round may take minutes, and a crowded group would not outlast its zone meanwhile
 		if !p.continueRound() {
-			p.spread()
 			p.balanceReplicas()
 			p.makeRoomToSplit()
 			p.gatherFamilies()

@@ -26,6 +26,7 @@ type world struct {
 	upgraded map[cluster.NodeID]bool
 	// inherited says that the nodes measure their disks, and that nearly all history is from before any split.
 	inherited bool
+	pace      SplitPace
 }
 
 func node(i int, zone, machine any) cluster.Node {
@@ -80,7 +81,7 @@ func (w *world) step(arrives func() bool) bool {
 			facts.Nodes[n.ID-1].Disk = &Disk{Size: 1 << 40, LeastFree: 1 << 40, MostFree: 1 << 40, Inherited: w.GroupsOn(n.ID)}
 		}
 	}
-	facts.Prepared = map[cluster.GroupID][]cluster.NodeID{}
+	facts.Prepared, facts.SplitPace = map[cluster.GroupID][]cluster.NodeID{}, w.pace
 	for _, g := range w.AllGroups() {
 		facts.Sound[g] = true
 		if len(w.PlannedFor(g)) > 0 && arrives() {

@@ -58,9 +58,14 @@ func (p *planner) tooFewGroups() bool {
 }
 
 func (p *planner) beginRound() {
-	if p.tooFewGroups() && len(p.Moves) == 0 && !p.inRound() && !p.facts.SplitPace.NoRound {
+	if p.tooFewGroups() && len(p.Moves) == 0 && !p.inRound() && !p.facts.SplitPace.NoRound && !slices.ContainsFunc(p.usable, p.awaited) {
 		p.splitAll(p.largerThan(1))
 	}
+}
+
+// awaited reports whether an empty node has yet to be heard, as just after it joins. Until then no move to it is planned.
+func (p *planner) awaited(id cluster.NodeID) bool {
+	return p.tallies[id].held == 0 && (!p.up(id) || p.unmeasured(id))
 }
 
 // continueRound reports whether it has work, or soon will. Moves that can wait then do.

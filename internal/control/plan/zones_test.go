@@ -61,9 +61,10 @@ func (w *world) requireSpread() {
 	}
 }
 
+// usable leaves out the nodes that the next plan will find dead.
 func (w *world) usable() (ids []cluster.NodeID) {
 	for _, n := range w.Nodes {
-		if n.Usable() {
+		if n.Usable() && !w.overdue[n.ID] {
 			ids = append(ids, n.ID)
 		}
 	}

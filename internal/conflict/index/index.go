@@ -242,7 +242,7 @@ func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error
 	if err := loadResolves(st, job, id, index.whole); err != nil {
 		return false, err
 	}
-	for history, err := range trace.Listed(index.rows, "", "", index.through) {
+	for history, err := range trace.Listed(index.rows, "", "", trace.Moment{At: index.through}) {
 		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {
 			return false, err
 		}

@@ -19,7 +19,7 @@ type View struct {
 	review.Reader
 	Replica *replica.Replica
 	Pass    *pb.Pass
-	AsOf    hlc.Timestamp
+	AsOf    trace.Moment
 	Filter  review.Filter
 
 	state *state
@@ -34,12 +34,8 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 	if err != nil {
 		return nil, err
 	}
-	asOf := hlc.Timestamp(scope.GetAsOf())
-	rows, err := s.Rows(ctx, r, scope.GetPass(), asOf)
+	rows, asOf, err := s.Rows(ctx, r, scope.GetPass(), hlc.Timestamp(scope.GetAsOf()))
 	if err != nil {
-		return nil, err
-	}
-	if err := s.rt.Reach(ctx, r, asOf); err != nil {
 		return nil, err
 	}
 	e, err := review.NewReader(ctx, job, s.rt, r, scope.GetTargets())
@@ -68,18 +64,18 @@ func (d *View) History(key string) (*trace.History, error) {
 	if err := d.Job.Step(d.Ctx); err != nil {
 		return nil, err
 	}
-	return trace.HistoryOf(d.rows, key, d.AsOf)
+	return trace.HistoryOf(d.rows, key, d.AsOf.For(key))
 }
 
 // CaseAt returns the case of a conflict, given the version of its key.
 func (d *View) CaseAt(h *trace.History, c *recantpb.Conflict, head hlc.Timestamp) review.Case {
-	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.AsOf), Flagged: h.Flagged(d.AsOf)}
+	return review.Case{Conflict: c, Head: head, Onset: h.Onset(d.AsOf.For(h.Key)), Flagged: h.Flagged(d.AsOf.For(h.Key))}
 }
 
 // Admit returns the key's conflict if it passes the filter, and otherwise nil. The profile is
 // there if the facets or the filter need it.
 func (d *View) Admit(h *trace.History, by review.Facets) (*recantpb.Conflict, *review.Profile, error) {
-	c := h.Conflict(d.AsOf)
+	c := h.Conflict(d.AsOf.For(h.Key))
 	if c == nil || !d.Filter.PassesEntry(c) {
 		return nil, nil, nil
 	}
@@ -93,15 +89,23 @@ func (d *View) Admit(h *trace.History, by review.Facets) (*recantpb.Conflict, *r
 	return c, p, nil
 }
 
-// profile fails with needsMerge if it cannot tell whether a merge is offered.
-func (d *View) profile(h *trace.History, conflict *recantpb.Conflict, needsMerge bool) (*review.Profile, error) {
+// headOf returns the version of a key that the view shows.
+func (d *View) headOf(key string) (hlc.Timestamp, error) {
+	if late := d.AsOf.Late[key]; late != 0 {
+		return late, nil
+	}
 	if !d.headsAdvanced {
-		if err := d.state.heads.Advance(d.Floor(), d.AsOf, d.Changes); err != nil {
-			return nil, err
+		if err := d.state.heads.Advance(d.Floor(), d.AsOf.At, d.Changes); err != nil {
+			return 0, err
 		}
 		d.headsAdvanced = true
 	}
-	head, err := d.state.heads.At(h.Key, d.AsOf, d.Group.VersionAt)
+	return d.state.heads.At(key, d.AsOf.At, d.Group.VersionAt)
+}
+
+// profile fails with needsMerge if it cannot tell whether a merge is offered.
+func (d *View) profile(h *trace.History, conflict *recantpb.Conflict, needsMerge bool) (*review.Profile, error) {
+	head, err := d.headOf(h.Key)
 	if err != nil {
 		return nil, err
 	}

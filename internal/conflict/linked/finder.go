@@ -97,13 +97,14 @@ func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.
 }
 
 func (x *examiner) examine(e *pb.Examined) error {
+	asOf := x.AsOf.For(e.GetKey())
 	h, err := x.History(e.GetKey())
 	newest, newestErr := x.Group.VersionAt(e.GetKey(), hlc.Max)
-	head, headErr := x.Group.VersionAt(e.GetKey(), x.AsOf)
-	if e.Changed = newest != head && x.req.GetPurpose() != pb.ExamineRequest_REVIEW; cmp.Or(err, newestErr, headErr) != nil || !h.Open(x.AsOf) {
+	head, headErr := x.Group.VersionAt(e.GetKey(), asOf)
+	if e.Changed = newest != head && x.req.GetPurpose() != pb.ExamineRequest_REVIEW; cmp.Or(err, newestErr, headErr) != nil || !h.Open(asOf) {
 		return cmp.Or(err, newestErr, headErr)
 	}
-	e.Conflict, e.Head, e.Adrift = h.Conflict(x.AsOf), uint64(head), h.Adrift(x.AsOf)
+	e.Conflict, e.Head, e.Adrift = h.Conflict(asOf), uint64(head), h.Adrift(asOf)
 	c := x.CaseAt(h, e.GetConflict(), head)
 	taken, err := x.TakenBack(c, x.req.GetAction())
 	if err != nil {

@@ -112,7 +112,7 @@ const longestExpansion = 20 * time.Second
 
 // flaggedRanges returns ascending ranges above the request's version, in which each change is a target or flagged.
 func flaggedRanges(e review.Reader, req *pb.ExpandRequest) ([]store.Range, error) {
-	head, err := e.Group.VersionAt(req.GetKey(), hlc.Timestamp(req.GetAsOf()))
+	head, err := e.Group.VersionShown(req.GetKey(), hlc.Timestamp(req.GetAsOf()))
 	if err != nil {
 		return nil, err
 	}

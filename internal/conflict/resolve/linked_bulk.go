@@ -27,7 +27,8 @@ const (
 type fate struct {
 	skip  recantpb.SkipReason
 	large bool
-	// counter is the key at which a dry run counts the whole set.
+	// counter is the key at which a dry run counts those that only come along. Each of the others is counted by its own
+	// group, since the set may change between two groups' looks at it.
 	counter string
 }
 
@@ -95,13 +96,15 @@ func (w *settler) settleSet(ctx context.Context, r *resolve, maxKeys int) error 
 	if w.takeFate(r, f); f.skip != 0 || w.req.GetDry() {
 		if s.fates.put(job, set, f); f.counter == r.key {
 			for _, e := range set.Keys {
-				e.Draft.Value, e.Draft.Delta, r.counted = nil, nil, append(r.counted, e.GetDraft())
+				if !e.GetPassesFilter() {
+					e.Draft.Value, e.Draft.Delta, r.along = nil, nil, append(r.along, e.GetDraft())
+				}
 			}
 		}
 		return nil
 	}
 	header := &pb.Settlement{Rollback: w.Pass.GetId(), Author: w.req.GetAuthor(), Reason: w.req.GetReason(), Job: job, Order: w.req.GetOrder()}
-	if err := s.commitSet(ctx, header, set, uint64(w.AsOf)).Err; err != nil && err.GetCode() != recantpb.Code_CODE_VERSION_MISMATCH {
+	if err := s.commitSet(ctx, header, set, uint64(w.AsOf.At)).Err; err != nil && err.GetCode() != recantpb.Code_CODE_VERSION_MISMATCH {
 		return err
 	}
 	r.skip = changed // unless it was the job that changed it

@@ -64,7 +64,7 @@ func checkSet(set *linked.Set, asked *recantpb.ResolveRequest, action recantpb.R
 		// With no as_of, all that is known of the review is that it came after these two.
 		unseen := action != keep && e.GetCommit() > max(uint64(ended), asked.GetIfVersion())
 		if asked.GetAsOf() != 0 {
-			unseen = e.GetHead() > asked.GetAsOf()
+			unseen = e.GetCommit() > asked.GetAsOf()
 		}
 		switch {
 		case i > 0 && (unseen || e.GetChanged()):

@@ -223,7 +223,7 @@ func (s *Resolver) planResolve(ctx context.Context, r *replica.Replica, req *pb.
 	}
 	asked, detail := req.GetResolve(), req.GetDetail()
 	key := asked.GetKey()
-	head, err := r.Store().VersionAt(key, hlc.Timestamp(detail.GetAsOf()))
+	head, err := r.Store().VersionShown(key, hlc.Timestamp(detail.GetAsOf()))
 	switch conflict := detail.GetEntry().GetConflict(); {
 	case err != nil:
 		return nil, system.BeforeWriting(err)
@@ -261,9 +261,10 @@ type resolve struct {
 
 	// The rest is for a resolution. skip is why it will not write the draft, if that is known.
 	skip recantpb.SkipReason
-	// linked says that the key is settled with its set, and not by its chunk. A dry run counts the set's drafts at one key.
-	linked  bool
-	counted []*pb.Draft
+	// linked says that the key is settled with its set, and not by its chunk.
+	linked bool
+	// along has, in a dry run and at one key of a set, the drafts of the set's keys that do not pass the filter.
+	along []*pb.Draft
 }
 
 // change returns the resolve with some labels. It declares its reads, so that a rollback of those

@@ -88,11 +88,11 @@ func (w *settler) gather(h *trace.History) error {
 		return err
 	}
 	head, err := w.Group.VersionAt(h.Key, hlc.Max)
-	if err != nil || head > w.AsOf {
+	if err != nil || head > w.AsOf.For(h.Key) {
 		w.resolves = append(w.resolves, &resolve{key: h.Key}) // it replaces no version, and so will be skipped
 		return err
 	}
-	if w.req.GetAction() == restore && h.Adrift(w.AsOf) {
+	if w.req.GetAction() == restore && h.Adrift(w.AsOf.For(h.Key)) {
 		w.resolves = append(w.resolves, &resolve{key: h.Key, Draft: &pb.Draft{Replaces: uint64(head)}, skip: notMergeable, linked: w.together()})
 		return nil
 	}
@@ -179,12 +179,11 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 		case skip != 0:
 			countSkip(settled, skip)
 			skips.Keys = append(skips.Keys, &recantpb.Skip{Key: r.key, Reason: skip})
-		case r.linked:
-			for _, draft := range r.counted {
-				countIn(settled, draft)
-			}
 		case w.req.GetDry():
 			countIn(settled, r.Draft)
+			for _, draft := range r.along {
+				countIn(settled, draft)
+			}
 		default:
 			if err := r.write(sw, r.change(labels)); err != nil {
 				return nil, err
@@ -211,7 +210,7 @@ func (w *settler) fateAt(sw *store.Writer, r *resolve) (_ recantpb.SkipReason, s
 	} else if !together {
 		return changed, false, nil
 	}
-	next, err := sw.Next(r.key, w.AsOf)
+	next, err := sw.Next(r.key, w.AsOf.For(r.key))
 	if err != nil {
 		return 0, false, err
 	}

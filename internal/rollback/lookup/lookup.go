@@ -33,6 +33,7 @@ type Lookup struct {
 	between     *route.Method[*pb.Range, *pb.Refs]
 	current     *route.Method[*recantpb.Ref, *pb.Stamp]
 	membersOf   *route.Method[*pb.Members, *pb.Members]
+	storedBy    *route.Method[*pb.Stamp, *pb.Stamp]
 }
 
 // New registers the node's handlers.
@@ -44,6 +45,7 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s.between = route.Register(rt, "rollback.between", route.AnyReplica, s.handleBetween)
 	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent).ByKeys(route.OneKey)
 	s.membersOf = route.Register(rt, "rollback.membersOf", route.AnyReplica, s.handleMembersOf).Divided()
+	s.storedBy = route.Register(rt, "rollback.storedBy", route.AnyReplica, s.handleStoredBy)
 	return s
 }
 

@@ -83,3 +83,29 @@ func (s *Lookup) handleMembersOf(ctx context.Context, r *replica.Replica, req *p
 	}
 	return resp, ctx.Err()
 }
+
+// StoredBy returns a moment that is not in the future or, if it is later, the last version of any change that the moment shows.
+func (s *Lookup) StoredBy(ctx context.Context, moment hlc.Timestamp) (hlc.Timestamp, error) {
+	if s.rt.Layout().ActiveFormat() < cluster.Format3 {
+		return moment, nil
+	}
+	stamps, err := s.storedBy.CallEvery(ctx, &pb.Stamp{Stamp: uint64(moment)})
+	for _, last := range stamps {
+		moment = max(moment, hlc.Timestamp(last.GetStamp()))
+	}
+	return moment, err
+}
+
+func (s *Lookup) handleStoredBy(ctx context.Context, r *replica.Replica, req *pb.Stamp) (*pb.Stamp, error) {
+	moment, last := hlc.Timestamp(req.GetStamp()), &pb.Stamp{}
+	if err := s.rt.Reach(ctx, r, moment); err != nil {
+		return nil, err
+	}
+	for c, err := range r.Store().Late(moment) {
+		if err != nil {
+			return nil, err
+		}
+		last.Stamp = uint64(c.Version)
+	}
+	return last, nil
+}

@@ -139,7 +139,7 @@ func (in inspector) standingResolves() error {
 		if c.Op != change.Resolve {
 			continue
 		}
-		version, err := in.Group.VersionAt(c.Key, in.cut)
+		version, err := in.Group.VersionShown(c.Key, in.cut)
 		for err == nil && version > c.Version {
 			var later *change.Change
 			if later, err = in.lookup(version); err == nil {

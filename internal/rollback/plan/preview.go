@@ -142,8 +142,7 @@ var outcomeOf = map[trace.Kind]recantpb.Outcome{
 
 // handleSample shows the first keys of each outcome, and counts the fields of one key in a stride.
 func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.SampleRequest) (*pb.SampleResponse, error) {
-	cut := hlc.Timestamp(req.GetTargets().GetCut())
-	rows, err := s.lists.Index().Rows(ctx, r, req.GetPass(), cut)
+	rows, cut, err := s.lists.Index().Rows(ctx, r, req.GetPass(), hlc.Timestamp(req.GetTargets().GetCut()))
 	if err != nil {
 		return nil, err
 	}
@@ -201,11 +200,11 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 type sampler struct {
 	review.Reader
 	traced trace.Rows
-	cut    hlc.Timestamp
+	cut    trace.Moment
 }
 
 func (s sampler) target(key string) (*change.Change, error) {
-	version, err := s.Group.VersionAt(key, s.cut)
+	version, err := s.Group.VersionAt(key, s.cut.For(key))
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +215,7 @@ func (s sampler) target(key string) (*change.Change, error) {
 		}
 		version = c.Prev
 	}
-	h, err := trace.HistoryOf(s.traced, key, s.cut)
+	h, err := trace.HistoryOf(s.traced, key, s.cut.For(key))
 	if err != nil {
 		return nil, err
 	}

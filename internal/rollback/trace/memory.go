@@ -58,7 +58,7 @@ func (p *Part) load(ctx context.Context) (err error) {
 	}
 	table, room := newTable(), p.Memory.Keys-p.account()
 	var left []uint64
-	for h, err := range histories(p.Rows, p.packs, []byte(spanRows), []byte(spanRows), p.saved.Through, false) {
+	for h, err := range histories(p.Rows, p.packs, []byte(spanRows), []byte(spanRows), Moment{At: p.saved.Through}, false) {
 		if err := cmp.Or(err, p.Pacer.Step(ctx)); err != nil {
 			return err
 		}

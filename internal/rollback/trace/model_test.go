@@ -256,13 +256,23 @@ func (m *model) outcomes(prefix, from string, asOf hlc.Timestamp) map[string]rec
 	return outcomes
 }
 
-func (m *model) counts(asOf hlc.Timestamp) (c Counts) {
+func (m *model) counts(asOf hlc.Timestamp) Counts {
+	return m.countsUpTo(func(string) hlc.Timestamp { return asOf })
+}
+
+// countsShown is counts by commit times.
+func (m *model) countsShown(moment hlc.Timestamp) Counts {
+	return m.countsUpTo(func(key string) hlc.Timestamp { return max(moment, m.shownAt(key, moment)) })
+}
+
+func (m *model) countsUpTo(upTo func(key string) hlc.Timestamp) (c Counts) {
 	count := func(n *uint64, holds bool) {
 		if holds {
 			*n++
 		}
 	}
 	for _, key := range m.keys() {
+		asOf := upTo(key)
 		for _, e := range m.past(key, asOf) {
 			count(&c.Targets, e.is(Target))
 			count(&c.AfterCut, e.kind&AfterCut != 0)

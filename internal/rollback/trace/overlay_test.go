@@ -18,7 +18,7 @@ func (*rows) LacksRoom(err error) bool { return errors.Is(err, errFull) }
 
 func historiesIn(t *testing.T, rows Rows, prefix, from string, asOf hlc.Timestamp) (all []string) {
 	t.Helper()
-	for h, err := range Histories(rows, prefix, from, asOf) {
+	for h, err := range Histories(rows, prefix, from, Moment{At: asOf}) {
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -21,7 +21,7 @@ func (p *Part) adoptPlan(ctx context.Context, own checkpoint) (checkpoint, error
 	marks := marker{Marks: p.Marks, through: atCut.Through}
 	rows := func(yield func(name, value []byte) bool) {
 		var runs runEncoder
-		for h, err := range Histories(p.Plan, "", "", atCut.Through) {
+		for h, err := range Histories(p.Plan, "", "", Moment{At: atCut.Through}) {
 			if readErr = cmp.Or(err, p.Pacer.Step(ctx)); readErr != nil || !runs.each(h, yield) {
 				return
 			}

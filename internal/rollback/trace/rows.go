@@ -132,21 +132,21 @@ func (h *History) addRun(first hlc.Timestamp, value []byte, asOf hlc.Timestamp) 
 }
 
 // Histories yields, in key order, each key with the prefix and at or above from that has a span at
-// or below asOf. The trace must have been saved through asOf. The History is reused between steps.
-func Histories(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+// a moment. The trace must have been saved up to its Through. The History is reused between steps.
+func Histories(rows Rows, prefix, from string, asOf Moment) iter.Seq2[*History, error] {
 	return historiesWith(rows, prefix, from, asOf, false)
 }
 
 // Listed is Histories for the keys in the conflict list. It also yields one in every keysPerLook of the others,
 // so that its caller can rest or stop.
-func Listed(rows Rows, prefix, from string, asOf hlc.Timestamp) iter.Seq2[*History, error] {
+func Listed(rows Rows, prefix, from string, asOf Moment) iter.Seq2[*History, error] {
 	return historiesWith(rows, prefix, from, asOf, true)
 }
 
 // keysPerLook take a few microseconds to pass over.
 const keysPerLook = 32
 
-func historiesWith(rows Rows, prefix, from string, asOf hlc.Timestamp, onlyListed bool) iter.Seq2[*History, error] {
+func historiesWith(rows Rows, prefix, from string, asOf Moment, onlyListed bool) iter.Seq2[*History, error] {
 	return func(yield func(*History, error) bool) {
 		packs, err := listPacks(rows)
 		if err != nil {
@@ -179,7 +179,7 @@ func (p Packs) HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, e
 
 func historyOf(rows Rows, packs []string, key string, asOf hlc.Timestamp) (*History, error) {
 	prefix := append(appendRowKey(nil, key), 0)
-	for h, err := range histories(rows, packs, prefix, prefix, asOf, false) {
+	for h, err := range histories(rows, packs, prefix, prefix, Moment{At: asOf}, false) {
 		return h, err
 	}
 	return &History{Key: key}, nil
@@ -194,12 +194,12 @@ func splitName(name []byte) (escapedKey []byte, first hlc.Timestamp, err error) 
 	return name[len(spanRows):end], hlc.Timestamp(binary.BigEndian.Uint64(name[end+1:])), nil
 }
 
-func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestamp, onlyListed bool) iter.Seq2[*History, error] {
+func histories(rows Rows, packs []string, prefix, from []byte, asOf Moment, onlyListed bool) iter.Seq2[*History, error] {
 	return func(yield func(*History, error) bool) {
 		var h History
 		var current []byte
 		var malformed error
-		wanted, passed := true, 0
+		wanted, passed, upTo := true, 0, asOf.At
 		flush := func() bool {
 			if passed++; len(h.spans) == 0 || onlyListed && !h.spans[len(h.spans)-1].state.listed() && passed%keysPerLook != 0 {
 				return true
@@ -219,9 +219,12 @@ func histories(rows Rows, packs []string, prefix, from []byte, asOf hlc.Timestam
 					return false
 				}
 				current, h.spans = append(current[:0], escaped...), h.spans[:0]
+				if len(asOf.Late) > 0 {
+					upTo = asOf.For(recordKey(current))
+				}
 			}
 			if malformed = err; err == nil {
-				malformed = h.addRun(first, value, asOf)
+				malformed = h.addRun(first, value, upTo)
 			}
 			return malformed == nil
 		})

@@ -269,7 +269,21 @@ func (c *Counts) tally(s state) (counts [3]*uint64) {
 	}
 }
 
-func (c *Counts) move(from, to state) {
+func (c Counts) plus(other Counts) Counts {
+	return Counts{
+		c.Targets + other.Targets, c.AfterCut + other.AfterCut,
+		c.Derived + other.Derived, c.Open + other.Open, c.Resolved + other.Resolved, c.Undecided + other.Undecided,
+	}
+}
+
+// count takes in an event, which took its key from one state to another.
+func (c *Counts) count(kind Kind, from, to state) {
+	if kind&AfterCut != 0 {
+		c.AfterCut++
+	}
+	if kind.plain() == Target {
+		c.Targets++
+	}
 	if !(from | to).listed() {
 		return
 	}

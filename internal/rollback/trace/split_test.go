@@ -78,7 +78,7 @@ func TestHeirsKeepPacksApartFromTheirOwnOfTheSameRange(t *testing.T) {
 		t.Errorf("a quarter of the keys take %d rows", rows.Len())
 	}
 	next := 0
-	for h, err := range Histories(rows, "", "", keys) {
+	for h, err := range Histories(rows, "", "", Moment{At: keys}) {
 		if want := fmt.Sprintf("%04d", next); err != nil || h.Key != want || len(h.spans) != 1 {
 			t.Fatalf("in place of %s comes %v, %v", want, h, err)
 		}

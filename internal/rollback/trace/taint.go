@@ -2,7 +2,10 @@ package trace
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -10,26 +13,62 @@ import (
 
 // take applies one of the step's events. Its key's earlier ones have been taken.
 func (p *Part) take(number uint32, k hashed) error {
-	e := &p.step.list[number]
-	if e.kind&AfterCut != 0 {
-		p.progress.AfterCut++
-	}
-	kind := e.kind.plain()
 	s, err := p.slotOf(k)
 	if err != nil {
 		return err
 	}
-	var was state
-	if s != nil {
-		was = s.state
-	}
+	e, was := &p.step.list[number], s.stateOrZero()
 	if e.kind&Unconditional != 0 && was.has(aimed|reverted) {
 		p.progress.unconditional.Add(string(p.step.actorOf(e)), 1)
 	}
 	next := unsaved{from: e.version, state: was, key: k.key}
-	switch kind {
+	if err := p.judge(s, number, &next); err != nil {
+		return err
+	}
+	p.progress.count(e.kind, was, next.state)
+	if next.state != was || next.shape != plainSpan {
+		if s == nil {
+			s = p.table.add(k, nil)
+		}
+		p.startSpan(s, &next)
+	}
+	if s != nil && e.kind.plain() < Conflict {
+		s.head = e.version
+	}
+	return nil
+}
+
+// countLate finds what the changes that the watermark shows, and that are stored past it, will do to the counts.
+func (p *Part) countLate(ctx context.Context) error {
+	s := p.step
+	late := slices.Collect(maps.Keys(s.overhanging(p.progress.Through)))
+	p.progress.late = Counts{}
+	return p.eachKey(ctx, len(late), func(i int) hashed { return s.keyOf(&s.list[late[i]]) }, func(i int, k hashed) error {
+		slot, err := p.slotOf(k)
+		if err != nil {
+			return err
+		}
+		if slot != nil {
+			slot = new(*slot)
+		}
+		next := unsaved{state: slot.stateOrZero(), key: k.key}
+		err = p.judge(slot, late[i], &next)
+		p.progress.late.count(s.list[late[i]].kind, slot.stateOrZero(), next.state)
+		return err
+	})
+}
+
+func (s *slot) stateOrZero() state {
+	if s == nil {
+		return 0
+	}
+	return s.state
+}
+
+// judge turns next, which has the state of an event's key, into the span that the event would begin.
+func (p *Part) judge(s *slot, number uint32, next *unsaved) error {
+	switch e, was := &p.step.list[number], next.state; e.kind.plain() {
 	case Target:
-		p.progress.Targets++
 		next.state |= tainted | targeted | unsettled | aimed
 		if e.withdraws {
 			next.state |= withdrawing
@@ -56,11 +95,11 @@ func (p *Part) take(number uint32, k hashed) error {
 		if s == nil || s.first == 0 {
 			return nil
 		}
-		if err := p.takeRevert(s, e, &next); err != nil {
+		if err := p.takeRevert(s, e, next); err != nil {
 			return err
 		}
 	case Edit, Overwrite:
-		if err := p.takeEdit(s, number, &next); err != nil {
+		if err := p.takeEdit(s, number, next); err != nil {
 			return err
 		}
 	default:
@@ -68,16 +107,6 @@ func (p *Part) take(number uint32, k hashed) error {
 	}
 	if next.state.has(undone) && next.state.has(targeted) {
 		next.state |= returned
-	}
-
-	if next.state != was || next.shape != plainSpan {
-		if s == nil {
-			s = p.table.add(k, nil)
-		}
-		p.startSpan(s, &next)
-	}
-	if s != nil && kind < Conflict {
-		s.head = e.version
 	}
 	return nil
 }
@@ -146,7 +175,6 @@ func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 
 // startSpan begins a new span for a key.
 func (p *Part) startSpan(s *slot, next *unsaved) {
-	p.progress.move(s.state, next.state)
 	p.progress.LastSpan = next.from
 	if s.first == 0 {
 		s.first, s.firstState = next.from, next.state

@@ -16,7 +16,7 @@ import (
 // WatchedKeys yields, in order, each key that has a span.
 func WatchedKeys(rows Rows) iter.Seq2[watch.Key, error] {
 	return func(yield func(watch.Key, error) bool) {
-		for h, err := range Histories(rows, "", "", hlc.Max) {
+		for h, err := range Histories(rows, "", "", Moment{At: hlc.Max}) {
 			var k watch.Key
 			if err == nil {
 				k = h.watched()

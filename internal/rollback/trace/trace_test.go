@@ -53,7 +53,7 @@ func checkList(t *testing.T, m *model, prefix, from string, asOf hlc.Timestamp) 
 	}
 	listed := 0
 	for _, g := range m.groups {
-		for h, err := range Listed(g.rows, prefix, from, asOf) {
+		for h, err := range Listed(g.rows, prefix, from, Moment{At: asOf}) {
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -143,6 +143,9 @@ func traceEach(t *testing.T, n uint64, length int64, newModel func(seed uint64, 
 				saved := d.Saved()
 				if want := m.counts(saved.Through); saved.Through < upTo || saved.Counts != want {
 					t.Fatalf("asked for %d, saved %+v, want %+v", upTo, saved, want)
+				}
+				if got := d.Progress(); got.Counts != m.countsShown(got.Through) {
+					t.Fatalf("the progress is %+v, want %+v", got, m.countsShown(got.Through))
 				}
 				checkList(t, m, "", "", saved.Through)
 				checkList(t, m, []string{"", "a", "c"}[rng.IntN(3)], modelKeys[rng.IntN(len(modelKeys))], hlc.Timestamp(rng.IntN(int(upTo))))
@@ -283,7 +286,7 @@ func FuzzRows(f *testing.F) {
 		w := newWorld(1, 0, 0)
 		w.rows.Set(key, value)
 		w.rows.Set(directoryRows+"p", []byte{1})
-		for h, err := range Histories(w.rows, "", "", hlc.Max) {
+		for h, err := range Histories(w.rows, "", "", Moment{At: hlc.Max}) {
 			if err == nil && len(h.Flagged(hlc.Max)) > len(h.spans) {
 				t.Errorf("%+v has more flagged ranges than spans", h)
 			}

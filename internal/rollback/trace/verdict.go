@@ -2,9 +2,7 @@ package trace
 
 import (
 	"context"
-	"iter"
 	"math"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -165,10 +163,11 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 	for i, scan := range j.scans {
 		shown, known := j.shown[scan.AsOf]
 		if !known {
-			if shown, err = Overhanging(p.Source.Late(scan.AsOf)); err != nil {
+			m, err := MomentOf(scan.AsOf, p.Source.Late)
+			if err != nil {
 				return nil, err
 			}
-			j.shown[scan.AsOf] = shown
+			shown, j.shown[scan.AsOf] = m.Late, m.Late
 		}
 		key := lookups[i]
 		if !scan.IsLookup() {
@@ -184,21 +183,6 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 		j.first[i], moved = key, append(moved, &pb.Verdict{Scan: uint32(i), Read: change.Ref{Key: key, Version: version}.Proto()})
 	}
 	return moved, ctx.Err()
-}
-
-// Overhanging returns, by key, the versions of a moment's late changes. A scan at that moment read those, and each other key's version at it.
-func Overhanging(late iter.Seq2[*change.Change, error]) (map[string]hlc.Timestamp, error) {
-	var versions map[string]hlc.Timestamp
-	for c, err := range late {
-		if err != nil {
-			return nil, err
-		}
-		if versions == nil {
-			versions = map[string]hlc.Timestamp{}
-		}
-		versions[strings.Clone(c.Key)] = c.Version
-	}
-	return versions, nil
 }
 
 // firstShown is first for a scan that read some keys at versions above its moment.

@@ -161,7 +161,7 @@ func (w *world) saveThrough(t testing.TB, upTo hlc.Timestamp) (d *Driver) {
 func (w *world) histories(t testing.TB, prefix, from string, asOf hlc.Timestamp) (all []*History) {
 	t.Helper()
 	for _, g := range w.groups {
-		for h, err := range Histories(g.rows, prefix, from, asOf) {
+		for h, err := range Histories(g.rows, prefix, from, Moment{At: asOf}) {
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -49,7 +49,7 @@ func (s *Tracer) OpenConflicts(r *replica.Replica, p *pb.Pass) (open uint64, err
 
 // readPage shows saved keys to add, which returns the length of its page, until that is limit or
 // the call has worked long enough. It returns the first key not shown, or "" at the end.
-func readPage(ctx context.Context, job *budget.Job, rows trace.Rows, prefix, from string, asOf hlc.Timestamp, limit uint32, add func(*trace.History) int) (next string, err error) {
+func readPage(ctx context.Context, job *budget.Job, rows trace.Rows, prefix, from string, asOf trace.Moment, limit uint32, add func(*trace.History) int) (next string, err error) {
 	const keysPerLook = 256 // at the clock, which costs as much as a key
 	began, shown, length := time.Now(), 0, 0
 	for h, err := range trace.Histories(rows, prefix, from, asOf) {
@@ -98,11 +98,11 @@ func (s *Tracer) handleProgress(ctx context.Context, r *replica.Replica, req *pb
 }
 
 func (s *Tracer) handleConflict(ctx context.Context, r *replica.Replica, req *pb.ConflictRequest) (*pb.ConflictResponse, error) {
-	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
+	rows, moment, err := s.index.Rows(ctx, r, req.GetPass(), hlc.Timestamp(req.GetAsOf()))
 	if err != nil {
 		return nil, err
 	}
+	asOf := moment.For(req.GetKey())
 	h, err := trace.HistoryOf(rows, req.GetKey(), asOf)
 	if err != nil {
 		return nil, err
@@ -115,16 +115,15 @@ func (s *Tracer) handleConflict(ctx context.Context, r *replica.Replica, req *pb
 }
 
 func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb.OutcomesRequest) (*pb.OutcomesResponse, error) {
-	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
+	rows, moment, err := s.index.Rows(ctx, r, req.GetPass(), hlc.Timestamp(req.GetAsOf()))
 	if err != nil {
 		return nil, err
 	}
 	job := s.budget.StartPage(budget.ListingOf("outcomes of "+req.GetPass().GetId(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.OutcomesResponse{}
-	resp.Next, err = readPage(ctx, job, rows, "", req.GetFrom(), asOf, req.GetLimit(), func(h *trace.History) int {
-		if outcome := h.Outcome(asOf); outcome != 0 && fanout.Admits(req.GetOutcome(), outcome) {
+	resp.Next, err = readPage(ctx, job, rows, "", req.GetFrom(), moment, req.GetLimit(), func(h *trace.History) int {
+		if outcome := h.Outcome(moment.For(h.Key)); outcome != 0 && fanout.Admits(req.GetOutcome(), outcome) {
 			resp.Keys = append(resp.Keys, &recantpb.KeyOutcome{Key: h.Key, Outcome: outcome})
 		}
 		return len(resp.Keys)
@@ -133,14 +132,13 @@ func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb
 }
 
 func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.TaintRequest) (*pb.TaintResponse, error) {
-	asOf := hlc.Timestamp(req.GetAsOf())
-	rows, err := s.index.Rows(ctx, r, req.GetPass(), asOf)
+	rows, moment, err := s.index.Rows(ctx, r, req.GetPass(), hlc.Timestamp(req.GetAsOf()))
 	if err != nil {
 		return nil, err
 	}
 	resp := &pb.TaintResponse{}
 	for _, ref := range req.GetRefs() {
-		h, err := trace.HistoryOf(rows, ref.GetKey(), asOf)
+		h, err := trace.HistoryOf(rows, ref.GetKey(), moment.For(ref.GetKey()))
 		if err != nil {
 			return nil, err
 		}
@@ -151,25 +149,17 @@ func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.Ta
 
 func (s *Tracer) handleScanTaint(ctx context.Context, r *replica.Replica, req *pb.ScanTaintRequest) (*pb.ScanTaintResponse, error) {
 	scan := change.ScanOf(req.GetScan())
-	rows, err := s.index.Rows(ctx, r, req.GetPass(), scan.AsOf)
+	rows, moment, err := s.index.Rows(ctx, r, req.GetPass(), scan.AsOf)
 	if err != nil {
 		return nil, err
-	}
-	shown, err := trace.Overhanging(r.Store().Late(scan.AsOf))
-	if err != nil {
-		return nil, err
-	}
-	through := scan.AsOf
-	for _, version := range shown {
-		through = max(through, version)
 	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.ScanTaintResponse{}
 	var failure error
-	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), through, 1, func(h *trace.History) int {
+	next, err := readPage(ctx, job, rows, scan.Prefix, req.GetFrom(), moment, 1, func(h *trace.History) int {
 		place := scan.Place(h.Key)
-		if place < 0 || place == 0 && h.TaintedSince(max(scan.AsOf, shown[h.Key])) == 0 {
+		if place < 0 || place == 0 && h.TaintedSince(moment.For(h.Key)) == 0 {
 			return 0
 		}
 		if place > 0 {

@@ -14,7 +14,11 @@ import (
 
 // Await waits, from any node and for as long as the trace is moving, until it can be read as of a moment.
 func (s *Tracer) Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error {
-	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: p, AsOf: uint64(asOf)})
+	through, err := s.lookup.StoredBy(ctx, asOf)
+	if err != nil {
+		return err
+	}
+	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: p, AsOf: uint64(through)})
 }
 
 // AwaitReadable is Await for one who only reads. If disks have no room for the trace, it marks the pass as unsaved, and the

@@ -33,7 +33,7 @@ type Index interface {
 	MarksFor(lead *term.Term, id string) trace.Marks
 	Outdated(lead *term.Term) []string
 	Publish(lead *term.Term, p *pb.Pass, overlay *trace.Overlay)
-	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, error)
+	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, trace.Moment, error)
 }
 
 // Limits are a node's.

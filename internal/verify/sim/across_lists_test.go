@@ -6,36 +6,94 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// undoBadRate returns a complete rollback, and a read that taints whatever declares it.
+func (x *crossing) undoBadRate() (id string, reads []*recantpb.Ref) {
+	bad := settingAll("1", "rate")
+	bad.Writes[0].Actor, bad.IdempotencyKey = "job", []byte("bad")
+	reads = []*recantpb.Ref{{Key: "rate", Version: answer(x.scenario, api.Transact, bad).Results[0].Version}}
+	id = demand(x.scenario, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}}).Id
+	x.awaitRollback(id)
+	return id, reads
+}
+
+// countsOfJob starts a resolution, and calls meanwhile until it has ended.
+func (s *scenario) countsOfJob(req *recantpb.CreateResolutionRequest, meanwhile func()) *recantpb.ResolutionCounts {
+	job, began := demand(s, api.CreateResolution, req), time.Now()
+	for job.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING || job.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+		if meanwhile(); time.Since(began) > time.Minute {
+			s.t.Fatalf("the resolution does not end: %v", job)
+		}
+		job = demand(s, api.GetResolution, &recantpb.GetResolutionRequest{Id: req.Id, Job: job.Id})
+	}
+	return job.Counts
+}
+
 func TestAConflictListShowsAllOfATransactionOrNone(t *testing.T) {
 	slow.Test(t)
 	cross(t, func(x *crossing) {
-		bad := settingAll("1", "rate")
-		bad.Writes[0].Actor = "job"
-		x.request.Reads = []*recantpb.Ref{{Key: "rate", Version: mustCall(x.coordinator, api.Transact, bad).Results[0].Version}}
-		id := demand(x.scenario, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}}).Id
-		x.awaitRollback(id)
+		var id string
+		id, x.request.Reads = x.undoBadRate()
 		x.holdAt(decided, 500*time.Millisecond)
+		commit := mustCall(x.decider, api.Get, &recantpb.GetRequest{Keys: []string{x.anchor}}).Records[0].Version
+		requireListed := func(asOf uint64, want ...string) {
+			for _, actors := range [][]string{nil, {"teller"}} {
+				var keys []string
+				for _, c := range demand(x.scenario, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, AsOf: asOf, Actors: actors}).Conflicts {
+					keys = append(keys, c.Key)
+				}
+				if !slices.Equal(keys, want) {
+					t.Errorf("the transaction committed at %d, and the list of actors %v as of %d has %v, not %v", commit, actors, asOf, keys, want)
+				}
+			}
+		}
+		requireListed(commit, x.anchor, x.locked) // which has yet to be written, and to be traced
 		<-x.answered
 		x.requireOnce()
-
-		listsBoth := func(asOf uint64) error {
-			var keys []string
-			for _, c := range demand(x.scenario, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, AsOf: asOf}).Conflicts {
-				keys = append(keys, c.Key)
-			}
-			if !slices.Equal(keys, []string{x.anchor, x.locked}) {
-				return fmt.Errorf("one transaction tainted %s and %s, and the list as of %d has %v", x.anchor, x.locked, asOf, keys)
-			}
-			return nil
+		requireListed(commit - 1)
+		for _, asOf := range []uint64{0, x.reply.Results[0].Version, commit} {
+			requireListed(asOf, x.anchor, x.locked)
 		}
-		late, commit := x.reply.Results[0].Version, x.reply.Results[1].Version
-		x.must(listsBoth(0))
-		x.must(listsBoth(late))
-		knownbug.Shows(x.t, "conflict-list-shows-part-of-transaction", listsBoth(commit))
+
+		for _, dry := range []bool{true, false} {
+			req := &recantpb.CreateResolutionRequest{Id: id, AsOf: commit, Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, DryRun: dry}
+			if counts := x.countsOfJob(req, func() { time.Sleep(10 * time.Millisecond) }); counts.Matched != 2 || counts.Resolved != 2 {
+				t.Errorf("%v counts %v", req, counts)
+			}
+		}
+		restored := demand(x.scenario, api.Get, &recantpb.GetRequest{Keys: []string{x.anchor, x.locked}}).Records
+		open := &recantpb.ListConflictsRequest{Id: id, AsOf: min(restored[0].Version, restored[1].Version), State: recantpb.ConflictState_CONFLICT_STATE_OPEN}
+		if left := demand(x.scenario, api.ListConflicts, open).Conflicts; len(left) > 0 {
+			t.Errorf("as of the commit of their resolve, these are open: %v", left)
+		}
+	})
+}
+
+func TestADryRunCountsEveryLinkedKeyWhileSomeChange(t *testing.T) {
+	slow.Test(t)
+	const pairs = 64
+	cross(t, func(x *crossing) {
+		id, reads := x.undoBadRate()
+		var unedited []string
+		for i := range pairs {
+			first := x.keyInGroup(fmt.Sprintf("y/%d/a", i), x.deciding)
+			pair := settingAll("1", first, x.keyInGroup(fmt.Sprintf("y/%d/b", i), 0))
+			pair.Reads, pair.IdempotencyKey, unedited = reads, []byte(first), append(unedited, first)
+			answer(x.scenario, api.Transact, pair)
+		}
+		list := demand(x.scenario, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, Limit: recantpb.MaxPageRows})
+		dryRun := &recantpb.CreateResolutionRequest{Id: id, AsOf: list.AsOf, Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, DryRun: true}
+		counts := x.countsOfJob(dryRun, func() {
+			if time.Sleep(time.Millisecond); len(unedited) > 0 {
+				answer(x.scenario, api.Transact, settingAll("2", unedited[0]))
+				unedited = unedited[1:]
+			}
+		})
+		if len(list.Conflicts) != 2*pairs || counts.Matched != 2*pairs {
+			t.Errorf("of %d linked keys the list has %d, and its dry run counts %v", 2*pairs, len(list.Conflicts), counts)
+		}
 	})
 }

@@ -109,3 +109,17 @@ These seeds ran at `e9fe345`, on 8 AMD EPYC cores, in about 12 minutes together.
 The script gives a seed only 20 s, so it reports seeds like those of the last column as `SIGQUIT`, with no hang. The longest seen took 103 s.
 
 At `1502c17`, 352 more seeds of all five kinds, from 11500001, had no violation. At `11fec44`, `scripts/planted.sh` caught all eleven bugs.
+
+## The long runs of release 0.2.0, in short
+
+No run of the fault suite gave a wrong answer.
+
+| Build | Where | Faults | Violations |
+| --- | --- | --- | --- |
+| `1502c17` | One 8-core AMD EPYC virtual machine | 122 | None |
+| `e9fe345` | The same, also with splits, an archive and restores | 369 | `recovers`, once, at [its limit](../docs/promises.md#availability): two nodes of five restarted, and waited for a third clock |
+| `54c22cb` | Five 2-core machines, with power losses and clock steps | 51 episodes | `recovers`, once: an audit was too slow through a machine that lost half its CPU to its host |
+
+In the last two, writes resumed within a second in the timed failovers. On machines as small as the last, expect background work beside any load to run near its reserves.
+
+At `1502c17`, 352 seeds of all five kinds, from 11500001, had no violation. At `11fec44`, `scripts/planted.sh` caught all eleven bugs.

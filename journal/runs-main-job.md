@@ -65,6 +65,45 @@ The two alternated at 75,000 a second, with the same drill, built by `scripts/dr
 | Export, rows a second | | 13,022; 11,752; 8,162 | 27,643; 20,222; 24,554 |
 | Servers' CPU for a change, µs | | 71; 74; 95 | 68; 88; 73 |
 
+### A later build against 0.2.0 and PostgreSQL
+
+In each of three rounds on one machine, 0.2.0 (`8c464cd`) ran first, then PostgreSQL, and then `b9e661a` at two rates. Misses are in bold.
+
+| | Gate | 0.2.0, 110,000 offered | `b9e661a`, 110,000 offered | `b9e661a`, 130,000 offered |
+| --- | --- | --- | --- | --- |
+| All gates held | | **no; no; no** | yes; **no; no** | **no; no; no** |
+| Changes a second | | 72,638; 73,413; 78,752 | 110,240; 109,939; 98,314 | 101,793; 112,281; 102,920 |
+| Changes dropped, thousands | 0 | **2,152; 2,066; 1,615** | 0; 0; **590** | **1,418; 1,120; 1,378** |
+| Backlog at the end, thousands | 55, or 65 at 130,000 | **206; 218; 226** | 3; 14; **213** | **256; 71; 247** |
+| Staff saves, p99 in the worst 10 s, ms | 25 | 24.0; 23.7; 21.3 | 16.4; **30.7**; 22.1 | **102.4**; 19.8; 19.8 |
+| Staff saves, p99 during undos, ms | | 21.9; 21.5; 19.1 | 15.8; 20.6; 19.4 | 63.5; 18.7; 18.3 |
+| Staff saves, p99 outside undos, ms | | 22.1; 22.1; 19.3 | 15.6; 22.1; 20.4 | 24.2; 18.1; 18.7 |
+| Staff reads, p99 in the worst 10 s, ms | 25 | 15.0; 14.0; 11.4 | 8.3; 13.6; 10.2 | 19.4; 9.5; 9.3 |
+| First audit page, p99, ms | 100 | 42; 37; 32 | 22; 30; 30 | 42; 30; 29 |
+| Undos in the run | | 7; 5; 7 | 3; 3; 3 | 3; 3; 3 |
+| First undo, s | | 2.3; 2.3; 2.5 | 5.4; 6.0; 7.1 | 4.5; 6.6; 6.2 |
+| Slowest undo, s | 8.0 to 12.4, by the rate carried | 5.0; 5.5; 5.4 | 6.1; 6.4; 8.2 | **9.6; 8.1**; 7.8 |
+| Export, rows a second | A tenth of the rate carried | 26,779; 21,515; 25,125 | 14,617; 14,505; 13,213 | 13,605; 15,145; 13,807 |
+| Disk for a change, bytes | 300 | 139; 142; 142 | 154; 154; 153 | 154; 156; 154 |
+| Servers' CPU for a change, µs | | 71; 74; 70 | 46; 49; 56 | 52; 50; 54 |
+| The drill's CPU for a change, µs | | 33; 38; 31 | 25; 27; 30 | 29; 28; 30 |
+| Time withheld from the servers' cores, s | | 0.1; 0.7; 0.1 | 0.1; 2.5; 3.9 | 8.9; 0.6; 0.2 |
+| Time withheld from all cores, s | | 0.2; 2.3; 0.2 | 0.2; 11.9; 17.6 | 39.2; 3.3; 0.9 |
+
+The gain has a price. Undos and the export yield to jobs, so at these rates a first undo takes two to three times as long as in 0.2.0, and the export runs at
+under 60% of its speed there, by medians. The drill repeats a slower undo less often, so much of the gain is less background work: [without the yielding](yielding.md#what-it-gains-by-itself), one unchecked run carried 82,405 a second, against 114,044.
+
+PostgreSQL 18.6 had three replicas on the same cores, with [a history table and no undo, audits or export](#postgresql-on-the-same-cores):
+
+| | 25,000 offered | 30,000 offered |
+| --- | --- | --- |
+| Changes a second | 25,097; 25,261; 25,732 | 28,455; 28,446; 29,697 |
+| Staff saves, p99 of the whole 20 s, ms | 10.7; 9.5; 11.7 | **54.2; 87.2**; 19.4 |
+| Servers' CPU for a change, µs | 128; 125; 139 | 127; 114; 142 |
+
+PostgreSQL is loaded once, and stopped while Recant runs. In each round it reads its tables into memory, warms up for 5 s, and runs each rate for 20 s with four job sessions.
+Its history must grow by exactly the acknowledged changes.
+
 ### On a contended host
 
 The later build `54c22cb` has run this job only on a host that withheld cores, where **no run held every gate**. At 70,000 it alternated with `017ce58`, whose

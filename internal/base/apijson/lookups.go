@@ -21,10 +21,7 @@ func (v fieldValues) given() (equals, from, to []byte) {
 		}
 		return value
 	}
-	if from, to = unlessNull(v.From), unlessNull(v.To); len(from)+len(to) > 0 {
-		return unlessNull(v.Equals), from, to
-	}
-	return v.Equals, nil, nil
+	return v.Equals, unlessNull(v.From), unlessNull(v.To)
 }
 
 // DecodeQuery decodes a lookup.

@@ -34,6 +34,7 @@ The merge already kept equal rows together. A summary's calls divide history by 
 
 - A transaction's changes came in whichever order their groups had answered, so one page could differ between two calls. The bank's simulation showed it.
 - The first scenarios held a coordinator with a delay that was random up to its bound, and so often held nothing. They now see the lock before they go on.
+- The scenario for a lock on an emptied disk removed a folder that does not exist, and so passed even if checkpoints or copies dropped locks. Both are now planted bugs.
 - Calls carry the clock, so in a whole cluster a commit time is above its locks even if nothing raises it. Those two planted errors need a test whose clocks stand still.
 
 ## Figures
@@ -52,6 +53,5 @@ On the same machine, a variant of that benchmark that was not kept gave:
 
 ## Left
 
-- No test shows that a checkpoint or a copy keeps a lock. The scenario that empties each store in turn passes even if checkpoints drop them.
 - The cost to `standard` has not been measured.
 - A summary by hour counts each change in the hour of its version.

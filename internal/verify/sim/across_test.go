@@ -317,12 +317,16 @@ func TestALockOutlastsItsLogAndItsDisks(t *testing.T) {
 	slow.Test(t)
 	cross(t, func(x *crossing) {
 		end := x.strand(decided)
+		for _, m := range x.machines[:3] { // a clean stop takes a checkpoint, and only the log after that is applied again
+			m.stop()
+			m.start()
+		}
 		for _, m := range x.machines[:3] {
 			for range 8 { // the log must no longer have the lock
 				filler := settingAll(fmt.Sprintf(`"%x"`, rand.Perm(2000)), x.keyInGroup("other/", 0))
 				x.await(func() error { _, err := call(m, api.Transact, filler); return err })
 			}
-			m.lose("store")
+			m.lose(dataDir)
 			m.start()
 			x.await(func() error {
 				if status, err := m.status(); err != nil || !isWhole(status.Groups[0]) {

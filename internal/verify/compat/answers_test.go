@@ -28,10 +28,13 @@ var service = pb.File_recantpb_recant_proto.Services().ByName("Recant")
 
 func fullName(method string) string { return "/" + string(service.FullName()) + "/" + method }
 
-// settle brings every trace up to date. Until then, the list of rollbacks and a record's open conflicts may lag.
+// settle brings every trace and index up to date. Until then, the list of rollbacks and a record's open conflicts may lag.
 func (s *site) settle() {
 	for r, err := range s.Rollbacks(s.t.Context()) {
 		must(s.Rollback(s.t.Context(), must(r, err).Id))
+	}
+	for _, index := range must(s.Indexes(s.t.Context())) {
+		must(s.WaitIndex(s.t.Context(), index.Name))
 	}
 	time.Sleep(5 * time.Second)
 }
@@ -65,6 +68,8 @@ func (s *site) interview() (answers []answer) {
 	ask("Get", present, new(pb.GetResponse))
 	ask("ListSuspensions", &pb.ListSuspensionsRequest{}, new(pb.ListSuspensionsResponse))
 	ask("GetSecondOperator", &pb.GetSecondOperatorRequest{}, new(pb.SecondOperator))
+	ask("ListPartitions", &pb.ListPartitionsRequest{}, new(pb.PartitionList))
+	ask("Query", &pb.QueryRequest{Index: "balances", From: []byte(`0`), Limit: all}, new(pb.ScanResponse))
 
 	var rollbacks pb.ListRollbacksResponse
 	ask("ListRollbacks", &pb.ListRollbacksRequest{}, &rollbacks)

@@ -31,6 +31,8 @@ type notes struct {
 
 	// Undone is the complete rollback of rate-fix-7, and Plan a dry run against tax-fix-2.
 	Undone, Plan string
+	// Fees is a complete rollback of transactions. Archives before format 3 have none.
+	Fees string
 	// Tainted is a version that rate-fix-7 wrote.
 	Tainted client.Ref
 	// Repeatable has the results of the writes in repeatable.
@@ -109,6 +111,7 @@ func writeStory(t *testing.T, dir string) *notes {
 	ctx, n := t.Context(), &notes{AdminToken: token}
 
 	s.writeRecords()
+	s.keepBooks(n)
 	s.haveBadDay(n)
 	n.TailAfter = uint64(s.After())
 	s.administer(n)
@@ -122,6 +125,7 @@ func writeStory(t *testing.T, dir string) *notes {
 	typos := s.undo("typo-fix", false)
 	s.wantCounts(typos, &pb.RollbackCounts{Targets: 10, Keys: 10, Reverted: 9, Conflict: 1, Open: 1})
 	s.resolve(n.Undone, policy(4), pb.ResolveAction_RESOLVE_ACTION_KEEP, nil)
+	s.payInterest()
 	n.Repeatable = s.write(repeatable...)
 
 	n.Checkpoint = must(s.Evidence().CreateCheckpoint(ctx, &pb.CreateCheckpointRequest{})).Document
@@ -226,5 +230,8 @@ func (s *site) carryOn(n *notes) {
 	s.wantFields(policy(policies-1), `"reading":79`)
 	s.wantCounts(s.undo("meter", false), &pb.RollbackCounts{Targets: 85, Keys: 5, Reverted: 5})
 	s.wantFields(policy(policies-1), `"premium":1200,"tax":0`)
+	if n.Fees != "" {
+		s.carryOnWithBooks(n)
+	}
 	s.wantIntact(n)
 }

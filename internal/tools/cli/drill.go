@@ -125,16 +125,16 @@ func (a *app) runDrill(ctx context.Context, o drill.Options, run func(context.Co
 		story.End()
 	}()
 	report, err := run(ctx, o, story)
+	if report != nil { // only part 1 has one
+		err = errors.Join(err, a.result(report, func() { report.Print(a.out()) }))
+	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("the drill was interrupted")
 	case err != nil:
 		return errors.New(err.Error()) // a call that the cluster found invalid is not this command misused
-	case report == nil:
-		return nil // part 1 has it
+	case report != nil && report.Violations > 0:
+		return exitStatus(exitFailure)
 	}
-	if err := a.result(report, func() { report.Print(a.out()) }); err != nil || report.Violations == 0 {
-		return err
-	}
-	return exitStatus(exitFailure)
+	return nil
 }

@@ -48,6 +48,10 @@ func (r *Report) Print(out io.Writer) {
 		}
 		line("  fault\tkill -9 %s, %s", strings.Join(f.Nodes, ", "), when)
 	}
+	if r.Unchecked {
+		line("\nNO VERDICT: the drill failed before it had checked the answers.")
+		return
+	}
 	line("  checked\t%s changes, %s reads, %s audit rows, %s conflicts",
 		thousands(r.Checked.Changes), thousands(r.Checked.Reads), thousands(r.Checked.AuditRows), thousands(r.Checked.Conflicts))
 	if s := r.Checked.Sampled; s != nil {

@@ -69,7 +69,9 @@ type Report struct {
 	ServerCPUMicros      float64 `json:"server_cpu_us_per_change"`
 	ClientCPUMicros      float64 `json:"client_cpu_us_per_change"`
 
-	Faults     []FaultReport           `json:"faults"`
+	Faults []FaultReport `json:"faults"`
+	// Unchecked says that the drill failed after the measured time. The report then has no verdict, gates or sizes.
+	Unchecked  bool                    `json:"unchecked,omitzero"`
 	Checked    Checked                 `json:"checked"`
 	Violations int                     `json:"violations"`
 	ByKind     map[check.Violation]int `json:"violations_by_kind,omitempty"`
@@ -146,26 +148,32 @@ type Second struct {
 	SlowAudits int `json:"slow_audits"`
 }
 
-// conclude fills in the report, once the figures and the meters hold every part's.
-func (d *drill) conclude(grownBytes float64) {
-	r, f, m, verdict := d.report, &d.figures, d.meters, check.Sum(d.figures.Findings...)
+// concludeFigures fills in what needs no read-back, once the figures and the meters hold every part's.
+func (d *drill) concludeFigures() {
+	r, f, m := d.report, &d.figures, d.meters
 	r.Seconds, r.Changes, r.Dropped, r.Backlog = f.Seconds, f.Total.Saved, f.WithWarmUp.Dropped, f.Backlog
 	r.ChangesPerS, r.OfferedPerS = float64(r.Changes)/r.Seconds, float64(f.Total.Offered)/r.Seconds
 	r.ExportRowsPerS, r.RefusedRequests, r.RefusedItems = float64(f.Total.Exported)/r.Seconds, f.Total.RefusedRequests, f.Total.RefusedItems
-	r.BytesPerChange = grownBytes / float64(verdict.Changes+verdict.FoldedChanges-d.Parts*d.names.keyCount())
-	r.BytesPerClientChange = grownBytes / float64(f.WithWarmUp.Saved+r.Age*r.Records+r.History)
 	if r.LoadedBytes = d.loadedBytes; r.ServerCoreCount > 0 {
 		r.ChangesPerCoreS = r.ChangesPerS / float64(r.ServerCoreCount)
 	}
 	r.ServerCPUMicros, r.ClientCPUMicros = d.serverCPU.seconds*1e6/float64(r.Changes), f.Total.CPU.Seconds()*1e6/float64(r.Changes)
 	r.concludeWaits(m, f.Series)
 	d.concludeUndos()
+	r.Unchecked = true
+}
 
+// concludeCheck fills in the rest.
+func (d *drill) concludeCheck(found findings, grownBytes float64) {
+	r, f, verdict, atRest := d.report, &d.figures, check.Sum(found.ByPart...), d.undos[0].AtRest
+	r.Unchecked, r.Reverted, r.Conflict, r.Derived = false, atRest.Reverted, atRest.Conflict, atRest.Derived
+	r.BytesPerChange = grownBytes / float64(verdict.Changes+verdict.FoldedChanges-d.Parts*d.names.keyCount())
+	r.BytesPerClientChange = grownBytes / float64(f.WithWarmUp.Saved+r.Age*r.Records+r.History)
 	r.Checked = Checked{Changes: verdict.Changes, Reads: verdict.Reads, AuditRows: verdict.Rows, Conflicts: verdict.Conflicts}
 	if d.History > 0 {
 		r.Checked.Sampled = &Sampled{d.sampleEvery(), verdict.FoldedChanges, verdict.FoldedRows}
 	}
-	r.Violations, r.ByKind, r.Examples = verdict.Violations(), verdict.Counts, slices.Concat(f.Examples, d.describe(verdict.Examples))
+	r.Violations, r.ByKind, r.Examples = verdict.Violations(), verdict.Counts, slices.Concat(found.Examples, d.describe(verdict.Examples))
 	r.Gates = r.gates()
 	r.GatesHeld = len(r.missedGates()) == 0
 }
@@ -189,7 +197,7 @@ func (r *Report) concludeWaits(m *meters, series []counters) {
 
 func (d *drill) concludeUndos() {
 	r, f, first := d.report, &d.figures, d.undos[0]
-	r.UndoS, r.Reverted, r.Conflict, r.Derived = first.took().Seconds(), first.AtRest.Reverted, first.AtRest.Conflict, first.AtRest.Derived
+	r.UndoS, r.Reverted, r.Conflict, r.Derived = first.took().Seconds(), first.AtCompletion.Reverted, first.AtCompletion.Conflict, first.AtCompletion.Derived
 	r.PlanS = first.planned.Seconds()
 	share := func(records int) float64 { return float64(records) / float64(r.BadChanges) }
 	r.Shares = Shares{share(f.RewrittenByJobs), share(f.RewrittenByStaff), share(f.Conflict), share(f.Derived), share(f.Chained)}

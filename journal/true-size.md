@@ -4,6 +4,9 @@
 
 1. **Do the gates hold on separate disks and networks?** One machine has one disk, no round trip, and cores for about 30,000 cold changes a second. Harbor needs 150,000.
 2. **Why were 991 machines slow?** Processes on one machine share their cores, so a node that does more than the others borrows theirs, and nothing shows. 200 machines of one core should show it.
+3. **Does anything break at 2 billion records and a billion changes?** Small ones take about 350 GB on each replica, which is five times one machine's free disk. At 24 GB a machine, three replicas with some slack need 72.
+   The checker needs about 250 bytes a record, so 25 clients of 32 GiB.
+4. **Do about 1,000 machines carry the peak, and undo 3 million changes in 60 s while five are lost?** What grows with the number of nodes was only extrapolated from 200.
 
 The machines were shared AMD EPYC virtual ones, with TLS. Traffic ran through tunnels on their own cores, which took about one core of a busy server. Like machines differ by up to a factor of two.
 Each run was made once. `scripts/machines` starts the nodes, the archive and the drill's parts, and times bare UDP round trips beside them.

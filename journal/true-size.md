@@ -6,7 +6,7 @@
 2. **Why were 991 machines slow?** Processes on one machine share their cores, so a node that does more than the others borrows theirs, and nothing shows. 200 machines of one core should show it.
 3. **Does anything break at 2 billion records and a billion changes?** Small ones take about 350 GB on each replica, which is five times one machine's free disk. At 24 GB a machine, three replicas with some slack need 72.
    The checker needs about 250 bytes a record, so 25 clients of 32 GiB.
-4. **Do about 1,000 machines carry the peak, and undo 3 million changes in 60 s while five are lost?** What grows with the number of nodes was only extrapolated from 200.
+4. **Do about 1,000 machines carry the peak, and undo 3 million changes in 60 s while five are lost?** What grows with the number of nodes was only extrapolated from 200. **This was not run:** the third took all the time.
 
 The machines were shared AMD EPYC virtual ones, with TLS. Traffic ran through tunnels on their own cores, which took about one core of a busy server. Like machines differ by up to a factor of two.
 Each run was made once. `scripts/machines` starts the nodes, the archive and the drill's parts, and times bare UDP round trips beside them.
@@ -62,6 +62,36 @@ The export made 30,009 rows a second. A change took 375 µs on the nodes and 80 
 
 Work was dropped throughout the cut, and not only in its failover. Our guess is that the node with the most groups set every job's pace: in the first run's cut, the others made 11,000 to 34,000 disk reads a second, unevenly.
 The last row's drops all fell in one minute, from second 884. Neither stretch was profiled.
+
+## Two billion records
+
+72 servers had 5 cores and 20 GiB each, in three zones, with 144 groups. Each held about 14 GB, so little was cold. The servers' code was `a60759e`'s. One clock was 500 ms ahead, and there was no archive and no past rollback.
+25 clients of 8 cores ran `--profile long --records 2000000000 --history 1000000000 --bad-changes 3000000 --rate 150000 --duration 4m --job-sessions 64`. We expected 35 minutes, and it took twice that.
+
+| | Must reach | Result |
+| --- | --- | --- |
+| The load | | 771 s, and 122 bytes a record on each replica |
+| The history | | 915 s, or 1.09 million changes a second |
+| The mix, for 1,499 s | 150,000 a second, none dropped | 149,242. **1,065,553 dropped, or 0.5%** |
+| The undo | 60 s | **1,475 s**, of which its plan took 1,254 |
+| An emptied node votes | 60 s | **In one group of six after 35 s, and in four after 72.** Its zone was then cut off for 30 s. All voted after 155 s, and were whole after 270 |
+| Saves: median; p99 of the median and the worst 10 s | A p99 of 25 ms | 23; **567 and 22,512** |
+| First audit pages, p99 | 100 ms | **1,459** |
+| The export | 15,000 rows a second | 27,482 |
+| CPU for a change, µs: nodes; drill | | 774; 196 |
+| A bare round trip's p99, ms: between servers; from clients | | 42; 54 |
+| Cores withheld from the mean server; the mean client | | 0.8 of 5; 1.8 of 8 |
+
+**The run has no verdict.** The read-back ended with no error after 15 minutes, although one machine was lost for good after the plan, for a reason that we do not know.
+But our time was over, and we gave the machines back 75 s into the check. The figures are from before the read-back.
+
+- **The undo mostly waited.** In three sets of profiles from all servers, the trace had about 1% of the CPU or less. It began with a search, and seven minutes later was reading history in windows.
+  Groups were handed over for speed about 130 times during the plan, in nearly every minute. A new leader in any group loses the whole search, and each loss halves the windows.
+  That is our guess at the cause, as [among 200](#why-the-undo-was-slow). The steps were not logged, and no run without handovers was made. Once started, 96% of the keys were decided within about 3 s. The other 218 s were not split between the trace and the list.
+- **A replica votes only once its copy has all its group's rows,** which were 2 GB a node. The first four copies ended 11 to 16 s apart. So the wait should grow with a node's records, here 83 million.
+- **The faults dropped nothing.** A node lost power at second 795, one was emptied at 861, and a zone was cut off from 945 to 976. All fell in the plan, and none among the reverts.
+  93% of the drops came before second 234, with no fault. Their cause was not found. The servers were being profiled for a third of that time.
+- Looking up heads in the rows took 11 to 13% of the nodes' CPU, and the live state's sweep of heads 5 to 13%.
 
 ## Two hundred machines
 

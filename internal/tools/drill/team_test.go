@@ -3,25 +3,24 @@ package drill
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/tools/drill/check"
+	"github.com/harbor-mutual/recant/internal/tools/local"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// FreeAddress returns a loopback address that nothing listens on.
+// FreeAddress returns a loopback address that nothing listens on, and that no other test will take.
 func FreeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := local.FreePorts(1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	return listener.Addr().String()
+	return fmt.Sprint("127.0.0.1:", port)
 }
 
 // inTeam runs play in each of the parts, and returns their errors.

@@ -34,6 +34,7 @@ func TestMoreGroupsChangeNoAnswer(t *testing.T) {
 				check(err)
 				w.site = start(t, dir, token, store.Options{})
 				w.each(0, policies, func(key string) client.Write { return put("import", key, `{"premium":1,"tax":0}`) })
+				must(w.CreateIndex(t.Context(), "balances", "policy/", "premium")) // an interview looks records up in it
 				var earlier []*notes
 				for range 2 {
 					w.wander(25)

@@ -9,5 +9,5 @@ Fixed.
   A status cannot be had that way, as its counts are of the watermark itself. So each step also judges the changes that are late at its watermark, without taking them, and keeps their effect in the checkpoint, apart from the counts.
 - **Cost:** One more call to every group for each page, detail or resolve. Each group reads the changes just past the moment, if a transaction was then under way. Neither was measured.
 - **Turned down, unbuilt:** Moving the moment to one that no transaction straddles: under load there is none, and a caller's `as_of` must stay. Having the trace take events by commit time: saved spans would lie above the watermark, from which a new leader goes on.
-- **Left:** If a rollback decides a key between a transaction's commit and that key's write, lists show the decision from the commit time on.
+- **It led to** [decisions shown early](conflict-list-shows-decision-early.md), which is fixed too.
 - **Tests:** `TestAConflictListShowsAllOfATransactionOrNone` in internal/verify/sim, for lists, filters and bulk jobs. The trace's model checks the counts at each watermark. Details and previews have no test of this.

@@ -64,7 +64,7 @@ func (d *View) History(key string) (*trace.History, error) {
 	if err := d.Job.Step(d.Ctx); err != nil {
 		return nil, err
 	}
-	return trace.HistoryOf(d.rows, key, d.AsOf.For(key))
+	return trace.HistoryOf(d.rows, key, d.AsOf)
 }
 
 // CaseAt returns the case of a conflict, given the version of its key.

@@ -215,7 +215,7 @@ func (s sampler) target(key string) (*change.Change, error) {
 		}
 		version = c.Prev
 	}
-	h, err := trace.HistoryOf(s.traced, key, s.cut.For(key))
+	h, err := trace.HistoryOf(s.traced, key, s.cut)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -64,4 +65,39 @@ func TestAScanReadsWhatWasCommittedByItsMoment(t *testing.T) {
 	slow.Test(t)
 	t.Run("windows", func(t *testing.T) { traceEach(t, 60, 0, newLaggingModel) })
 	t.Run("searches", func(t *testing.T) { traceEach(t, 60, plenty, newLaggingModel) })
+}
+
+// Each change that follows its key's decision is read as a late one, from just before that decision.
+func TestALateChangeIsShownWithoutTheDecisionBeforeIt(t *testing.T) {
+	met := map[Kind]bool{}
+	for seed := uint64(3); seed < 8000; seed += 4 { // these have every kind
+		m := newModel(seed, 60)
+		if err := m.driver(t).Advance(t.Context(), m.end, true, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		for key, all := range m.byKey {
+			i := slices.IndexFunc(all, (*entry).isDecision)
+			if i < 0 || i+1 == len(all) {
+				continue
+			}
+			late := all[i+1].Version
+			moment := Moment{At: all[i].Version - 1, Late: map[string]hlc.Timestamp{key: late}}
+			met[all[i].kind], m.byKey[key] = true, slices.Delete(slices.Clone(all), i, i+1)
+			check := func(h *History, err error) bool {
+				if err != nil {
+					t.Fatal(err)
+				}
+				got, want := fmt.Sprint(h.Conflict(late), h.Outcome(late)), fmt.Sprint(m.finding(key, late).conflict, m.outcomes(key, "", late)[key])
+				if got != want {
+					t.Errorf("with seed %d, %q at %v is %s, want %s", seed, key, moment, got, want)
+				}
+				return false
+			}
+			check(HistoryOf(m.groupOf(key).rows, key, moment))
+			Histories(m.groupOf(key).rows, "", key, moment)(check)
+		}
+	}
+	if len(met) != 4 {
+		t.Errorf("the only kinds of decision were %v", met)
+	}
 }

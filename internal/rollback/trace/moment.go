@@ -2,6 +2,7 @@ package trace
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -33,6 +34,25 @@ func MomentOf(at hlc.Timestamp, late func(hlc.Timestamp) iter.Seq2[*change.Chang
 
 // For returns the time up to which the moment shows a key's versions and spans.
 func (m Moment) For(key string) hlc.Timestamp { return max(m.At, m.Late[key]) }
+
+// dropDecision takes out of a history, read up to a late change, a decision that came between the moment and that change.
+// Decisions do not wait for locks, and nothing else can come there. See journal/bugs/conflict-list-shows-decision-early.md.
+func (h *History) dropDecision(moment, late hlc.Timestamp) {
+	if late == moment {
+		return
+	}
+	i := h.upTo(moment)
+	if i == len(h.spans) || h.spans[i].from == late {
+		return
+	}
+	decided := h.spans[i].state &^ h.at(moment)
+	if decided.has(undone) {
+		decided |= returned
+	}
+	if h.spans = slices.Delete(h.spans, i, i+1); i < len(h.spans) {
+		h.spans[i].state &^= decided
+	}
+}
 
 // Through returns how far the trace must have been saved.
 func (m Moment) Through() hlc.Timestamp {

@@ -158,12 +158,16 @@ func historiesWith(rows Rows, prefix, from string, asOf Moment, onlyListed bool)
 }
 
 // HistoryOf returns one key's spans, on the same terms as Histories.
-func HistoryOf(rows Rows, key string, asOf hlc.Timestamp) (*History, error) {
+func HistoryOf(rows Rows, key string, asOf Moment) (*History, error) {
 	packs, err := PacksOf(rows)
 	if err != nil {
 		return nil, err
 	}
-	return packs.HistoryOf(rows, key, asOf)
+	h, err := packs.HistoryOf(rows, key, asOf.For(key))
+	if err == nil {
+		h.dropDecision(asOf.At, asOf.For(key))
+	}
+	return h, err
 }
 
 // Packs serve many look-ups, as of any moment that had been saved when they were listed.
@@ -201,6 +205,7 @@ func histories(rows Rows, packs []string, prefix, from []byte, asOf Moment, only
 		var malformed error
 		wanted, passed, upTo := true, 0, asOf.At
 		flush := func() bool {
+			h.dropDecision(asOf.At, upTo)
 			if passed++; len(h.spans) == 0 || onlyListed && !h.spans[len(h.spans)-1].state.listed() && passed%keysPerLook != 0 {
 				return true
 			}

@@ -174,7 +174,7 @@ func (w *world) histories(t testing.TB, prefix, from string, asOf hlc.Timestamp)
 
 func (w *world) historyOf(t testing.TB, key string, asOf hlc.Timestamp) *History {
 	t.Helper()
-	h, err := HistoryOf(w.groupOf(key).rows, key, asOf)
+	h, err := HistoryOf(w.groupOf(key).rows, key, Moment{At: asOf})
 	if err != nil {
 		t.Fatal(err)
 	}

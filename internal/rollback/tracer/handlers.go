@@ -103,7 +103,7 @@ func (s *Tracer) handleConflict(ctx context.Context, r *replica.Replica, req *pb
 		return nil, err
 	}
 	asOf := moment.For(req.GetKey())
-	h, err := trace.HistoryOf(rows, req.GetKey(), asOf)
+	h, err := trace.HistoryOf(rows, req.GetKey(), moment)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (s *Tracer) handleTaint(ctx context.Context, r *replica.Replica, req *pb.Ta
 	}
 	resp := &pb.TaintResponse{}
 	for _, ref := range req.GetRefs() {
-		h, err := trace.HistoryOf(rows, ref.GetKey(), moment.For(ref.GetKey()))
+		h, err := trace.HistoryOf(rows, ref.GetKey(), moment)
 		if err != nil {
 			return nil, err
 		}

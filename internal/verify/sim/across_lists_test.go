@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -94,6 +95,57 @@ func TestADryRunCountsEveryLinkedKeyWhileSomeChange(t *testing.T) {
 		})
 		if len(list.Conflicts) != 2*pairs || counts.Matched != 2*pairs {
 			t.Errorf("of %d linked keys the list has %d, and its dry run counts %v", 2*pairs, len(list.Conflicts), counts)
+		}
+	})
+}
+
+// The order to decide is on its way while the transaction commits, and arrives before the locked key is written.
+func TestAListShowsNoDecisionBeforeItIsMade(t *testing.T) {
+	slow.Test(t)
+	cross(t, func(x *crossing) {
+		put := func(actor, value string) *recantpb.Ref {
+			writes := settingAll(value, x.locked).Writes
+			writes[0].Actor = actor
+			return &recantpb.Ref{Key: x.locked, Version: mustCall(x.locker, api.Write, &recantpb.WriteRequest{Writes: writes}).Results[0].Version}
+		}
+		x.request.Reads = []*recantpb.Ref{put("job", "7")}
+		put("clerk", "8")
+		id, driving := "", 3-x.deciding
+		for id == "" || x.layout.GroupOf(record.Prefix+id) != driving {
+			id = demand(x.scenario, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, DryRun: true}).Id
+		}
+		x.await(func() error {
+			if plan := demand(x.scenario, api.GetRollback, &recantpb.GetRollbackRequest{Id: id}); plan.State != recantpb.RollbackState_ROLLBACK_STATE_PLANNED {
+				return fmt.Errorf("the plan is %v", plan)
+			}
+			return nil
+		})
+
+		drivers := x.machines[3*driving:][:3]
+		func() {
+			for _, m := range drivers {
+				defer x.network.Lengthen(m.host, x.locker.host, 250*time.Millisecond)()
+			}
+			go func() {
+				_, _ = call(drivers[0], api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_START})
+			}()
+			time.Sleep(100 * time.Millisecond)
+			x.holdAt(decided, 700*time.Millisecond)
+		}()
+		<-x.answered
+		x.must(x.err)
+		x.awaitRollback(id)
+
+		written, commit := x.reply.Results[0].Version, x.reply.Results[1].Version
+		const derived, edited = recantpb.ConflictKind_CONFLICT_KIND_DERIVED, recantpb.ConflictKind_CONFLICT_KIND_EDITED
+		for asOf, want := range map[uint64][]recantpb.ConflictKind{commit - 1: nil, commit: {derived, derived}, written - 1: {derived, edited}, written: {derived, edited}} {
+			var kinds []recantpb.ConflictKind
+			for _, c := range demand(x.scenario, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, AsOf: asOf}).Conflicts {
+				kinds = append(kinds, c.Kind)
+			}
+			if !slices.Equal(kinds, want) {
+				t.Errorf("the commit is at %d and the write at %d, and the list as of %d has %v, not %v", commit, written, asOf, kinds, want)
+			}
 		}
 	})
 }

@@ -175,7 +175,7 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			rowKey := s.table.rowKey(key)
 			if g.noteLate(s); s.table == Retries {
 				g.dirty.Scatter(rowKey, viewString(s.value))
-				g.lastRetry = max(g.lastRetry, rowKey)
+				g.retryKeys.add(rowKey)
 			} else {
 				g.dirty.Set(rowKey, viewString(s.value))
 			}

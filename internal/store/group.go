@@ -84,8 +84,7 @@ type Group struct {
 	dirty                   *kv.Layer    // rows since the last freeze
 	frozen                  *kv.Layer    // rows that a running checkpoint is writing, or nil
 	dirtyIndex, frozenIndex *recentIndex // of those layers
-	// No key of the Retries table is above lastRetry.
-	lastRetry string
+	retryKeys               retryKeys
 	// lateRows is nil unless heirs are prepared, or being prepared.
 	lateRows *lateRows
 	// suspensions is that whole table, which every write consults.
@@ -165,16 +164,12 @@ func (g *Group) adopt(state *groupState) error {
 	g.dirty, g.frozen, g.headSeeds = kv.NewLayer(), nil, newHeadSeeds()
 	g.dirtyIndex, g.frozenIndex, g.trusted = newRecentIndex(), nil, 0
 
-	var err error
-	if g.lastRetry, err = g.store.db.LastKey(g.space(), Retries.prefix(), (Retries + 1).prefix()); err != nil {
-		return err
-	}
 	rows, err := g.store.db.NewCursor(g.space())
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	g.suspensions = map[string]string{}
+	g.retryKeys, g.suspensions = readRetryKeys(rows), map[string]string{}
 	prefix := Suspensions.prefix()
 	for ok := rows.Seek(prefix); ok && strings.HasPrefix(rows.Key, prefix); ok = rows.Next() {
 		g.suspensions[rows.Key[len(prefix):]] = rows.Value

@@ -79,7 +79,7 @@ func versionOf(text string) hlc.Timestamp {
 
 // recent looks a row up in memory, with g.mu held.
 func (g *Group) recent(rowKey string) (value string, known bool) {
-	if rowKey > g.lastRetry && strings.HasPrefix(rowKey, Retries.prefix()) {
+	if g.retryKeys.rulesOut(rowKey) {
 		return "", true
 	}
 	if value, known = g.dirty.Get(rowKey); known {

@@ -12,6 +12,9 @@ const perWord = 4
 // New returns an empty filter with room for at least n hashes, in 2 to 4 bytes each.
 func New(n int) Filter { return make(Filter, 1<<bits.Len(uint(max(n-1, 0)/perWord))) }
 
+// Full returns a filter that may have every hash.
+func Full() Filter { return Filter{^uint64(0)} }
+
 // Room returns how many hashes the filter is meant for. With more it is wrong more often.
 func (f Filter) Room() int { return len(f) * perWord }
 

@@ -69,7 +69,7 @@ func (m *Marks) Set(id string, asOf hlc.Timestamp, kind Kind, keys ...string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
-		m.spilled[id] = everyKey()
+		m.spilled[id] = bloom.Full()
 		return
 	}
 	becomes := map[uint32]uint32{}
@@ -128,8 +128,6 @@ func (m *Marks) buildFilter() {
 	}
 }
 
-func everyKey() bloom.Filter { return bloom.Filter{^uint64(0)} }
-
 func (m *Marks) spill(id string, hash keyHash) {
 	if m.spilled[id] == nil {
 		const mostBytesPerKey, leastKeys = 4, 1 << 10
@@ -145,11 +143,11 @@ func (m *Marks) Close() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for id := range m.spilled {
-		m.spilled[id] = everyKey()
+		m.spilled[id] = bloom.Full()
 	}
 	for _, l := range m.lists.byNumber {
 		for _, id := range l.open {
-			m.spilled[id] = everyKey()
+			m.spilled[id] = bloom.Full()
 		}
 	}
 	m.room.take(-m.room.held)

@@ -243,7 +243,7 @@ func (w *world) Call(ctx context.Context, reqs Requests) (Replies, error) {
 			g.lose()
 		}
 		var err error
-		if replies[id], err = g.ownPart().Handle(ctx, reqs[id]); err != nil {
+		if replies[id], err = g.handle(ctx, reqs[id]); err != nil {
 			return nil, err
 		}
 	}
@@ -260,13 +260,24 @@ type group struct {
 	part       *Part
 	index      *watch.Index
 	last       *entry // that was read
+	asked      *pb.StepRequest
+	reply      *pb.StepResponse
+}
+
+// handle repeats its last reply if it is asked the same again, as a leader does.
+func (g *group) handle(ctx context.Context, req *pb.StepRequest) (_ *pb.StepResponse, err error) {
+	if g.asked != req || g.reply == nil {
+		g.asked = req
+		g.reply, err = g.ownPart().Handle(ctx, req)
+	}
+	return g.reply, err
 }
 
 func (g *group) lose() {
 	if g.part != nil {
 		g.part.Unload()
 	}
-	g.part, g.index = nil, nil
+	g.part, g.index, g.asked = nil, nil, nil
 }
 
 func (g *group) ownPart() *Part {

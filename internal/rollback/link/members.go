@@ -24,8 +24,8 @@ func (s *Linker) handleNamed(ctx context.Context, r *replica.Replica, req *pb.Me
 		return nil, err
 	}
 	g, resp := r.Store(), &pb.Members{}
-	if !g.HasTransactions() {
-		return resp, nil
+	if !g.HasTransactions() { // it may have other targets, and to look would cost more than to assume so
+		return &pb.Members{Singles: true}, nil
 	}
 	var after hlc.Timestamp
 	if req.GetFrom() != "" {

@@ -149,3 +149,22 @@ func TestAListShowsNoDecisionBeforeItIsMade(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUndoOfTransactionsReachesGroupsThatHaveHadNone(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 3), func(s *scenario) {
+		keys := []string{s.keyInGroup("a", 0), s.keyInGroup("b", 1), s.keyInGroup("c", 2)}
+		s.awaitRest()
+		demand(s, api.Transact, settingAll("1", keys[:2]...))
+		demand(s, api.Write, &recantpb.WriteRequest{Writes: settingAll("1", keys[2]).Writes})
+		id := demand(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"teller"}, AllTime: true}}).Id
+		s.awaitRollback(id)
+		if counts := demand(s, api.GetRollback, &recantpb.GetRollbackRequest{Id: id}).Counts; counts.Targets != 3 || counts.Reverted != 3 {
+			t.Errorf("the rollback of three changes counts %v", counts)
+		}
+		for _, r := range demand(s, api.Get, &recantpb.GetRequest{Keys: keys}).Records {
+			if r.Value != nil {
+				t.Errorf("%v was not undone", r)
+			}
+		}
+	})
+}

@@ -13,7 +13,7 @@ func takingEarlyRefusals(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, recantpb.EarlyRefusalsHeader, "1")
 }
 
-// refuseEarly answers a part whose only write has been refused. A stand-in takes the answer that the request's reply will bring.
+// refuseEarly answers a part whose only write has been refused.
 func (s *stream) refuseEarly(reply *recantpb.StreamResponse) {
 	s.channel.node.client.after.heard(reply.After)
 	s.mu.Lock()
@@ -21,7 +21,7 @@ func (s *stream) refuseEarly(reply *recantpb.StreamResponse) {
 	refusal, parts, first := reply.GetEarlyRefusal(), s.pending[reply.Id].parts, 0
 	for i, p := range parts {
 		if first == int(refusal.Item) && len(p.writes) == 1 && refusal.Error != nil {
-			parts[i] = &part{destination: p.destination, writes: p.writes, done: make(chan answer, 1)}
+			parts[i] = p.standIn()
 			p.done <- answer{part: p, reply: reply, results: []*recantpb.WriteResult{{Error: refusal.Error}}, current: s.current}
 			return
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -64,10 +65,10 @@ func (s *splitter) partFor(to destination) *part {
 
 // exchange sends the parts and hands each one's answer to handle. Once it returns, nothing reads
 // the caller's buffers.
-func exchange(ctx context.Context, which lane, parts []*part, handle func(answer)) {
+func exchange(ctx context.Context, which lane, finalFrom time.Time, parts []*part, handle func(answer)) {
 	done := make(chan answer, len(parts))
 	for _, p := range parts {
-		p.done = done
+		p.done, p.finalFrom = done, finalFrom
 		var stalled int32
 		if p.detour != nil && p.detour.leaderless {
 			stalled = p.node.stalled[which].Add(1)

@@ -41,8 +41,23 @@ func (l *channel) enrol(ctx context.Context, finalFrom time.Time) (_ context.Con
 	}
 }
 
-// spareFinal cancels the attempts that are not spared, and reports whether any is left.
+// A get or a write is spared only if its node has lived for longWork since it was sent. On a busy stream any request soon sees
+// another's reply, and a caller who does its own retries must be able to leave a lost node as quickly as the client would.
+const longWork = 500 * time.Millisecond
+
+func (l *channel) noteAlive() { l.aliveAt.Store(new(time.Now())) }
+
+// spareFinal ends the attempts that are not spared, and reports whether any is left.
 func (l *channel) spareFinal() bool {
+	now, alive := time.Now(), l.aliveAt.Load()
+	streamed := l.stream.failAllBut(nil, func(req request, p *part) bool {
+		final := !p.finalFrom.IsZero() && !now.Before(p.finalFrom)
+		return final && !p.withdrawn && alive != nil && alive.Sub(req.sent) >= longWork
+	})
+	return l.spareUnary() || streamed
+}
+
+func (l *channel) spareUnary() bool {
 	u := &l.unary
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -301,7 +301,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 		p.bytes, p.alone = p.bytes+it.bytes, b.alone
 	}
 	again = todo[:0]
-	exchange(ctx, b.lane, split.parts, func(a answer) {
+	exchange(ctx, b.lane, b.retry.finalFrom(), split.parts, func(a answer) {
 		for j, i := range a.part.index {
 			it := &b.items[i]
 			if it.last = a.err; a.err == nil {

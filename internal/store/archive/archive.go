@@ -28,7 +28,7 @@ type Options struct {
 	// Settings returns where bundles may be.
 	Settings func() cluster.Archive
 	Open     func(location string) (shelf.Shelf, error)
-	// CacheBytes bounds the chunks that are kept. The default is 32 MiB.
+	// CacheBytes bounds the pages that are kept, and as much again their tags. The default is 32 MiB.
 	CacheBytes int64
 	// Waiting, if set, is called as a reader begins to wait for the archive, and its result as the wait ends.
 	Waiting func() (done func())
@@ -43,17 +43,20 @@ type Archive struct {
 	Reads, Failures atomic.Uint64
 	// arrived counts the bytes of all downloads, as they come.
 	arrived atomic.Int64
+	tagKey  func() string
 
-	mu     sync.Mutex
-	places map[string]*place
-	cache  cache
-	ahead  readAhead
+	mu      sync.Mutex
+	places  map[string]*place
+	cache   cache
+	checked checkedChunks
+	ahead   readAhead
 }
 
 // New returns an Archive, which touches nothing until it is used.
 func New(opts Options) *Archive {
-	a := &Archive{opts: opts, places: map[string]*place{}}
+	a := &Archive{opts: opts, places: map[string]*place{}, tagKey: sync.OnceValue(rand.Text)}
 	a.cache = cache{limit: cmp.Or(opts.CacheBytes, 32<<20), parts: map[partID]*part{}}
+	a.checked = checkedChunks{tags: map[chunkID][]tag{}, most: int(a.cache.limit / taggedChunkBytes)}
 	a.ahead = readAhead{window: firstWindow, wished: map[partID]bool{}}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if opts.Waiting == nil {

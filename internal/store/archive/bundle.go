@@ -10,7 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
-// chunkBytes is the least that is read. It crosses a network in much less than a round trip, and keeps the
+// chunkBytes is the least that a table can check. It crosses a network in much less than a round trip, and keeps the
 // table of a full segment to 16 KiB.
 const chunkBytes = 64 << 10
 
@@ -42,8 +42,6 @@ func (b Bundle) Name() string {
 }
 
 func chunksIn(size int64) int { return int((size + chunkBytes - 1) / chunkBytes) }
-
-func (b Bundle) chunkSize(number int) int64 { return min(chunkBytes, b.Size-int64(number)*chunkBytes) }
 
 // TableBytes returns how much a bundle adds to a file of some size.
 func TableBytes(size int64) int { return chunksIn(size) * sha256.Size }

@@ -12,7 +12,7 @@ const (
 	wishLasts = 5 * time.Second
 )
 
-// readAhead has the chunks that may soon be wanted, and have not been asked for. Archive.mu guards it.
+// readAhead has the pages that may soon be wanted, and have not been asked for. Archive.mu guards it.
 type readAhead struct {
 	window int64
 	queue  []wish
@@ -28,7 +28,7 @@ type wish struct {
 }
 
 func (w wish) id() partID   { return partID{w.from.bundle.Hash, w.number} }
-func (w wish) bytes() int64 { return w.from.bundle.chunkSize(w.number) }
+func (w wish) bytes() int64 { return w.from.bundle.pageSize(w.number) }
 
 func (q *readAhead) push(w wish) {
 	q.queue, q.wished[w.id()], q.bytes = append(q.queue, w), true, q.bytes+w.bytes()
@@ -54,9 +54,16 @@ func (r *remote) Prefetch(offset, end int64) {
 	a, now := r.archive, time.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for number := int(offset / chunkBytes); offset < end && number < chunksIn(end) && a.cache.awaited+a.ahead.bytes < a.cache.limit/2; number++ {
-		if w := (wish{r, number, now}); a.cache.use(w.id()) == nil && !a.ahead.wished[w.id()] {
-			a.ahead.push(w)
+	lacks := func(w wish) bool { return a.cache.use(w.id()) == nil && !a.ahead.wished[w.id()] }
+	for number := int(offset / pageBytes); offset < end && number < pagesIn(end) && a.cache.awaited+a.ahead.bytes < a.cache.limit/2; number++ {
+		if !lacks(wish{r, number, now}) {
+			continue
+		}
+		s := r.checkable(number, number+1)
+		for w := (wish{r, s.first, now}); w.number < s.end; w.number++ {
+			if lacks(w) {
+				a.ahead.push(w)
+			}
 		}
 	}
 	a.readOn()
@@ -69,7 +76,7 @@ func (a *Archive) readOn() {
 		if time.Since(first.made) >= wishLasts {
 			continue
 		}
-		end, limit := first.number+1, first.number+min(chunksPerRequest, chunksIn(q.window/2))
+		end, limit := first.number+1, first.number+pagesPerChunk*min(chunksPerRequest, chunksIn(q.window/2))
 		for end < limit && len(q.queue) > 0 && q.queue[0].id() == (partID{first.id().bundle, end}) {
 			end = q.pop().number + 1
 		}
@@ -77,7 +84,7 @@ func (a *Archive) readOn() {
 	}
 }
 
-// timeFetch is called as a request for chunks begins, and its result once they are settled.
+// timeFetch is called as a request for pages begins, and its result once they are settled.
 func (a *Archive) timeFetch() (done func()) {
 	began, arrived := time.Now(), a.arrived.Load()
 	return func() {

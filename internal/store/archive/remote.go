@@ -2,18 +2,18 @@ package archive
 
 import (
 	"container/list"
-	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
 const (
-	// tablePart stands for a bundle's table among the numbers of its chunks.
+	// tablePart stands for a bundle's table among the numbers of its pages.
 	tablePart = -1
 	// chunksPerRequest divides a long read, so that its requests share the wait and each is quick.
 	chunksPerRequest = 16
+	// With crowdedBytes on their way, a page that nobody has asked for is likely to leave the cache before it is wanted.
+	crowdedBytes = 1 << 20
 )
 
 type partID struct {
@@ -21,7 +21,7 @@ type partID struct {
 	number int
 }
 
-// part is a chunk or a table. data and err are set before ready is closed.
+// part is a page or a table. data and err are set before ready is closed.
 type part struct {
 	id    partID
 	bytes int64
@@ -86,6 +86,7 @@ func (a *Archive) Forget() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.cache.shrinkTo(0)
+	clear(a.checked.tags)
 }
 
 // remote reads one bundle's segment.
@@ -114,7 +115,7 @@ func (r *remote) ReadAt(buf []byte, offset int64) error {
 		if p.err != nil {
 			return p.err
 		}
-		n := copy(buf, p.data[offset%chunkBytes:])
+		n := copy(buf, p.data[offset%pageBytes:])
 		buf, offset = buf[n:], offset+int64(n)
 	}
 	return nil
@@ -125,7 +126,7 @@ func (r *remote) Has(offset, end int64) bool {
 	a := r.archive
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for number := int(offset / chunkBytes); number < chunksIn(end); number++ {
+	for number := int(offset / pageBytes); number < pagesIn(end); number++ {
 		if p := a.cache.parts[partID{r.bundle.Hash, number}]; p == nil || p.place == nil {
 			return false
 		}
@@ -133,74 +134,22 @@ func (r *remote) Has(offset, end int64) bool {
 	return true
 }
 
-// start returns the chunks that hold a range, and at once asks for those that nobody has.
-func (r *remote) start(offset, end int64) []*part {
+// start returns the pages that hold a range, and at once asks for those that nobody has.
+func (r *remote) start(offset, end int64) (pages []*part) {
 	if offset >= end {
 		return nil
 	}
-	r.archive.mu.Lock()
-	defer r.archive.mu.Unlock()
-	return r.claim(int(offset/chunkBytes), chunksIn(end))
-}
-
-// claim is start for a caller who holds Archive.mu. The table is asked for beside the chunks, so a first read takes one round trip.
-func (r *remote) claim(first, end int) (parts []*part) {
-	a, b := r.archive, r.bundle
-	var runs [][]*part
-	for number, joins := first, false; number < end; number++ {
-		p, fetch := a.cache.claim(partID{b.Hash, number}, b.chunkSize(number))
-		if last := len(runs) - 1; fetch && joins && len(runs[last]) < chunksPerRequest {
-			runs[last] = append(runs[last], p)
-		} else if fetch {
-			runs = append(runs, []*part{p})
-		}
-		parts, joins = append(parts, p), fetch
+	a, first, last := r.archive, int(offset/pageBytes), pagesIn(end)-1
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	page := func(number int) *part { return a.cache.parts[partID{r.bundle.Hash, number}] }
+	// A reader who goes from block to block would wait for each, so it gets the rest of the chunk too.
+	if page(first-1) != nil && page(last) == nil && a.cache.awaited < crowdedBytes {
+		end = min(int64(chunksIn(end))*chunkBytes, r.bundle.Size)
 	}
-	if len(runs) == 0 {
-		return parts
+	r.claim(first, pagesIn(end))
+	for number := first; number <= last; number++ {
+		pages = append(pages, page(number))
 	}
-	table, fetch := a.cache.claim(partID{b.Hash, tablePart}, int64(TableBytes(b.Size)))
-	if fetch {
-		go r.fetchTable(table)
-	}
-	for _, run := range runs {
-		go r.fetchChunks(table, run)
-	}
-	return parts
-}
-
-func (r *remote) fetchTable(table *part) {
-	var data []byte
-	err := r.archive.anywhere(r.bundle, func(location string) (err error) {
-		if data, err = r.archive.readPart(location, r.bundle, r.bundle.Size, table.bytes); err == nil && sha256.Sum256(data) != r.bundle.TableHash {
-			return ErrBad
-		}
-		return err
-	})
-	r.archive.settle(table, data, err)
-}
-
-func (r *remote) fetchChunks(table *part, run []*part) {
-	first, length := run[0].id.number, int64(len(run)-1)*chunkBytes+run[len(run)-1].bytes
-	chunks, done := make([][]byte, len(run)), r.archive.timeFetch()
-	err := r.archive.anywhere(r.bundle, func(location string) error {
-		data, err := r.archive.readPart(location, r.bundle, int64(first)*chunkBytes, length)
-		if <-table.ready; err != nil || table.err != nil {
-			return err
-		}
-		for i := range run {
-			// Each has its own memory, or one that stayed in the cache would keep its neighbours'.
-			if chunks[i] = slices.Clone(data[i*chunkBytes:][:run[i].bytes]); !matches(table.data, first+i, chunks[i]) {
-				return ErrBad
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		err = table.err
-	}
-	for i, p := range run {
-		r.archive.settle(p, chunks[i], err)
-	}
-	done()
+	return pages
 }

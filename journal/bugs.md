@@ -196,3 +196,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [One lagging follower could have its two healthy peers killed for want of memory](bugs/lagging-follower-fills-leaders-memory.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
+- [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).
+- [One stall of a node ended a get or a write that was past RetryFor](bugs/stall-ends-last-get-or-write.md).

@@ -44,7 +44,7 @@ The 18 nodes had 1,536 MiB each, `--cache 256MiB`, 1,000 past rollbacks and 32 j
 A node lost power 4 s into the undo, for 10 s; only its log was on a disk that drops unsynced writes. Later a zone was cut off for 60 s.
 
 **The first run failed, and has no report and no verdict.** It served for the 20 minutes, and undid the job in 31.7 s although the victim was the driver. One more node was killed for its memory, and restarted. Then, in the read-back,
-320 listings by prefix went through archived history at once. The archive sent 700 MB a second for about 17 MB of rows, and a page took over the drill's two minutes. The cause was not found, and **that is not fixed**.
+320 listings by prefix went through archived history at once. The archive sent 700 MB a second for about 17 MB of rows, and a page took over the drill's two minutes. The simulation later showed the same ratio, and [its cause](bugs/exports-read-whole-chunks.md).
 
 The second run had the fixes below and the smaller windows. When its measured time ended, we lifted the limit on memory, and served each node's bundles from its own machine. So it does not clear the first one's failure.
 

@@ -5,5 +5,5 @@
 - **Cause:** One missed probe closed the connection, so that its calls could go elsewhere. A call that was past `RetryFor` could not.
 - **Fix:** The connection stays open for such a call, if the node has been heard since it began, until a probe has gone unanswered for 12 s. Its other calls leave as before. Nothing is sent again later than it was.
 - **Cost:** If the node stays silent, that call fails 12 s later than it did.
-- **What is left:** `Get`, `Put` and the other calls of records share a stream, which [still ends at the first missed probe](stall-ends-last-get-or-write.md).
+- **Gets and writes** share a stream, and were [fixed later](stall-ends-last-get-or-write.md).
 - **Test:** `TestACallPastRetryForOutlastsStallsOfItsNode` and its neighbours, in client.

@@ -25,6 +25,8 @@ Each case began with a restart. Pages had 1,000 rows, and a prefix had a tenth o
 
 Of the 320, every build refused 113 at once, as over the caller's share. With tags alone, a reader who went through 32 chunks again, block by block, made 512 requests in a row. So the last column was kept.
 
+`BenchmarkAuditFromAfar`, whose reads are all first ones, made 823 requests for 34 MB before, and 830 for 35 after. It took 0.45 and 0.56 s, in one run each on overloaded cores, which does not settle what the tags cost it.
+
 ## What is left
 
 - **An export that meets each chunk once gains nothing,** and that is usual when it is small beside the archive. A finer table in each bundle would cure it, and changes the format.

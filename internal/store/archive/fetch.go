@@ -19,9 +19,8 @@ type stretch struct {
 func (r *remote) claim(first, end int) {
 	var runs [][]stretch
 	var table *part
-	for next := first; first < end; first = next {
-		next = min(end, (first/pagesPerChunk+1)*pagesPerChunk)
-		s := r.claimInChunk(first, next)
+	for start := first - first%pagesPerChunk; start < end; start += pagesPerChunk {
+		s := r.claimInChunk(max(first, start), min(end, start+pagesPerChunk))
 		if len(s.parts) == 0 {
 			continue
 		}

@@ -58,4 +58,10 @@ Two changes came after those runs, and **neither has been timed in a whole run**
 - A trace's packs stay packs in the heirs. They were taken apart, while callers waited. In the test, 500 keys took 500 rows, and now take at most 20.
 - A look-up reads each index's checkpoint and list of packs once for the term, and one view serves all indexes. Batches look up one at a time, apart from people's reads.
 
+With 11 rollbacks of up to 60,000 keys in six groups, reading marks back took 0.36 s of CPU for a group, on a busy machine. Setting the marks was a fifth of that and scanning spans the rest, so batching them would gain little.
+The watcher and the traces' parts each scan the same spans again, at nearly the same cost.
+
+Reads that are queued for look-ups when a term ends each read every index's checkpoint, which was 70% of the look-ups' time in one raced drill on three cores. [Sending them to the next leader](split-pace-former-leader.patch) was not kept:
+that test took 135, 234 and 261 s with it, and 91, 157 and 210 s without.
+
 What would close the gap, neither of which is built: a stored list of each index's open keys, so that a new leader need not scan all spans; and heirs that serve before their files and rows are durable.

@@ -1,7 +1,11 @@
-# Under the race detector, a second drill collapses on three cores
+# Lost races fed on each other, and a drill collapsed on few cores
 
-- **Found by:** A rehearsal of CI, and then a model developer's runs of `TestRepeatedUndoOnAGivenCluster` on two and three cores of a busy machine.
-- **How it shows:** In the second drill the cluster falls to under 100 changes a second, and some call passes the drill's two minutes. No answer was wrong.
-- **Cause:** In a race build, Pebble takes a stack trace at each read of a table. Once rows are in tables, a write that loses a race pays for that under its group's lock, as it looks for an earlier outcome. The traces took 16 to 21% of the nodes' time. The drill goes on offering the same load, and people's edits are never refused. With `debug.Stack` emptied in a copy of the same binary, the second rollback took 3.4 s and the test passed on three cores. That was one run.
-- **Fix:** None, as no released build takes those traces. CI runs this test alone on eight cores. The overload showed two real faults, which are fixed: [audits piled up](audits-pile-up-and-starve-the-node.md), and [groups went round](leaders-go-round-on-starved-nodes.md). It still failed with both fixes.
-- **Test:** The same test, on two cores. [slow-nodes-serve-nothing](slow-nodes-serve-nothing.md) covers nodes that are far short of CPU.
+- **Found by:** Rehearsals of CI, in `TestRepeatedUndoOnAGivenCluster` under the race detector.
+- **How it showed:** In the second drill the cluster fell to about 60 changes a second, and some save passed the drill's two minutes. No answer was wrong.
+- **Cause:** A write that loses a race looks for an earlier outcome, under its group's write lock. A shortcut was to spare that a read of Pebble if the row lay above the table's last key. It had long been dead, since the list of shelves sorts last.
+  So once rows were in tables, a lost write cost more than a saved one, and far more in a race build, where Pebble takes a stack trace at each table. Slow commits lost more races, and the drill sends each loser again. Up to 182 saves were seen waiting for the locks of one node.
+- **Fix:** Each group has a filter of 2 KiB with that table's keys. The Go client's conditional writes leave no rows, so it rules out nearly all. Before, the test failed on three cores and on four, in one run each. After, it passed four runs of four on three cores, and one on four.
+- **Cost:** A hash for each such row, and up to 1,024 rows read as a group opens. Where callers' own keys leave thousands of rows, the filter fills, and gains nothing until a restart finds fewer.
+- **Wrong guesses:** That it took an undo, or new leaders. Both runs collapsed before their first rollback. At first we also blamed the stack traces alone, and fixed only two things that the overload showed: [audits piled up](audits-pile-up-and-starve-the-node.md), and [groups went round](leaders-go-round-on-starved-nodes.md).
+- **What is left:** On three cores, handovers for speed and the look-ups of marks that follow them once stretched a rollback to about 100 s, of the 124 that the drill allows.
+- **Test:** `store.TestMissingRetryRowsAreMostlyKnownWithoutTheDB`, and the drill's test on three cores.

@@ -44,7 +44,7 @@ The journal and the manual of release 0.1.0 admitted 43 limits. This page says w
 | 36 | A write sorted before an acknowledged one | Fixed | Replies [wait out the doubt about the time](time.md) | `TestWritesWithNoTokenSortInTheOrderOfTheirAcknowledgements` |
 | 37 | Four stalls in measured runs have no known cause | Unsettled | They cost speed, and no answer. Those runs were not repeated | |
 | 38 | Three tests failed once, and their output is lost | Unsettled | Nothing is left to reproduce them from | |
-| 39 | Some tests need cores of their own | Unsettled | CI still gives them those, and skips one drill under the race detector. One cause is [Pebble's stack traces](bugs/drill-collapses-under-race-detector.md) | |
+| 39 | Some tests need cores of their own | Unsettled | CI still gives them those, and skips one drill under the race detector. One cause, [lost races](bugs/drill-collapses-under-race-detector.md), is fixed | |
 | 40 | Tests repeat passing errors, and so may hide one | Unsettled | Still so. `calm-without-faults` and `invisible-clean-stop` do count them | |
 | 41 | A seed does not always replay | Unsettled | [Still so](../docs/testing.md#replay). It hinders the search for a cause, and excuses no failure | |
 | 42 | The checkers have blind spots | Unsettled | [The manual lists those that are left](../docs/promises.md#what-the-suite-does-not-show) | |

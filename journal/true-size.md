@@ -86,7 +86,7 @@ The last row's drops all fell in one minute, from second 884. Neither stretch wa
 But our time was over, and we gave the machines back 75 s into the check. The figures are from before the read-back.
 
 - **The undo mostly waited.** In three sets of profiles from all servers, the trace had about 1% of the CPU or less. It began with a search, and seven minutes later was reading history in windows.
-  Groups were handed over for speed about 130 times during the plan, in nearly every minute. A new leader in any group loses the whole search, and each loss halves the windows.
+  Groups were handed over for speed about 130 times during the plan, in nearly every minute. A new leader in any group [lost the whole search](bugs/any-new-leader-loses-a-search.md), and each loss halves the windows.
   That is our guess at the cause, as [among 200](#why-the-undo-was-slow). The steps were not logged, and no run without handovers was made. Once started, 96% of the keys were decided within about 3 s. The other 218 s were not split between the trace and the list.
 - **A replica votes only once its copy has all its group's rows,** which were 2 GB a node. The first four copies ended 11 to 16 s apart. So the wait should grow with a node's records, here 83 million.
 - **The faults dropped nothing.** A node lost power at second 795, one was emptied at 861, and a zone was cut off from 945 to 976. All fell in the plan, and none among the reverts.
@@ -124,7 +124,7 @@ Deciding took 2 s, so we logged each of the trace's rounds.
 | Make them together, every 10 s | Tried. With 1,024 groups a step took 9.5 s, and was lost three times running |
 | Every 5 s, and once a minute while a rollback runs | Built, from 64 nodes on. In an undo, people may wait on a slow leader for a minute |
 | Windows grow with the nodes past 32, and halve after a loss | Built |
-| A new leader catches up with the step by itself | The real cure, as it covers lost machines. Not built: the driver would have to keep every round |
+| A new leader catches up with the step by itself | The real cure, as it covers lost machines. [Built later](bugs/any-new-leader-loses-a-search.md), for searches |
 | Larger pages of conflicts | Not built. The limit is public |
 | The node fetches eight pages for a caller who comes back, and the Go client keeps to one node | Built. Behind a balancer that spreads calls it gains nothing |
 

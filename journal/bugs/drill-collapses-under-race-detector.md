@@ -8,4 +8,6 @@
 - **Cost:** A hash for each such row, and up to 1,024 rows read as a group opens. Where callers' own keys leave thousands of rows, the filter fills, and gains nothing until a restart finds fewer.
 - **Wrong guesses:** That it took an undo, or new leaders. Both runs collapsed before their first rollback. At first we also blamed the stack traces alone, and fixed only two things that the overload showed: [audits piled up](audits-pile-up-and-starve-the-node.md), and [groups went round](leaders-go-round-on-starved-nodes.md).
 - **What is left:** On three cores, handovers for speed and the look-ups of marks that follow them once stretched a rollback to about 100 s, of the 124 that the drill allows.
+  **`TestAWideSpreadOnAgedRecords`, with 24 groups, still collapses in another way.** It failed on two cores both before and after the fix, passed on three, and failed one run of two on five that other work shared.
+  On two, audits took about half of the nodes' time outside the detector, nearly all in those stack traces, and leaders lost their majorities. Why audits keep that share was not found.
 - **Test:** `store.TestMissingRetryRowsAreMostlyKnownWithoutTheDB`, and the drill's test on three cores.

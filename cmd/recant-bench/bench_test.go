@@ -28,7 +28,7 @@ func TestEachBenchmarkRunsAndPassesItsChecks(t *testing.T) {
 		"edits -records 50 -duration 50ms -runs separate:2,shared:4:uniform,shared-queued:4,shared-update:40,separate-update:8":                                                           6,
 		"interfaces -records 400 -duration 0 -only ^(batch-500|snapshot-500|history-40-versions|scan-tenth|audit-person)/|^(get-100B|patch-100B|as-of-40-versions|create-100-reads)/[hg]": 32,
 		"mixes -records 200 -jobs 2 -duration 0 -only ^(tiny|large-puts|blind|own-keys)/":                                                                                                 13,
-		"transactions -customers 64 -duration 0 -rounds 1":                                                                                                                                6,
+		"transactions -customers 64 -duration 0 -rounds 1":                                                                                                                                8,
 		"audits -versions 4 -alone 0 -duration 0 -pages 100 -rate 20000":                                                                                                                  15,
 	} {
 		t.Run(args[:5], func(t *testing.T) {

@@ -63,7 +63,7 @@ func transactionsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, 
 			return err
 		}
 		fmt.Fprintln(out, "saved as      writes a call  callers  changes/s  nodes' µs a change  p99 ms")
-		for _, load := range []struct{ callers, customers int }{{32, 125}, {min(1000, *count), 1}} {
+		for _, load := range []saverLoad{{32, 125}, {min(1000, *count), 1}} {
 			for run := range 2 * *rounds {
 				name, save := "plain writes", saver(saveApart)
 				if run%2 == 1 {
@@ -77,6 +77,11 @@ func transactionsBenchmark(flags *flag.FlagSet) func(context.Context, *cluster, 
 					return err
 				}
 				fmt.Fprintf(out, "%s %14d %8d %10.0f %19.1f %7.1f\n", name, load.customers*customerRecords, load.callers, t.rate(), t.cpuMicros(), t.waitMillis(0.99))
+				if run%2 == 1 {
+					if err := timePeople(ctx, c, customers, load, t.rate()/2, *duration, out); err != nil {
+						return err
+					}
+				}
 			}
 		}
 		if err := checkCustomers(ctx, c.admin, customers); err != nil {

@@ -109,6 +109,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [bugs](bugs.md), [bugs/](bugs/) | Each bug found, its cause, and the test that holds the fix. The folder has a file for each one since release 0.1.0 |
 | **Past runs** | |
 | [runs-main-job](runs-main-job.md) | The main job, PostgreSQL, overload, failures and cold data |
+| [runs-other-measures](runs-other-measures.md) | Overload, single calls, named fields, audits and transactions in 0.3.0 |
 | [runs-interfaces](runs-interfaces.md) | Single edits, and each call through each interface |
 | [runs-many-machines](runs-many-machines.md) | From 6 machines to 991 |
 | [true-size](true-size.md) | The peak with cold data on separate machines, and why an undo is slow among hundreds |

@@ -3,6 +3,24 @@
 These had stale figures or none, so they were run on late builds of 0.3.0, on [the manual's machine](../docs/performance.md#method). Three nodes shared six cores, and one run ended before the next began.
 Each drill also had `--server-cores 0-5 --json`, and each build ran its own. Every run that finished had every answer checked, and none was wrong. A cell gives its runs in order, and misses are in bold.
 
+## The main job again
+
+`recant drill --profile standard --rate 110000` at `ff2096e8`, to see what the fixes since `a60759eb` had cost. No older build took turns with it. No cost shows.
+
+| | Gate | Three runs |
+| --- | --- | --- |
+| All gates held | | **no**; yes; yes |
+| Changes a second | | 108,362; 108,846; 109,699 |
+| Changes dropped | 0 | 0; 0; 0 |
+| Backlog at the end, thousands | 55 | **124**; 2; 3 |
+| Staff saves, p99 in the worst 10 s, ms | 25 | 14.9; 14.7; 14.4 |
+| Undos in the run | | 5; 5; 3 |
+| Slowest undo, s | | 6.4; 6.5; 6.0 |
+| Export, rows a second | | 14,226; 14,193; 14,343 |
+| Servers' µs a change | | 47.3; 47.2; 46.1 |
+| The drill's | | 23.8; 24.2; 24.7 |
+| Withheld from all cores, s | | 0.1; 0.1; 0.1 |
+
 ## Twice the peak
 
 The two builds took turns. Each was offered twice the peak that it had just made.
@@ -66,7 +84,7 @@ One more run, of `a7e8b340` through gRPC at 4,000, was sampled with `perf` for 1
 | Allocating, which overlaps too | 6 |
 
 We had [guessed](single-calls.md#the-whole-drill) that a million records would show a cost that 40,000 hid. They do not: finding a value is under 2%. The profile is flat and a core is idle, which fits the hottest key's
-cycle being the limit. The one clear waste, the look for an earlier outcome, is 2.4%, and the gap is a third. Nothing was changed.
+cycle being the limit. The plainest thing to cut, the look for an earlier outcome, is 2.4%, and the gap is a third. Nothing was changed.
 
 ## Jobs that read two fields
 
@@ -88,7 +106,7 @@ cycle being the limit. The one clear waste, the look for an earlier outcome, is 
 ## Audits' first pages
 
 `recant-bench audits -server-cores 0-5 -rate 55000` asks for 300 pages a second, over keys with 2,000 versions. At `a7e8b340` the median was 9.4, 9.7 and 9.6 ms, and the p99 46.7, 49.0 and 49.6, against 100.
-The slowest kind's p99 was 62 to 64 ms, and the others' 12 to 29. The host withheld 0.1 s in each. The callers' CPU was not recorded apart.
+At `ff2096e8` the p99 was 47.6, 51.4 and 49.2. Pages of 1,000 rows of one key had 62 to 71 ms, and the other kinds 12 to 29. The host withheld 0.1 s in each. The callers' CPU was not recorded apart.
 
 ## A person's transaction across groups
 

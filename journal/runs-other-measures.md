@@ -108,6 +108,9 @@ cycle being the limit. The plainest thing to cut, the look for an earlier outcom
 `recant-bench audits -server-cores 0-5 -rate 55000` asks for 300 pages a second, over keys with 2,000 versions. At `a7e8b340` the median was 9.4, 9.7 and 9.6 ms, and the p99 46.7, 49.0 and 49.6, against 100.
 At `ff2096e8` the p99 was 47.6, 51.4 and 49.2. Pages of 1,000 rows of one key had 62 to 71 ms, and the other kinds 12 to 29. The host withheld 0.1 s in each. The callers' CPU was not recorded apart.
 
+On a third machine `ff2096e8` took turns with 0.2.0, into whose source the benchmark's files were copied. Its p99 was 57.1, 67.5 and 58.0 ms, and 91, **102** and 77 for the pages of 1,000 rows alone.
+Release 0.2.0 refused pages as `overloaded` in all three runs, which ends the benchmark. The host withheld 0.1 s at most.
+
 ## A person's transaction across groups
 
 `recant-bench transactions -across -rounds 1 -duration 5s -server-cores 0-5`, three times, with the nodes of `64670b84`. Eight people save one transaction after another, beside a load at half the rate that it has just made flat out.

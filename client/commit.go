@@ -18,6 +18,8 @@ type Transaction struct {
 	ReadSets []ReadSet
 	// Run and Reason are for the writes that have none of their own.
 	Run, Reason string
+	// Resolves is as in [Write], for all the writes. Linked conflicts can only be settled in one transaction.
+	Resolves string
 	// IdempotencyKey is as in [Write].
 	IdempotencyKey string
 }
@@ -90,6 +92,7 @@ func transactionMessages(transactions []Transaction, actor string) []*recantpb.T
 		var shared recantpb.Write
 		new(t.declared()).fill(&shared, "", &refs)
 		m.Checks, m.Reads, m.Scans, m.ReadSets = refs.take(t.Checks), shared.Reads, shared.Scans, shared.ReadSets
+		m.Resolves = t.Resolves
 		m.Run, m.Reason, m.IdempotencyKey, messages[i] = t.Run, t.Reason, keys.at(i, t.IdempotencyKey), m
 	}
 	return messages

@@ -48,6 +48,8 @@ func raced(err error) bool { return CodeOf(err) == CodeVersionMismatch || CodeOf
 type Editor struct {
 	// Run and Reason are recorded with each save.
 	Run, Reason string
+	// Resolves is as in [Write], for each save.
+	Resolves string
 
 	client   *Client
 	ctx      context.Context
@@ -92,7 +94,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
 	version, err := e.send(Write{
-		Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, ReadSets: e.read.sets, Run: e.Run, Reason: e.Reason,
+		Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, ReadSets: e.read.sets, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves,
 	})
 	if err == nil {
 		e.read.base[key] = version

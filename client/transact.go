@@ -42,6 +42,8 @@ func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, e
 type Tx struct {
 	// Run and Reason are recorded with each save.
 	Run, Reason string
+	// Resolves is as in [Transaction].
+	Resolves string
 
 	// reader notes the reads. It takes no turn by itself, as those come with records that may never commit.
 	reader *Editor
@@ -72,7 +74,7 @@ func (tx *Tx) turnKey() string {
 // finish commits the run or, if it has failed, sees whether what it read still holds.
 func (tx *Tx) finish(failure error) (Committed, error) {
 	read := &tx.reader.read
-	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason}
+	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves}
 	if failure != nil {
 		t = Transaction{}
 	}

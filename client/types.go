@@ -127,6 +127,9 @@ type Write struct {
 	// Run names one run of a job, so that it can be audited and undone alone.
 	Run    string
 	Reason string
+	// Resolves is a rollback's ID. If that has an open conflict on the key, the write settles it, as the
+	// action set does. It needs the resolver role, and cannot go with Overwrite or Unconditional.
+	Resolves string
 	// Actor is for a delegate. It takes the place of [ActingFor].
 	Actor string
 	// IdempotencyKey makes it safe to repeat the write in a later call, for ten minutes. Without

@@ -127,7 +127,7 @@ func (w *Write) fill(m *recantpb.Write, actor string, refs *refRoom) {
 	m.Op, m.Key, m.Value, m.IdempotencyKey = w.Op, w.Key, w.Value, []byte(w.IdempotencyKey)
 	m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
 	m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
-	m.Reads = refs.take(w.Reads)
+	m.Reads, m.Resolves = refs.take(w.Reads), w.Resolves
 	for _, scan := range w.Scans {
 		m.Scans = append(m.Scans, scan.proto())
 	}

@@ -404,6 +404,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/values"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/later_actor"
         - $ref: "#/components/parameters/field"
@@ -1118,6 +1119,7 @@ components:
     cursor: {name: cursor, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
     outcome: {name: outcome, in: query, schema: {$ref: "#/components/schemas/Outcome"}}
     kind: {name: kind, in: query, schema: {$ref: "#/components/schemas/ConflictKind"}}
+    values: {name: values, in: query, schema: {type: boolean}, description: "Give each conflict its values."}
     state: {name: state, in: query, schema: {$ref: "#/components/schemas/ConflictState"}}
     job: {name: job, in: path, required: true, schema: {type: string}, description: "A bulk resolution's ID."}
     later_actor: {name: actor, in: query, schema: {type: array, items: {type: string}}, description: "`(none)` stands for an empty list."}
@@ -1236,6 +1238,7 @@ components:
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
+        resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
     Patch:
       type: object
       description: An RFC 7396 merge patch. It needs if_version or unconditional.
@@ -1250,6 +1253,7 @@ components:
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
+        resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
     Delete:
       type: object
       description: It needs if_version or overwrite.
@@ -1262,6 +1266,7 @@ components:
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
+        resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
     Write:
       type: object
       required: [op, key]
@@ -1279,6 +1284,7 @@ components:
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
         run: {type: string}
         reason: {type: string}
+        resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
         actor: {type: string}
         idempotency_key: {type: string}
     Batch:
@@ -1297,6 +1303,7 @@ components:
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}}
         run: {type: string}
         reason: {type: string}
+        resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
         idempotency_key: {type: string}
     Check:
       type: object
@@ -1626,6 +1633,14 @@ components:
         kind: {$ref: "#/components/schemas/ConflictKind"}
         state: {$ref: "#/components/schemas/ConflictState"}
         because: {$ref: "#/components/schemas/Ref"}
+        before: {$ref: "#/components/schemas/Value"}
+        before_version: {$ref: "#/components/schemas/Version"}
+        current: {$ref: "#/components/schemas/Value"}
+        current_version: {$ref: "#/components/schemas/Version"}
+        bad: {$ref: "#/components/schemas/Value"}
+        bad_version: {$ref: "#/components/schemas/Version"}
+        merged: {$ref: "#/components/schemas/Value"}
+        no_merge: {type: string}
     Conflicts:
       type: object
       required: [conflicts]
@@ -2112,6 +2127,7 @@ components:
       type: object
       properties:
         filter: {$ref: "#/components/schemas/ConflictFilter"}
+        values: {type: boolean}
         as_of: {$ref: "#/components/schemas/Bound"}
         limit: {type: integer}
         cursor: {$ref: "#/components/schemas/Cursor"}

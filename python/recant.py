@@ -624,7 +624,7 @@ class Client:
         # The call that fixes the start does not wait, as a retry of it would start later.
         return pages(fetch({**body, "wait_ms": 0}) if body.get("from_now") and not body.get("cursor") else None)
 
-    def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None) -> T:
+    def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None) -> T:
         """Call function with an Editor, and return what it does.
 
         If a save finds that its record has changed, function is called again from the start, and edits take
@@ -634,7 +634,7 @@ class Client:
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         lost_on = turn_first_at = None
         while True:
-            editor = Editor(self, run, reason, turn_s)
+            editor = Editor(self, run, reason, turn_s, resolves)
             if turn_first_at is not None:
                 with contextlib.suppress(Error):  # then the run races
                     editor._take_turn(turn_first_at)
@@ -664,7 +664,7 @@ class Client:
         _refuse_parts(body["writes"])
         return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
 
-    def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None) -> T:
+    def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None) -> T:
         """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
 
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
@@ -672,7 +672,7 @@ class Client:
         """
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         while True:
-            transaction = Transaction(self, run, reason, turn_s)
+            transaction = Transaction(self, run, reason, turn_s, resolves)
             try:
                 return transaction._run(function)
             except Exception:
@@ -681,6 +681,17 @@ class Client:
                     raise
                 if transaction._outrun in transaction._saved:
                     self._note_busy(transaction._outrun)
+
+    def conflicts(self, rollback: str, *, state: str | None = None, prefix: str | None = None, values: bool = False) -> Iterator[dict]:
+        """Iterate over a rollback's conflicts, in key order. Settle one with a write that has resolves and, as if_version, its current_version."""
+        path = f"/v1/rollbacks/{urllib.parse.quote(rollback, safe='')}/conflicts"
+        query = {"state": state, "prefix": prefix, "values": "true" if values else None}
+        while True:
+            page = self.call("GET", path, query=query)
+            yield from page["conflicts"]
+            if not page.get("cursor"):
+                return
+            query["cursor"] = page["cursor"]
 
     def partition(self, prefix: str, *, reason: str = "") -> None:
         """Have the keys under a prefix that has never had a record placed by their {braced} part alone. It is safe to repeat."""
@@ -868,8 +879,10 @@ def _in_range(key: str, prefix: str, after: str | None, through: str | None) -> 
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float):
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None):
         self._client, self._labels = client, {"run": run, "reason": reason}
+        if resolves is not None:
+            self._labels["resolves"] = resolves
         # A run takes one turn at most, so that no two wait for each other. _began is when it started, or got that.
         self._turn_s, self._turn_at, self._began = turn_s, None, time.monotonic()
         self._reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
@@ -1031,8 +1044,8 @@ class Editor:
 class Transaction:
     """One run of a transaction. Its gets show its own saves, which are applied together once the function has returned."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float):
-        self._client, self._reader = client, Editor(client, run, reason, turn_s)
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None):
+        self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves)
         self._seen: dict[str, Record] = {}  # the first whole read of each key at present
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}

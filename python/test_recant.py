@@ -107,6 +107,17 @@ class Calm(WithClient):
             time.sleep(0.02)
         return {c["key"]: c["because"]["key"] for c in self.client.call("GET", path + "/conflicts")["conflicts"]}
 
+    def test_an_edit_and_a_transaction_settle_conflicts(self):
+        for key in ("mend/1", "mend/2"):
+            self.client.put(key, 6, if_version=self.client.put(key, 5, run="to-mend"))
+        rollback = self.client.call("POST", "/v1/rollbacks", {"select": {"run": "to-mend"}})["id"]
+        while self.client.call("GET", "/v1/rollbacks/" + rollback)["state"] != "complete":
+            time.sleep(0.02)
+        self.assertEqual([(c["bad"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [(5, 6)] * 2)
+        self.client.edit(lambda edit: edit.put("mend/1", edit.get("mend/1").value - 5), resolves=rollback)
+        self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
+        self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
+
     def test_a_rollback_follows_an_edits_scans_and_reads_of_the_past(self):
         self.client.write({"op": "put", "key": f"sum/claim/{i:04}", "value": 1} for i in range(2500))
         good = self.client.after

@@ -108,19 +108,25 @@ type acrossKind struct{ *Records }
 
 func (k acrossKind) Update(ctx context.Context, r *replica.Replica, p replica.Priority, fn func(*store.Writer, txn.Judge) error) error {
 	var j acrossJudge
+	var settled []Settled
 	proposal, err := r.Propose(ctx, p, func(w *store.Writer) error {
 		j.judge = newJudge(w, "", k.Outcomes(r, w))
 		defer j.release()
 		if err := k.sweep(r.ID(), j.outcomes); err != nil {
 			return err
 		}
-		return fn(w, &j)
+		err := fn(w, &j)
+		settled = j.settled
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	for _, key := range j.written {
 		k.turns.noteWrite(key)
+	}
+	if settled != nil {
+		return k.marker.AwaitSettled(ctx, r, proposal, settled)
 	}
 	return proposal.Wait(ctx)
 }

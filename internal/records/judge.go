@@ -36,6 +36,8 @@ type judge struct {
 	hasDelta bool
 	value    []byte
 	weighed  weighed
+	// settled are the resolves that it has written.
+	settled []Settled
 }
 
 var judges = sync.Pool{New: func() any { return new(judge) }}
@@ -47,7 +49,7 @@ func newJudge(w *store.Writer, subject string, outcomes *Outcomes) *judge {
 }
 
 func (j *judge) release() {
-	j.writer, j.outcomes, j.refusal = nil, nil, nil
+	j.writer, j.outcomes, j.refusal, j.settled = nil, nil, nil, nil
 	judges.Put(j)
 }
 
@@ -97,6 +99,9 @@ func (j *judge) changeOf(write *recantpb.Write, digest change.Digest) *change.Ch
 		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional,
 		Reads: change.AppendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
 		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
+	}
+	if write.Finding.GetSettles() {
+		makeResolve(c, write)
 	}
 	return c
 }
@@ -148,7 +153,7 @@ func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error 
 	if j.refusal != nil {
 		return j.refusal
 	}
-	if write.IfChanged && j.leavesAsIs(write, head) {
+	if write.IfChanged && isOrdinary(write) && j.leavesAsIs(write, head) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version)
 	}
 	if write.Turn != 0 && !turn(write.Turn).isOf(j.term) {
@@ -159,6 +164,11 @@ func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error 
 			rejection.Version = uint64(head.Version)
 		}
 		return rejection
+	}
+	if write.Finding != nil {
+		if rejection := checkFinding(write, head.Version); rejection != nil {
+			return rejection
+		}
 	}
 	j.findDelta(write, head.Value)
 	size := len(write.Value)
@@ -226,6 +236,14 @@ func (j *judge) findDelta(write *recantpb.Write, old []byte) {
 
 // append adds a write that has been weighed.
 func (j *judge) append(c *change.Change, write *recantpb.Write) error {
+	err := j.appendContent(c, write)
+	if c.Op == change.Resolve && err == nil {
+		j.noteResolve(c)
+	}
+	return err
+}
+
+func (j *judge) appendContent(c *change.Change, write *recantpb.Write) error {
 	switch {
 	case write.Op == recantpb.Op_OP_PATCH:
 		return j.writer.AppendEdit(c, j.delta)

@@ -22,12 +22,18 @@ type Marker interface {
 	Mark(*replica.Replica, []*recantpb.Record) error
 	// MayMark is false only if Mark would do nothing. It reads no row.
 	MayMark(*replica.Replica) bool
+	// AwaitSettled waits for a proposal that has resolves, and takes their keys' marks off.
+	AwaitSettled(context.Context, *replica.Replica, *replica.Proposal, []Settled) error
 }
 
 type noMarks struct{}
 
 func (noMarks) Mark(*replica.Replica, []*recantpb.Record) error { return nil }
 func (noMarks) MayMark(*replica.Replica) bool                   { return false }
+
+func (noMarks) AwaitSettled(ctx context.Context, _ *replica.Replica, p *replica.Proposal, _ []Settled) error {
+	return p.Wait(ctx)
+}
 
 // MarkWith has m mark every read of the present. It must be called before the node runs.
 func (s *Records) MarkWith(m Marker) { s.marker = m }

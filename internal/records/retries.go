@@ -80,6 +80,9 @@ func digestOf(write *recantpb.Write, requestID uint64) change.Digest {
 	d.Reset()
 	hashNumbers(&d, uint64(write.Op), write.IfVersion, xxhash.Sum64(write.Value))
 	hashText(&d, write.Actor)
+	if write.Resolves != "" {
+		hashText(&d, write.Resolves)
+	}
 	return change.Digest{ID: requestID, Body: uint32(d.Sum64())}
 }
 
@@ -110,7 +113,7 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 		return j.decide(write, digest, unfit)
 	}
 	system := recantpb.IsSystemKey(write.Key)
-	singleUse := !system && recantpb.IsSingleUse(write.IdempotencyKey)
+	singleUse := !system && recantpb.IsSingleUse(write.IdempotencyKey) && !needsRow(write)
 	if !singleUse || !j.isFirstAttempt(write, head) {
 		if version, rejection, err := j.firstOutcome(write, ids, digest, head); version != 0 || rejection != nil || err != nil {
 			return version, rejection, err
@@ -253,6 +256,10 @@ func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
 	}
 	for _, read := range write.Reads {
 		now[change.Ref{Key: read.Key, Version: hlc.Timestamp(read.Version)}] = true
+	}
+	for _, version := range first.Drawn() { // its conflict may have added those
+		drawn := change.Ref{Key: first.Key, Version: version}
+		now[drawn] = true
 	}
 	return maps.Equal(before, now) && slices.Equal(first.Scans, scansOf(write)) // the service has sorted and joined those
 }

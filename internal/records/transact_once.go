@@ -23,7 +23,7 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 	case ids.change == 0:
 		return j.decideAll(t, all, shard, change.Digest{})
 	}
-	singleUse, digest := recantpb.IsSingleUse(t.IdempotencyKey), change.Digest{ID: ids.change}
+	singleUse, digest := recantpb.IsSingleUse(t.IdempotencyKey) && !needsRow(t.Writes[0]), change.Digest{ID: ids.change}
 	if !singleUse {
 		digest.Body = bodyOfTransaction(t)
 	}

@@ -276,6 +276,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 	if priority == replica.Foreground && !slices.ContainsFunc(req.Writes, isCallersWrite) {
 		priority = replica.Essential
 	}
+	var settled []Settled
 	proposal, err := r.ProposeAfter(ctx, priority, prefetch, func(w *store.Writer) error {
 		w.Raise(hlc.Timestamp(req.After))
 		j := newJudge(w, req.Subject, s.Outcomes(r, w))
@@ -306,6 +307,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 		if !req.Bulk && w.Work() > len(resp.Results)*largeRecordBytes {
 			s.rewrites.note(req.Subject, w.Work())
 		}
+		settled = j.settled
 		return nil
 	})
 	// The next editor of a key builds on this proposal, and need not wait for its commit.
@@ -326,6 +328,9 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 	}
 	if !req.Bulk {
 		s.judged.noteProposal(proposal, req.Writes, resp.Results)
+	}
+	if settled != nil {
+		return s.awaitSettled(ctx, r, proposal, settled, resp), nil
 	}
 	return s.awaitCommit(ctx, r, proposal, req, resp), nil
 }

@@ -60,18 +60,24 @@ func (q *query) conflictFilter() *recantpb.ConflictFilter {
 		Kind: enum[recantpb.ConflictKind](q, "kind"), State: enum[recantpb.ConflictState](q, "state"), Prefix: q.filter("prefix"),
 		Actors: q.each("actor"), Fields: q.each("field"), Match: enum[recantpb.Match](q, "match"),
 		Mergeable: take(q, "mergeable", func(text string) (*bool, error) {
-			if text != "true" && text != "false" {
-				return nil, recantpb.Invalidf("%.40q is not true or false", text)
-			}
-			return new(text == "true"), nil
+			mergeable, err := parseBoolean(text)
+			return &mergeable, err
 		}),
 	}
+}
+
+func parseBoolean(text string) (bool, error) {
+	if text != "true" && text != "false" {
+		return false, recantpb.Invalidf("%.40q is not true or false", text)
+	}
+	return text == "true", nil
 }
 
 func conflictsRequest(in *input) *recantpb.ListConflictsRequest {
 	q := &in.query
 	req := q.conflictFilter().ListRequest(in.id)
 	req.AsOf, req.Limit, req.Cursor = q.asOf(), q.limit(), q.text("cursor")
+	req.Values = take(q, "values", parseBoolean)
 	return req
 }
 

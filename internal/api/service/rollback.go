@@ -120,8 +120,15 @@ func (s *Service) ListRollbackKeys(ctx context.Context, c Caller, req *recantpb.
 
 // ListConflicts returns a page of a rollback's conflicts, less those outside the caller's prefixes.
 func (s *Service) ListConflicts(ctx context.Context, c Caller, req *recantpb.ListConflictsRequest) (*recantpb.ListConflictsResponse, error) {
-	return serve(ctx, s, c, rule{name: "list_conflicts", anyOf: followers}, func() (*recantpb.ListConflictsResponse, error) {
+	who := rule{name: "list_conflicts", anyOf: followers}
+	if req.Values {
+		who.anyOf = reviewers
+	}
+	return serve(ctx, s, c, who, func() (*recantpb.ListConflictsResponse, error) {
 		err := cmp.Or(checkRollbackID(req.Id), checkConflictFilter(req.Filter()), s.openPage(&req.Limit, &req.Cursor))
+		if err == nil && req.Values {
+			err = s.checkFormat3("lists of conflicts with values")
+		}
 		if err == nil && (req.Prefix != "" || len(req.Actors)+len(req.Fields) > 0) {
 			// Whether such a list has a further page would tell of keys outside.
 			err = c.checkReach(req.Prefix)

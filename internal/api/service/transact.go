@@ -34,7 +34,7 @@ func (s *Service) Transact(ctx context.Context, c Caller, req *recantpb.Transact
 
 // TransactEach is to transactions what Write is to writes.
 func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.TransactBatch) (*recantpb.WriteResponse, error) {
-	return serve(ctx, s, c, transactRule, func() (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, c.ruleFor(transactRule, func() bool { return allTransactionsResolve(req.Transactions) }), func() (*recantpb.WriteResponse, error) {
 		if err := s.admitTransactions(ctx, c, req); err != nil {
 			return nil, err
 		}
@@ -59,6 +59,7 @@ func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.Tran
 		for i := range refusals.refused {
 			all[i] = nil
 		}
+		s.examineTransactions(ctx, c, all, &refusals)
 		results := s.deps.Records.Transact(ctx, c.author(), all)
 		for i, failure := range refusals.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}
@@ -108,7 +109,7 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		require(t.Items() > 0, "a transaction needs a write or a check"),
 		checkCount("writes in the transaction", len(t.Writes), recantpb.MaxTransactionWrites),
 		checkCount("checks in the transaction", len(t.Checks), recantpb.MaxTransactionChecks),
-		checkIdempotencyKey(len(t.IdempotencyKey)), c.prepareReads(&shared),
+		checkIdempotencyKey(len(t.IdempotencyKey)), c.prepareReads(&shared), shareResolves(t),
 	); err != nil {
 		return 0, err
 	}

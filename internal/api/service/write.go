@@ -17,7 +17,7 @@ var writeRule = rule{name: "write", anyOf: []auth.Role{auth.Writer}, changes: tr
 // If Write itself fails, no item was applied. A nil item stands for one that the transport could
 // not decode; it keeps its place and gets the code "invalid".
 func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteRequest) (*recantpb.WriteResponse, error) {
-	return serve(ctx, s, c, writeRule, func() (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, c.ruleFor(writeRule, func() bool { return allResolve(req.Writes) }), func() (*recantpb.WriteResponse, error) {
 		if err := checkBatch(req.Writes); err != nil {
 			return nil, err
 		}
@@ -37,6 +37,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			}
 		}
 		s.admitReads(ctx, &b)
+		s.examineWrites(ctx, c, &b)
 		for i, w := range b.writes {
 			if w.GetIfPrevious() {
 				b.refuseIf(i, b.checkPrevious(i))
@@ -101,7 +102,7 @@ func (c Caller) prepare(w *recantpb.Write) error {
 		return recantpb.Invalidf("keys that begin with %q belong to the system, and cannot be written", recantpb.SystemPrefix)
 	}
 	err := cmp.Or(
-		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w),
+		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w), c.checkResolves(w),
 		c.prepareReads(w),
 		recantpb.CheckText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
 	)

@@ -82,10 +82,11 @@ func DecodeListConflicts(id string, body []byte) (*recantpb.ListConflictsRequest
 	var form struct {
 		Query  conflictQuery `json:",embed"`
 		Cursor string        `json:"cursor"`
+		Values bool          `json:"values"`
 	}
 	err := Decode(body, &form)
 	req := form.Query.Filter.proto().ListRequest(id)
-	req.AsOf, req.Limit, req.Cursor = uint64(form.Query.AsOf), form.Query.Limit, form.Cursor
+	req.AsOf, req.Limit, req.Cursor, req.Values = uint64(form.Query.AsOf), form.Query.Limit, form.Cursor, form.Values
 	return req, err
 }
 

@@ -155,6 +155,31 @@ func conflictForm(c *recantpb.Conflict) conflict {
 	return conflict{c.GetKey(), Name(c.GetKind()), Name(c.GetState()), c.GetBecause()}
 }
 
+type conflictValues struct {
+	Before         jsontext.Value `json:"before,omitzero"`
+	BeforeVersion  version        `json:"before_version,omitzero"`
+	Current        jsontext.Value `json:"current,omitzero"`
+	CurrentVersion version        `json:"current_version,omitzero"`
+	Bad            jsontext.Value `json:"bad,omitzero"`
+	BadVersion     version        `json:"bad_version,omitzero"`
+	Merged         jsontext.Value `json:"merged,omitzero"`
+	NoMerge        string         `json:"no_merge,omitzero"`
+}
+
+func valuesOf(before, current, bad *recantpb.Record, merged []byte, noMerge string) conflictValues {
+	return conflictValues{
+		document(before.GetValue()), version(before.GetVersion()), document(current.GetValue()), version(current.GetVersion()),
+		document(bad.GetValue()), version(bad.GetVersion()), document(merged), noMerge,
+	}
+}
+
+func listedConflictForm(c *recantpb.Conflict) any {
+	return struct {
+		Conflict conflict       `json:",embed"`
+		Values   conflictValues `json:",embed"`
+	}{conflictForm(c), valuesOf(c.Before, c.Current, c.Bad, c.Merged, c.NoMerge)}
+}
+
 func conflictsForm(r *recantpb.ListConflictsResponse) any {
 	return struct {
 		AsOf      version              `json:"as_of,omitzero"`
@@ -165,29 +190,20 @@ func conflictsForm(r *recantpb.ListConflictsResponse) any {
 
 func conflictDetailForm(d *recantpb.ConflictDetail) any {
 	return struct {
-		AsOf           version            `json:"as_of,omitzero"`
-		Conflict       conflict           `json:",embed"`
-		Changes        []*recantpb.Change `json:"changes"`
-		Before         jsontext.Value     `json:"before,omitzero"`
-		BeforeVersion  version            `json:"before_version,omitzero"`
-		Current        jsontext.Value     `json:"current,omitzero"`
-		CurrentVersion version            `json:"current_version,omitzero"`
-		OpenConflicts  []string           `json:"open_conflicts,omitempty"`
-		Bad            jsontext.Value     `json:"bad,omitzero"`
-		BadVersion     version            `json:"bad_version,omitzero"`
-		Merged         jsontext.Value     `json:"merged,omitzero"`
-		NoMerge        string             `json:"no_merge,omitzero"`
-		Involved       involved           `json:",embed"`
-		Linked         []any              `json:"linked,omitempty"`
-		MoreLinked     bool               `json:"more_linked,omitzero"`
-		NoRestore      string             `json:"no_restore,omitzero"`
-		Cursor         string             `json:"cursor,omitzero"`
+		AsOf          version            `json:"as_of,omitzero"`
+		Conflict      conflict           `json:",embed"`
+		Changes       []*recantpb.Change `json:"changes"`
+		Values        conflictValues     `json:",embed"`
+		OpenConflicts []string           `json:"open_conflicts,omitempty"`
+		Involved      involved           `json:",embed"`
+		Linked        []any              `json:"linked,omitempty"`
+		MoreLinked    bool               `json:"more_linked,omitzero"`
+		NoRestore     string             `json:"no_restore,omitzero"`
+		Cursor        string             `json:"cursor,omitzero"`
 	}{
 		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
-		document(d.Before.GetValue()), version(d.Before.GetVersion()),
-		document(d.Current.GetValue()), version(d.Current.GetVersion()), d.Current.GetOpenConflicts(),
-		document(d.Bad.GetValue()), version(d.Bad.GetVersion()),
-		document(d.Merged), d.NoMerge, involved{d.Actors, d.Fields, d.TargetFields},
+		valuesOf(d.Before, d.Current, d.Bad, d.Merged, d.NoMerge), d.Current.GetOpenConflicts(),
+		involved{d.Actors, d.Fields, d.TargetFields},
 		mapped(d.Linked, linkedForm), d.MoreLinked, d.NoRestore, d.Cursor,
 	}
 }

@@ -38,6 +38,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 		ReadSets       readSets          `json:"read_sets"`
 		Run            string            `json:"run"`
 		Reason         string            `json:"reason"`
+		Resolves       name              `json:"resolves"`
 		IdempotencyKey name              `json:"idempotency_key"`
 	}
 	if err := Decode(body, &form); err != nil {
@@ -45,6 +46,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 	}
 	t := &recantpb.TransactRequest{
 		Checks: form.Checks, Reads: form.Reads, Scans: form.Scans, ReadSets: form.ReadSets, Run: form.Run, Reason: form.Reason, IdempotencyKey: []byte(form.IdempotencyKey),
+		Resolves: string(form.Resolves),
 	}
 	for i, text := range form.Writes {
 		item := DecodeItem(text)

@@ -22,6 +22,7 @@ type write struct {
 	ReadSets      readSets       `json:"read_sets"`
 	Run           string         `json:"run"`
 	Reason        string         `json:"reason"`
+	Resolves      name           `json:"resolves"`
 }
 
 type reads []*recantpb.Ref
@@ -80,7 +81,7 @@ func (f *write) proto(op recantpb.Op, key string) (*recantpb.Write, error) {
 	w := &recantpb.Write{
 		Op: op, Key: key, Value: f.Value, IfVersion: uint64(f.IfVersion), Overwrite: f.Overwrite,
 		Unconditional: f.Unconditional, IfChanged: f.IfChanged, Run: f.Run, Reason: f.Reason,
-		Reads: f.Reads, Scans: f.Scans, ReadSets: f.ReadSets,
+		Reads: f.Reads, Scans: f.Scans, ReadSets: f.ReadSets, Resolves: string(f.Resolves),
 	}
 	switch {
 	case op == recantpb.Op_OP_PATCH && f.Value != nil:

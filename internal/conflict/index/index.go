@@ -135,14 +135,26 @@ func (m marker) Set(through hlc.Timestamp, open, closed []string) {
 // Update is replica.Update for a transaction that writes resolves. If that commits it calls mark, even
 // if ctx has ended first, so that no settled key stays marked for want of its caller.
 func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica.Priority, write func(*store.Writer) error, mark func(*marks.Marks)) error {
-	st, err := s.states.Of(r)
-	if err != nil {
+	if _, err := s.states.Of(r); err != nil {
 		return err
 	}
 	p, err := r.Propose(ctx, priority, write)
 	if err != nil {
 		return err
 	}
+	return s.awaitAndMark(ctx, r, p, mark)
+}
+
+// AwaitSettled is the end of Update, for callers' own writes.
+func (s *Index) AwaitSettled(ctx context.Context, r *replica.Replica, p *replica.Proposal, settled []records.Settled) error {
+	return s.awaitAndMark(ctx, r, p, func(m *marks.Marks) {
+		for _, c := range settled {
+			m.Set(c.Rollback, c.Version, marks.SettledHere, c.Key)
+		}
+	})
+}
+
+func (s *Index) awaitAndMark(ctx context.Context, r *replica.Replica, p *replica.Proposal, mark func(*marks.Marks)) error {
 	await := func(ctx context.Context) error {
 		err := p.Wait(ctx)
 		// The term may be a later one by now. One that has yet to begin will read the resolves back.
@@ -151,7 +163,8 @@ func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica
 		}
 		return err
 	}
-	if err = await(ctx); err != nil {
+	err := await(ctx)
+	if st, leads := s.states.Led(r.ID()); leads && err != nil {
 		st.lead.Go(func() { _ = await(st.lead.Ctx) }) // if it fails, so has the term, and the next reads its marks back
 	}
 	return err

@@ -74,7 +74,8 @@ type examiner struct {
 
 func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.ExamineRequest) (*pb.ExamineResponse, error) {
 	class := budget.Query
-	if req.GetPurpose() == pb.ExamineRequest_BULK {
+	forWrite := req.GetPurpose() == pb.ExamineRequest_WRITE
+	if forWrite || req.GetPurpose() == pb.ExamineRequest_BULK {
 		class = budget.Rollback
 	}
 	job := f.budget.Start(class, req.GetScope().GetCaller())
@@ -83,7 +84,7 @@ func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.
 	for _, key := range req.GetKeys() {
 		resp.Keys = append(resp.Keys, &pb.Examined{Key: key})
 	}
-	if err := f.rt.Reach(ctx, r, hlc.Timestamp(req.GetScope().GetAsOf())); err != nil || !r.Store().HasTransactions() {
+	if err := f.rt.Reach(ctx, r, hlc.Timestamp(req.GetScope().GetAsOf())); err != nil || !forWrite && !r.Store().HasTransactions() {
 		return resp, err
 	}
 	view, err := f.index.Open(ctx, r, req.GetScope(), job)
@@ -101,6 +102,9 @@ func (x *examiner) examine(e *pb.Examined) error {
 	h, err := x.History(e.GetKey())
 	newest, newestErr := x.Group.VersionAt(e.GetKey(), hlc.Max)
 	head, headErr := x.Group.VersionAt(e.GetKey(), asOf)
+	if x.req.GetPurpose() == pb.ExamineRequest_WRITE {
+		e.Head = uint64(head)
+	}
 	if e.Changed = newest != head && x.req.GetPurpose() != pb.ExamineRequest_REVIEW; cmp.Or(err, newestErr, headErr) != nil || !h.Open(asOf) {
 		return cmp.Or(err, newestErr, headErr)
 	}
@@ -111,6 +115,11 @@ func (x *examiner) examine(e *pb.Examined) error {
 		return err
 	}
 	e.Commit, e.Untouched = uint64(taken.Commit), taken.Untouched
+	if x.req.GetPurpose() == pb.ExamineRequest_WRITE {
+		if e.Draft, err = x.BareDraft(c); err != nil {
+			return err
+		}
+	}
 	if x.membersLeft -= len(taken.Members); taken.More || x.membersLeft < 0 || x.bytesLeft < 0 {
 		e.TooMuch = true
 		return nil
@@ -118,7 +127,7 @@ func (x *examiner) examine(e *pb.Examined) error {
 	for _, m := range taken.Members {
 		e.Members = append(e.Members, &pb.Member{Commit: uint64(m.Txn.Commit), Shard: m.Txn.Shard, Of: uint32(m.Of)})
 	}
-	if len(e.GetMembers()) == 0 { // it is in no set
+	if len(e.GetMembers()) == 0 || e.GetDraft() != nil { // it is in no set, or has all that is wanted
 		return nil
 	}
 	if x.req.GetPurpose() == pb.ExamineRequest_REVIEW {

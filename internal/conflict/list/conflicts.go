@@ -37,6 +37,9 @@ func (s *Lists) ListConflicts(ctx context.Context, by records.Author, req *recan
 		return &recantpb.ListConflictsResponse{AsOf: uint64(l.At.AsOf)}, nil
 	}
 	conflicts, next, err := s.pageOf(ctx, l.Scope(filter, by), l.At.Key, fanout.PageRows(req.GetLimit()))
+	if err == nil && req.GetValues() {
+		conflicts, next, err = s.withValues(ctx, by, l, conflicts, next)
+	}
 	if err != nil {
 		return nil, err
 	}

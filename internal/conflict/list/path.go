@@ -106,7 +106,7 @@ func (s *Lists) lostStep(ctx context.Context, l *Position, causes []*recantpb.Re
 }
 
 // draws reports whether a change is a resolve that read older versions of its key.
-func draws(c *change.Change) bool { return c.Op == change.Resolve && len(c.Reads) > 0 }
+func draws(c *change.Change) bool { return len(c.Drawn()) > 0 }
 
 func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.RetraceRequest) (*pb.RetraceResponse, error) {
 	version := hlc.Timestamp(req.GetRef().GetVersion())

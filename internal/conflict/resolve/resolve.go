@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -82,15 +83,7 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.Resolv
 	if !s.linked.Possible() { // nodes of format 2 would refuse these
 		req.Others, req.AsOf, req.Alone = 0, 0, false
 	}
-	rec, err := s.rollbacks.LoadEnded(ctx, req.GetId(), 0)
-	if err != nil {
-		return nil, err
-	}
-	// A cancel is recorded before the groups have heard of it. This stops them.
-	if _, err := s.decider.SumTallies(ctx, rec); err != nil {
-		return nil, err
-	}
-	asOf, err := s.trace.AwaitNow(ctx, rec, by.After)
+	rec, asOf, err := s.traceToNow(ctx, req.GetId(), by.After)
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +93,20 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.Resolv
 	}
 	one.Detail = &pb.DetailRequest{Targets: rec.Targets(), AsOf: uint64(asOf), Entry: entry, Caller: by.Subject}
 	return s.linkedSet(ctx, one, rec.Version, by.Prefixes)
+}
+
+// traceToNow returns a rollback that has ended, and a moment of its trace that covers every acknowledged write.
+func (s *Resolver) traceToNow(ctx context.Context, id string, after hlc.Timestamp) (*record.Record, hlc.Timestamp, error) {
+	rec, err := s.rollbacks.LoadEnded(ctx, id, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	// A cancel is recorded before the groups have heard of it. This stops them.
+	if _, err := s.decider.SumTallies(ctx, rec); err != nil {
+		return nil, 0, err
+	}
+	asOf, err := s.trace.AwaitNow(ctx, rec, after)
+	return rec, asOf, err
 }
 
 // handleResolve relies on this: a key's conflict depends on no version of the key but those it has.
@@ -271,12 +278,16 @@ type resolve struct {
 // versions finds it. The oldest comes first, since a trail goes on at the first that is tainted.
 func (r *resolve) change(c change.Change) *change.Change {
 	c.Key, c.Op = r.key, change.Resolve
-	for _, version := range slices.Compact(slices.Sorted(slices.Values(r.GetReads()))) {
-		if version != 0 && len(c.Reads) < recantpb.MaxReads {
-			c.Reads = append(c.Reads, change.Ref{Key: r.key, Version: hlc.Timestamp(version)})
-		}
+	for _, version := range olderReads(r.Draft) {
+		c.Reads = append(c.Reads, change.Ref{Key: r.key, Version: hlc.Timestamp(version)})
 	}
 	return &c
+}
+
+// olderReads returns a draft's reads as they are declared.
+func olderReads(d *pb.Draft) []uint64 {
+	reads := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(d.GetReads()))), func(version uint64) bool { return version == 0 })
+	return reads[:min(len(reads), recantpb.MaxReads)]
 }
 
 // write appends that change.
@@ -290,7 +301,7 @@ func (r *resolve) write(w *store.Writer, c *change.Change) error {
 	}
 	err := w.Append(c, content)
 	if err == nil && w.Format() >= cluster.Format3 {
-		w.SetRow(store.Rollbacks, table.ResolveRows(c.Rollback)+r.key, table.VersionValue(c.Version))
+		table.NoteResolve(w, c)
 	}
 	return err
 }

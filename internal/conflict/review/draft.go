@@ -61,6 +61,16 @@ func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losse
 	return d, "", err
 }
 
+// BareDraft returns a draft with no value, and the reads that any resolve of the conflict must declare.
+func (e Reader) BareDraft(c Case) (*pb.Draft, error) {
+	d := &pb.Draft{Replaces: uint64(c.Head)}
+	reads, err := e.Withdrawn(c)
+	for _, version := range reads {
+		d.Reads = append(d.Reads, uint64(version))
+	}
+	return d, err
+}
+
 func (e Reader) noteLosses(c Case, d *pb.Draft) error {
 	found, err := e.Analyze(c)
 	if err == nil {

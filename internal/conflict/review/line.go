@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -26,10 +27,8 @@ type link struct {
 func (l *line) linkOf(c *change.Change) link {
 	k := link{version: c.Version, prev: c.Prev, actor: c.Actor, target: l.isTarget(c), resolve: c.Op == change.Resolve, member: memberOf(c)}
 	k.overwrite = c.Overwrite && !slices.Contains(c.Reads, change.Ref{Key: c.Key, Version: c.Prev})
-	if k.resolve && !k.target {
-		for _, read := range c.Reads {
-			k.drawn = append(k.drawn, read.Version)
-		}
+	if !k.target {
+		k.drawn = c.Drawn()
 	}
 	return k
 }
@@ -160,6 +159,9 @@ func (l *line) holdsDrawn() (bool, error) {
 			if _, version, err = l.top(version, 0); err == nil {
 				held, err = l.passes(version)
 			}
+		}
+		if errors.Is(err, store.ErrNoVersion) { // a write can declare a version that never was
+			continue
 		}
 		if err != nil || !held {
 			return false, err

@@ -31,6 +31,8 @@ const (
 	ExamineRequest_BULK ExamineRequest_Purpose = 1
 	// The later actors and fields are wanted instead.
 	ExamineRequest_REVIEW ExamineRequest_Purpose = 2
+	// For a caller's own write: every key's head is wanted, and drafts with nothing but their reads.
+	ExamineRequest_WRITE ExamineRequest_Purpose = 3
 )
 
 // Enum value maps for ExamineRequest_Purpose.
@@ -39,11 +41,13 @@ var (
 		0: "RESOLVE",
 		1: "BULK",
 		2: "REVIEW",
+		3: "WRITE",
 	}
 	ExamineRequest_Purpose_value = map[string]int32{
 		"RESOLVE": 0,
 		"BULK":    1,
 		"REVIEW":  2,
+		"WRITE":   3,
 	}
 )
 
@@ -1645,19 +1649,20 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x06others\x18\t \x03(\tR\x06others\"R\n" +
 	"\x04Undo\x124\n" +
 	"\x05order\x18\x01 \x01(\v2\x1e.recant.rollback.DecideRequestR\x05order\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\rR\x05batch\"\x96\x02\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\"\xa1\x02\n" +
 	"\x0eExamineRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x120\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x18.recant.v1.ResolveActionR\x06action\x12A\n" +
 	"\apurpose\x18\x04 \x01(\x0e2'.recant.rollback.ExamineRequest.PurposeR\apurpose\x12\x1f\n" +
 	"\vdraft_bytes\x18\x05 \x01(\rR\n" +
-	"draftBytes\",\n" +
+	"draftBytes\"7\n" +
 	"\aPurpose\x12\v\n" +
 	"\aRESOLVE\x10\x00\x12\b\n" +
 	"\x04BULK\x10\x01\x12\n" +
 	"\n" +
-	"\x06REVIEW\x10\x02\"\xb5\x03\n" +
+	"\x06REVIEW\x10\x02\x12\t\n" +
+	"\x05WRITE\x10\x03\"\xb5\x03\n" +
 	"\bExamined\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\bR\achanged\x12/\n" +

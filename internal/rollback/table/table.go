@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -77,6 +78,11 @@ func SkipRows(job string) string { return job + "/s" }
 
 // ResolveRows holds, by key, the version of a rollback's latest resolve. It lacks those made before format 3.
 func ResolveRows(id string) string { return id + "/z" }
+
+// NoteResolve adds a resolve that has just been appended to those rows.
+func NoteResolve(w *store.Writer, c *change.Change) {
+	w.SetRow(store.Rollbacks, ResolveRows(c.Rollback)+c.Key, VersionValue(c.Version))
+}
 
 // FenceRow holds the newest version of a rollback's or a resolution's record that the group has acted on.
 func FenceRow(id string) string { return id + "/f" }

@@ -34,7 +34,7 @@ const (
 	AfterCut Kind = 1 << 7
 	// Unconditional is added to an Edit or an Overwrite that had no condition.
 	Unconditional Kind = 1 << 6
-	// Drawing is added to an Edit that is another rollback's resolve. Its reads are older versions of its own key.
+	// Drawing is added to an Edit that is another rollback's resolve. Its reads may have older versions of its own key.
 	Drawing Kind = 1 << 5
 )
 
@@ -148,7 +148,7 @@ func (x *events) place(version hlc.Timestamp) uint32 {
 func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 	e := &x.list[number]
 	e.kind, e.follows, e.hash, e.text = kind, c.Prev, hashOf(c.Key), x.keep(c.Key)
-	e.withdraws = c.Op == change.Resolve && (kind == Target || len(c.Reads) > 0)
+	e.withdraws = c.Op == change.Resolve && (kind == Target && c.Prev != 0 || len(c.Drawn()) > 0)
 	if kind.reverts() {
 		e.follows = c.Restores
 	}

@@ -35,12 +35,13 @@ left because its transaction could not be undone whole.`,
 	var asOf uint64
 	boundFlag(cmd.Flags(), &asOf, "as-of", "the conflicts as they were at this `time` or version")
 	filter, options := conflictFilterFlags(cmd), listFlags(cmd)
+	values := cmd.Flags().Bool("values", false, "add each one's values: before, bad, current and merged")
 	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return printList(a, options, list[*recantpb.Conflict]{
+		l := list[*recantpb.Conflict]{
 			name: "conflicts",
 			fetch: func(cursor string, limit uint32) (page[*recantpb.Conflict], error) {
 				req := filter.ListRequest(args[0])
-				req.AsOf, req.Cursor, req.Limit = asOf, cursor, limit
+				req.AsOf, req.Cursor, req.Limit, req.Values = asOf, cursor, limit, *values
 				reply, err := c.ConflictsPage(ctx, req)
 				return page[*recantpb.Conflict]{asOf: reply.GetAsOf(), rows: reply.GetConflicts(), cursor: reply.GetCursor()}, err
 			},
@@ -48,8 +49,31 @@ left because its transaction could not be undone whole.`,
 			cells: func(c *recantpb.Conflict) []string {
 				return []string{c.Key, apijson.Name(c.Kind), apijson.Name(c.State), readable.Ref(c.Because)}
 			},
-		})
+		}
+		if *values {
+			l = withConflictValues(l)
+		}
+		return printList(a, options, l)
 	})
+}
+
+func withConflictValues(l list[*recantpb.Conflict]) list[*recantpb.Conflict] {
+	plain := l.cells
+	cells := func(c *recantpb.Conflict, text func([]byte) string) []string {
+		return append(plain(c), text(c.Before.GetValue()), text(c.Bad.GetValue()), text(c.Current.GetValue()), text(c.Merged), readable.Version(c.Current.GetVersion()))
+	}
+	l.columns = append(l.columns, "before", "bad", "current", "merged", "current_version")
+	l.cells = func(c *recantpb.Conflict) []string {
+		return cells(c, func(value []byte) string { return string(value) })
+	}
+	l.tableColumns = l.columns
+	l.tableRows = func(page []*recantpb.Conflict) (rows [][]string, _ error) {
+		for _, c := range page {
+			rows = append(rows, cells(c, func(value []byte) string { return readable.Value(value, tableValueChars) }))
+		}
+		return rows, nil
+	}
+	return l
 }
 
 func (a *app) conflictShowCommand() *cobra.Command {

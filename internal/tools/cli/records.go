@@ -118,6 +118,7 @@ func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
 		return nil
 	})
 	annotationFlags(cmd, &w)
+	cmd.Flags().StringVar(&w.Resolves, "resolves", "", "settle the key's open conflict in the rollback with this `ID`")
 	flags.StringVar(&w.IdempotencyKey, "idempotency-key", "", "a `name` that makes this command safe to repeat for ten minutes")
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		w.Key, w.Reads = args[0], clientRefs(reads)

@@ -13,16 +13,17 @@ import (
 
 // resolveOptions holds the flags of `conflicts resolve`: those for one key, and those for a job.
 type resolveOptions struct {
-	one    recantpb.ResolveRequest
-	value  string
-	bulk   recantpb.CreateResolutionRequest
-	all    bool
-	noWait *bool
+	one                 recantpb.ResolveRequest
+	value               string
+	bulk                recantpb.CreateResolutionRequest
+	all                 bool
+	noWait              *bool
+	file, encoding, run string
 }
 
 func (a *app) resolveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resolve ID [KEY]", Short: "Settle one conflict, or all that pass a filter", Args: takes(1, 2),
+		Use: "resolve ID [KEY]", Short: "Settle one conflict, all that pass a filter, or those in a file", Args: takes(1, 2),
 		Long: `Settle one conflict, or all the open ones that pass a filter.
 
   keep     leave the current value
@@ -38,8 +39,13 @@ what becomes of the rest.
 
 One key needs --if-version. A job needs --as-of, the moment that you reviewed, and skips the keys that
 have changed since. "conflicts show" and --dry-run print the command to run. The dry run of a restore
-also names the actors and fields that it would erase, and counts the records that it would delete.`,
+also names the actors and fields that it would erase, and counts the records that it would delete.
+
+--from-file sets many keys, each to its own value. Give JSON Lines or CSV with key, value and
+if_version, or add a "value" to the rows of "conflicts list --values". Rows with none stay open. A key
+that has changed since its version is reported and left open. It is safe to run again.`,
 		Example: `  recant conflicts resolve ID policy/2 --action merge --if-version 18f9c2a4d1e07b35
+  recant conflicts resolve ID --from-file fixed.csv --run repair-1
   recant conflicts resolve ID --action merge --mergeable --dry-run
   recant conflicts resolve ID --action merge --actor billing --match only --dry-run
   recant conflicts resolve ID --action keep --all --as-of 18f9c2a4d1e07b35 --reason "checked by hand"`,
@@ -59,9 +65,17 @@ also names the actors and fields that it would erase, and counts the records tha
 	flags.BoolVar(&o.all, "all", false, "every open conflict, with no filter")
 	flags.BoolVar(&o.bulk.DryRun, "dry-run", false, "count what a job would do, and change no record")
 	boundFlag(flags, &o.bulk.AsOf, "as-of", "the `time` or version at which you reviewed the conflicts")
+	flags.StringVar(&o.file, "from-file", "", "set the keys in this `file` to its values; - is standard input")
+	flags.StringVar(&o.encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
+	flags.StringVar(&o.run, "run", "", "a `name` for the file's changes, so that they can be undone alone")
 	return a.changing(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if args[0] == lastID {
 			return recantpb.Invalidf("to resolve, give the rollback's ID; find it with: recant rollback list")
+		}
+		if flags.Changed("from-file") {
+			return a.resolveFile(ctx, c, o, args)
+		} else if o.encoding != "" || o.run != "" {
+			return recantpb.Invalidf("--encoding and --run are for --from-file")
 		}
 		if len(args) == 2 {
 			return a.resolveOne(ctx, c, o, args[0], args[1])

@@ -35,6 +35,8 @@ type Options struct {
 	Layout
 	// IgnoreVersions lets a row that a scan printed overwrite a record which has changed since.
 	IgnoreVersions bool
+	// Conflicts says that the rows give new values to conflicts, and may have all that a list of those prints.
+	Conflicts bool
 	// Encoding is for a file that has no byte-order mark. The default is UTF-8.
 	Encoding string
 	// Defaults gives each record its Overwrite, Actor, Run and Reason.
@@ -132,6 +134,8 @@ func (f *File) open() (iter.Seq2[Row, error], error) {
 			return nil, err
 		}
 		return f.open()
+	case o.Conflicts && !t.hasBracket():
+		return nil, errConflictColumns
 	case !t.hasBracket() || !t.isJSON() && bytes.HasSuffix(bytes.TrimRight(t.firstLine(), separators), []byte("]")):
 		return nil, recantpb.Invalidf("it is not JSON, and no header has the columns %q; the first line is %.100q. "+
 			"Name a table's key with a flag such as --key 'policy/{id}'", key.fields, t.firstLine())
@@ -148,6 +152,8 @@ func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
 		switch {
 		case !utf8.Valid(doc.text):
 			row.Err = t.badBytes
+		case o.Conflicts:
+			row.Err = row.decodeConflict(doc.text, o)
 		case o.Key == "":
 			row.Err = row.decodeWrite(doc.text, o)
 		default:
@@ -258,6 +264,7 @@ func writeOf(w *recantpb.Write, defaults client.Write) client.Write {
 		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
 		Unconditional: w.Unconditional, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey),
 		Actor: cmp.Or(w.Actor, defaults.Actor), Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
+		Resolves: cmp.Or(w.Resolves, defaults.Resolves),
 	}
 	for _, read := range w.Reads {
 		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})

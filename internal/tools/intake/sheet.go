@@ -95,6 +95,10 @@ func (s *sheet) rows(t text) iter.Seq2[tableRow, error] {
 func (s *sheet) chooseColumns() error {
 	s.whole = s.options.Key == "" && s.column("value") >= 0 && s.otherColumn() < 0
 	switch {
+	case s.options.Conflicts:
+		if err := s.chooseConflictColumns(); err != nil {
+			return err
+		}
 	case s.whole:
 		s.version = s.column("version")
 	case s.options.Key != "" || s.column("value") < 0:
@@ -211,6 +215,9 @@ func (s *sheet) checkIDs(c *column) error {
 
 func (s *sheet) record(row tableRow) Row {
 	r := Row{Line: row.line, Write: s.options.Defaults, Err: row.err}
+	if r.Err == nil && s.options.Conflicts {
+		return s.conflictRecord(r, row)
+	}
 	if r.Err == nil {
 		r.Write.Key = row.key
 		r.Write.Value, r.Err = s.valueOf(row.cells)

@@ -235,3 +235,8 @@ func (p parts) ListSuspensions(ctx context.Context, by records.Author, req *pb.L
 func (p parts) Status(ctx context.Context) (*pb.StatusResponse, error) {
 	return call(ctx, p, records.Author{}, new(pb.StatusRequest), new(pb.StatusResponse))
 }
+
+// ExamineWrites finds no conflict.
+func (parts) ExamineWrites(context.Context, records.Author, string, [][]*pb.Write, bool) error {
+	return nil
+}

@@ -1,0 +1,109 @@
+package intake
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// With Options.Conflicts, a row has a key, a value and the version that it replaces. One with no value has an empty Write.Value.
+
+var (
+	// versionNames are those of a write, a list of conflicts and a scan.
+	versionNames = []string{"if_version", "current_version", "version"}
+	// printedNames are the other fields that those lists print.
+	printedNames = []string{
+		"key", "value", "kind", "state", "because", "before", "before_version", "bad", "bad_version", "current", "merged", "no_merge",
+		"time", "actor", "read_set", "open_conflicts",
+	}
+
+	errConflictColumns = recantpb.Invalidf(`a table needs the columns "key" and "value", and exactly one of %q`, versionNames)
+	errOnlySet         = recantpb.Invalidf("a file can only set values; leave out the action, and give the value that it would write")
+)
+
+func (r *Row) replaces(version string) (err error) {
+	if r.Write.IfVersion, err = client.ParseVersion(version); version == "" {
+		return recantpb.Invalidf(`the row needs "if_version": the current_version that "conflicts list --values" shows`)
+	} else if err != nil {
+		return recantpb.Invalidf("the version %.40q is not 16 hexadecimal digits; if a spreadsheet took it for a number, open that column as text", version)
+	}
+	return nil
+}
+
+// decodeConflict also reads an item of a batch.
+func (r *Row) decodeConflict(text []byte, o Options) error {
+	var fields map[string]jsontext.Value
+	if err := apijson.Decode(text, &fields); err != nil {
+		return err
+	}
+	if fields["op"] != nil {
+		if err := r.decodeWrite(text, o); err != nil || r.Write.Resolves == o.Defaults.Resolves {
+			return err
+		}
+		return recantpb.Invalidf("the row resolves another rollback, %.40q", r.Write.Resolves)
+	}
+	version, action := "", "set"
+	for name, value := range fields {
+		var into *string
+		switch {
+		case name == "key":
+			into = &r.Write.Key
+		case name == "reason":
+			into = &r.Write.Reason
+		case name == "action":
+			into = &action
+		case name == "partial":
+			return errPartial
+		case slices.Contains(versionNames, name) && version != "":
+			return recantpb.Invalidf("the row may have only one of %q", versionNames)
+		case slices.Contains(versionNames, name):
+			into = &version
+		case !slices.Contains(printedNames, name):
+			return recantpb.Invalidf(`the field %.40q is unknown; a row is {"key":…,"value":…,"if_version":…}`, name)
+		}
+		if into != nil && value.Kind() != 'n' && json.Unmarshal(value, into) != nil {
+			return recantpb.Invalidf("%q must be a string", name)
+		}
+	}
+	if action != "set" {
+		return errOnlySet
+	}
+	if fields["value"].Kind() == 'n' { // as a script leaves it that copies "merged" where there is none
+		return recantpb.Invalidf(`the value is null; leave it out to keep the conflict open, or give the row "op":"delete"`)
+	}
+	if r.Write.Value = fields["value"]; r.Write.Value == nil {
+		return nil
+	}
+	return r.replaces(version)
+}
+
+// chooseConflictColumns lets a table have any others, such as a reviewer's notes.
+func (s *sheet) chooseConflictColumns() error {
+	versions := slices.DeleteFunc(slices.Clone(versionNames), func(name string) bool { return s.column(name) < 0 })
+	switch {
+	case s.column("partial") >= 0:
+		return atLine(s.line, errPartial)
+	case s.column("value") < 0 || len(versions) != 1:
+		return atLine(s.line, errConflictColumns)
+	}
+	s.whole, s.version = true, s.column(versions[0])
+	return nil
+}
+
+func (s *sheet) conflictRecord(r Row, row tableRow) Row {
+	r.Write.Key = row.key
+	if i := s.column("action"); i >= 0 && row.cells[i].text != "" && row.cells[i].text != "set" {
+		r.Err = errOnlySet
+	} else if strings.TrimSpace(row.cells[s.columns[0].index].text) != "" {
+		if r.Write.Value, r.Err = s.valueOf(row.cells); r.Err == nil {
+			r.Err = r.replaces(row.cells[s.version].text)
+		}
+	}
+	return r
+}

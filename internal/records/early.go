@@ -51,6 +51,6 @@ func (s *Records) awaitCommit(ctx context.Context, r *replica.Replica, p *replic
 
 // isOutdated reports whether a write was refused for a committed version after the one that it names, and left no row.
 func isOutdated(r *replica.Replica, write *recantpb.Write, result *recantpb.WriteResult) bool {
-	return lostRace(result) && recantpb.IsSingleUse(write.IdempotencyKey) && !write.IfPrevious && write.Turn == 0 &&
+	return lostRace(result) && recantpb.IsSingleUse(write.IdempotencyKey) && !write.IfPrevious && write.Turn == 0 && !needsRow(write) &&
 		write.IfVersion != 0 && write.IfVersion < result.Error.Version && result.Error.Version <= uint64(r.Store().Applied().Stamp)
 }

@@ -133,10 +133,10 @@ func (m *model) walk(key, version string, trail bool) (line, skipped []change) {
 	return line, skipped
 }
 
-// drawn returns the versions that a resolve read, apart from the one that it replaced.
+// drawn returns the versions of its key that a resolve read, apart from the one that it replaced.
 func (c change) drawn() (versions []string) {
 	for _, read := range c.Reads {
-		if c.Op == "resolve" && read.Version != c.Prev {
+		if c.Op == "resolve" && read.Key == c.Key && read.Version != c.Prev {
 			versions = append(versions, read.Version)
 		}
 	}

@@ -39,6 +39,7 @@ func TestSpec(t *testing.T) {
 		"rollbacks":        testRollbacks,
 		"resolves":         testResolves,
 		"random resolves":  testRandomResolves,
+		"repairs":          testRepairs,
 		"intent":           testIntent,
 		"reviews":          testReviews,
 		"random histories": testRandomHistories,

@@ -37,12 +37,11 @@ func checkFinding(write *recantpb.Write, head hlc.Timestamp) *recantpb.Error {
 	return moved
 }
 
-// makeResolve puts the finding's reads first, since a trail goes on at the first that is tainted.
 func makeResolve(c *change.Change, write *recantpb.Write) {
 	c.Op, c.Rollback = change.Resolve, write.Resolves
 	for _, version := range slices.Backward(write.Finding.Reads) {
 		if read := (change.Ref{Key: c.Key, Version: hlc.Timestamp(version)}); !slices.Contains(c.Reads, read) {
-			c.Reads = slices.Insert(c.Reads, 0, read)
+			c.Reads = append(c.Reads, read)
 		}
 	}
 }

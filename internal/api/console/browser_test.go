@@ -193,12 +193,17 @@ func (b *tab) paste(name, text string) {
 	check(b.t, err)
 }
 
-// choose gives the page's file picker a file.
 func (b *tab) choose(content []byte) {
+	b.t.Helper()
+	b.chooseAt("Keys from a file", content)
+}
+
+// chooseAt gives the page's file picker a file.
+func (b *tab) chooseAt(control string, content []byte) {
 	b.t.Helper()
 	name := filepath.Join(b.t.TempDir(), "list.txt")
 	check(b.t, os.WriteFile(name, content, 0o600))
-	b.tabTo("Keys from a file")
+	b.tabTo(control)
 	b.do(chromedp.SetUploadFiles("input[type=file]", []string{name}))
 }
 

@@ -1,6 +1,13 @@
 package change
 
-import "github.com/harbor-mutual/recant/internal/base/hlc"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+)
+
+func (c *Change) isOlder(read Ref) bool { return read.Key == c.Key && read.Version < c.Prev }
 
 // Drawn returns the versions of its own key that a resolve read, below the one that it replaced. Other changes have none.
 func (c *Change) Drawn() (versions []hlc.Timestamp) {
@@ -8,9 +15,30 @@ func (c *Change) Drawn() (versions []hlc.Timestamp) {
 		return nil
 	}
 	for _, read := range c.Reads {
-		if read.Key == c.Key && read.Version < c.Prev {
+		if c.isOlder(read) {
 			versions = append(versions, read.Version)
 		}
 	}
 	return versions
+}
+
+// Suspects returns Reads in the order in which a trace blames them. That is as declared, but a resolve's drawn
+// versions come first, from the oldest on, since its trail goes on at the first of those that is tainted.
+func (c *Change) Suspects() []Ref {
+	if c.Op != Resolve {
+		return c.Reads
+	}
+	return c.drawnFirst()
+}
+
+func (c *Change) drawnFirst() []Ref {
+	rank := func(read Ref) hlc.Timestamp {
+		if c.isOlder(read) {
+			return read.Version
+		}
+		return hlc.Max
+	}
+	reads := slices.Clone(c.Reads)
+	slices.SortStableFunc(reads, func(a, b Ref) int { return cmp.Compare(rank(a), rank(b)) })
+	return reads
 }

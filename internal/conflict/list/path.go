@@ -150,7 +150,7 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 		shown := c.Proto(nil)
 		resp.Causes, resp.Scans = shown.GetReads(), shown.GetScans()
 		if draws(c) { // what it replaced is first among its reads, and counts last
-			resp.Causes = append(resp.Causes[1:], resp.Causes[0])
+			resp.Causes = append(change.RefProtos(c.Suspects()), resp.Causes[0])
 		}
 	}
 	return resp, nil

@@ -153,7 +153,7 @@ func (w *Window) add(kind Kind, c *change.Change) (number uint32) {
 		}
 	}
 	if kind.reads() {
-		for _, r := range c.Reads {
+		for _, r := range c.Suspects() {
 			w.reads = append(w.reads, read{r.Version, number, w.keep(r.Key)})
 			w.readBytes += len(r.Key) + 10
 		}

@@ -15,6 +15,7 @@ const TERMS = [
   [/(say |give |add )?(all_time( \(--all-time\))?|--all-time)/g, 'tick “Go back through all time”'],
   [/ with --keys-column( NAME)?/g, ' in Key template, as {name}'],
   [/--keys-(template|column)/g, 'Key template'],
+  [/write them all in one transaction.*/, 'settle it on its own page, or give the file to the command line'],
   [/set alone \(--alone\)/, 'tick “Settle only this record”'],
   [/, and give its as_of \(--as-of\)/, ''],
   [/reverts \(--reverts\)/, 'Reverts'],

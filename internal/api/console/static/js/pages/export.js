@@ -26,7 +26,7 @@ const FORMATS = {
   },
 };
 
-function save(name, parts) {
+export function save(name, parts) {
   const url = URL.createObjectURL(new Blob(parts, { type: 'application/octet-stream' }));
   h('a', { href: url, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);

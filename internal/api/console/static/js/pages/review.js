@@ -3,10 +3,12 @@
 import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { count, plural } from '../lib/format.js';
-import { href } from '../lib/route.js';
+import { go, href } from '../lib/route.js';
+import { hasRole } from '../lib/session.js';
 import { load, paged } from '../ui/load.js';
 import { actions, badge, button, empty, terms } from '../ui/parts.js';
 import { conflictDetail } from './conflict.js';
+import { saveDialog, settleDialog } from './repair.js';
 import { bulkDialog } from './resolution.js';
 import { rollbackHeading, stateBadge, statusOf, whyNoResolve } from './rollback.js';
 
@@ -70,5 +72,9 @@ async function bulkOffer(id, filter, status, signal) {
   const { total = 0, as_of: asOf } = await api.askConflicts(id, 'groups', counted, { by: ['state'] }, { signal });
   if (counted.state !== 'open') return h('span.muted', plural(total, 'conflict'));
   if (total === 0) return h('span.muted', 'None of these is open');
-  return actions(button(`Resolve all ${count(total)}…`, () => bulkDialog(id, counted, asOf), { role: 'resolver', disabled: whyNoResolve(await status) }));
+  const resolving = { role: 'resolver', disabled: whyNoResolve(await status) };
+  return actions(
+    button('Save with values…', () => saveDialog(id, counted, asOf), { role: hasRole('auditor') ? 'auditor' : 'resolver' }),
+    button('Resolve from a file…', () => settleDialog(id, () => go('rollback', { id })), resolving),
+    button(`Resolve all ${count(total)}…`, () => bulkDialog(id, counted, asOf), resolving));
 }

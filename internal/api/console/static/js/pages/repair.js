@@ -1,0 +1,145 @@
+// Conflicts go out to a file with their values, and come back with the ones that settle them.
+
+import * as api from '../lib/api.js';
+import { fill, h } from '../lib/dom.js';
+import { bytes, count, plural } from '../lib/format.js';
+import { stringify, typedDoc } from '../lib/json.js';
+import { reword } from '../lib/wording.js';
+import { dialog } from '../ui/dialog.js';
+import { field, table, toast } from '../ui/parts.js';
+import { save } from './export.js';
+
+/** The browser holds the whole file. */
+const MOST_BYTES = 64 << 20;
+const BATCH_ROWS = 500;
+const BATCH_CHARS = 1 << 20;
+const FAILURES_SHOWN = 100;
+
+/** What a list prints, and what settles a conflict. Any other field may have been meant to do something. */
+const FIELDS = new Set([
+  'key', 'kind', 'state', 'because', 'before', 'before_version', 'bad', 'bad_version', 'current', 'current_version', 'merged', 'no_merge', 'value', 'if_version',
+]);
+
+const OR_COMMAND = '"recant conflicts resolve --from-file" also takes CSV, deletions, linked conflicts and larger files.';
+
+export function saveDialog(id, filter, asOf) {
+  const progress = h('p.muted', { role: 'status' });
+  async function act() {
+    const parts = [];
+    let page = {};
+    let size = 0;
+    do {
+      page = await api.askConflicts(id, 'conflicts', filter, { values: true, as_of: asOf, limit: BATCH_ROWS, cursor: page.cursor });
+      parts.push(new Blob(page.conflicts.map((conflict) => `${stringify(conflict)}\n`)));
+      size += parts.at(-1).size;
+      if (size > MOST_BYTES) throw new Error(`The list is larger than ${bytes(MOST_BYTES)}. Use "recant conflicts list --values", which has no limit.`);
+      fill(progress, `${bytes(size)} so far…`);
+    } while (page.cursor);
+    save(`${id}.jsonl`, parts);
+    toast(`Saved ${id}.jsonl (${bytes(size)})`);
+  }
+  dialog({
+    title: 'Save these conflicts with their values', verb: 'Save the file', act,
+    body: [h('p', 'The file has a line of JSON for each. Add a ', h('code', 'value'), ' to those that you want settled, and choose Resolve from a file.'), progress],
+  });
+}
+
+/** Returns nothing for a row with no value. */
+function writeOf(line) {
+  const row = typedDoc(line).members();
+  if (!row) throw new Error('It is not an object.');
+  const unknown = [...row.keys()].find((name) => !FIELDS.has(name));
+  if (unknown !== undefined) throw new Error(`The field ${JSON.stringify(unknown)} is unknown.`);
+  const [key, value, version] = [row.get('key'), row.get('value'), row.get('if_version') ?? row.get('current_version')];
+  if (!value) return undefined;
+  if (value.text === 'null') throw new Error('The value is null. Leave it out to keep the conflict open.');
+  if (key?.text[0] !== '"' || !/^"[0-9a-f]{16}"$/.test(version?.text)) throw new Error('It needs a "key", and the "current_version" that was saved with it.');
+  return { op: 'put', key: JSON.parse(key.text), value, if_version: version };
+}
+
+/** Returns {line, write} by key, and throws unless every row can be read. */
+async function rowsOf(file) {
+  if (file.size > 2 * MOST_BYTES) throw new Error(`The file is larger than ${bytes(2 * MOST_BYTES)}.`);
+  const data = await file.arrayBuffer();
+  let lines;
+  try {
+    lines = new TextDecoder('utf-8', { fatal: true }).decode(data).split('\n');
+  } catch {
+    throw new Error('The file is not in UTF-8.');
+  }
+  const rows = new Map();
+  for (const [i, line] of lines.entries()) {
+    try {
+      const write = line.trim() && writeOf(line);
+      if (write && rows.has(write.key)) throw new Error('Its key has an earlier row too.');
+      if (write) rows.set(write.key, { line: i + 1, write });
+    } catch (error) {
+      throw new Error(`Nothing was written, because of line ${i + 1}. ${error.message}`);
+    }
+  }
+  if (rows.size === 0) throw new Error('No row has a "value". Give one to each conflict that is to be settled.');
+  return rows;
+}
+
+/** A key with no open conflict would get an ordinary write. */
+async function openAmong(id, rows) {
+  const open = [];
+  let page = {};
+  do {
+    page = await api.askConflicts(id, 'conflicts', { state: 'open' }, { limit: 2000, cursor: page.cursor });
+    open.push(...page.conflicts.map(({ key }) => rows.get(key)).filter(Boolean));
+  } while (page.cursor);
+  return open;
+}
+
+function* batchesOf(rows) {
+  for (let from = 0, to = 0; from < rows.length; from = to) {
+    for (let size = 0; to < Math.min(rows.length, from + BATCH_ROWS) && size < BATCH_CHARS; to++) size += rows[to].write.value.text.length;
+    yield rows.slice(from, to);
+  }
+}
+
+function report(resolved, notOpen, failures) {
+  return dialog({
+    title: `${plural(resolved, 'conflict')} resolved`, wide: failures.length > 0,
+    body: [
+      notOpen > 0 && h('p', `Left out, with no open conflict: ${plural(notOpen, 'row')}.`),
+      failures.length > 0 && [
+        h('p', `Failed: ${plural(failures.length, 'row')}.`, failures.length > FAILURES_SHOWN && ` These are the first ${FAILURES_SHOWN}.`),
+        table([
+          { title: 'Line', cell: ({ line }) => count(line), style: 'number' },
+          { title: 'Why', cell: ({ error }) => reword(error.message) },
+        ], failures.slice(0, FAILURES_SHOWN)),
+      ],
+    ],
+  });
+}
+
+/** Each write is conditional, so a second attempt applies none twice. It lists the open conflicts afresh, so its batches are others. */
+export function settleDialog(id, whenDone) {
+  const progress = h('p.muted', { role: 'status' });
+  async function act({ file, reason, run }) {
+    const rows = await rowsOf(file);
+    const open = await openAmong(id, rows);
+    const failures = [];
+    let sent = 0;
+    for (const batch of batchesOf(open)) {
+      const writes = batch.map(({ write }) => ({ ...write, resolves: id, reason, run: run || undefined }));
+      const { results } = await api.sender()('POST', '/v1/write', { writes });
+      failures.push(...batch.map(({ line }, i) => ({ line, error: results[i].error })).filter(({ error }) => error));
+      sent += batch.length;
+      fill(progress, `${count(sent - failures.length)} of ${count(open.length)} resolved so far…`);
+    }
+    report(sent - failures.length, rows.size - sent, failures).addEventListener('close', whenDone);
+  }
+  dialog({
+    title: 'Resolve conflicts from a file', verb: 'Resolve them', act,
+    body: [
+      field('JSON Lines, with key, value and current_version', 'file', '', { type: 'file', required: true }),
+      field('Reason (required)', 'reason', '', { required: true }),
+      field('Run, to undo these changes by', 'run', ''),
+      h('p.muted', 'A record that has changed since its version is listed and stays open. It is safe to give the same file again. ', OR_COMMAND),
+      progress,
+    ],
+  });
+}

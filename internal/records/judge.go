@@ -213,6 +213,8 @@ func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
 	switch mismatch := checkVersion(write.Key, hlc.Timestamp(write.IfVersion), head.Version); {
 	case mismatch != nil:
 		return mismatch
+	case createsOnly(write) && head.Value != nil && write.Resolves != "":
+		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version to replace it", write.Key, head.Version)
 	case createsOnly(write) && head.Value != nil:
 		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version or overwrite to replace it", write.Key, head.Version)
 	case write.IfNew && head.Version != 0:

@@ -41,9 +41,10 @@ func (c Caller) checkResolves(w *recantpb.Write) error {
 	case !c.claims.Has(auth.Resolver):
 		return recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "a write with resolves needs the resolver role")
 	}
+	conditional := w.IfVersion != 0 || w.IfPrevious || w.Op == recantpb.Op_OP_PUT
 	return cmp.Or(
 		about("resolves", checkRollbackID(w.Resolves)),
-		require(!w.Overwrite && !w.Unconditional, "a write with resolves takes no overwrite or unconditional; give if_version, the version that you looked at"))
+		require(conditional && !w.Overwrite && !w.Unconditional, "with resolves, give if_version, the version that you looked at, and no overwrite or unconditional"))
 }
 
 // shareResolves gives all of a transaction's writes the rollback that it, or one of them, names.

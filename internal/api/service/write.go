@@ -102,7 +102,7 @@ func (c Caller) prepare(w *recantpb.Write) error {
 		return recantpb.Invalidf("keys that begin with %q belong to the system, and cannot be written", recantpb.SystemPrefix)
 	}
 	err := cmp.Or(
-		c.checkKey(w.Key), c.checkActingFor(w.Actor), checkOp(w), c.checkResolves(w),
+		c.checkKey(w.Key), c.checkActingFor(w.Actor), c.checkResolves(w), checkOp(w),
 		c.prepareReads(w),
 		recantpb.CheckText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
 	)

@@ -35,6 +35,7 @@ func (l *line) linkOf(c *change.Change) link {
 
 // line is a conflict's line from the onset on.
 type line struct {
+	key      string
 	history  History
 	isTarget func(*change.Change) bool
 	// stepsLeft is how many more changes may be read.
@@ -68,7 +69,7 @@ func (l *line) top(version, floor hlc.Timestamp) (_ *change.Change, reached hlc.
 }
 
 func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, error) {
-	l := &line{history: h, isTarget: isTarget, stepsLeft: MaxChanges}
+	l := &line{key: c.GetKey(), history: h, isTarget: isTarget, stepsLeft: MaxChanges}
 	for flagged, version := c.Flagged, c.Head; ; {
 		at, reached, err := l.top(version, c.Onset)
 		if err != nil && !errors.Is(err, errTooLong) {
@@ -155,13 +156,13 @@ func (l *line) hasResolve() bool {
 func (l *line) holdsDrawn() (bool, error) {
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(l.drawn))) {
 		held, err := l.passes(version)
-		if err == nil && !held { // it may be a revert that restores something on the line
-			if _, version, err = l.top(version, 0); err == nil {
+		if err == nil && !held {
+			if c, err := l.history.Change(version); errors.Is(err, store.ErrNoVersion) || err == nil && c.Key != l.key {
+				continue // a write can declare a version that its key never had
+			}
+			if _, version, err = l.top(version, 0); err == nil { // it may be a revert that restores something on the line
 				held, err = l.passes(version)
 			}
-		}
-		if errors.Is(err, store.ErrNoVersion) { // a write can declare a version that never was
-			continue
 		}
 		if err != nil || !held {
 			return false, err

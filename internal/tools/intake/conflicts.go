@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/readable"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -24,7 +25,9 @@ var (
 	}
 
 	errConflictColumns = recantpb.Invalidf(`a table needs the columns "key" and "value", and exactly one of %q`, versionNames)
-	errOnlySet         = recantpb.Invalidf("a file can only set values; leave out the action, and give the value that it would write")
+	// A script that copies "merged" leaves null where there is none.
+	errNullValue = recantpb.Invalidf(`the value is null; leave it out to keep the conflict open, or in JSON Lines give the row "op":"delete"`)
+	errOnlySet   = recantpb.Invalidf("a file can only set values; leave out the action, and give the value that it would write")
 )
 
 func (r *Row) replaces(version string) (err error) {
@@ -58,6 +61,8 @@ func (r *Row) decodeConflict(text []byte, o Options) error {
 			into = &r.Write.Reason
 		case name == "action":
 			into = &action
+		case name == "conflicts", name == "as_of":
+			return recantpb.Invalidf("this is a page of a list; give a row for each conflict, as --format jsonl prints them")
 		case name == "partial":
 			return errPartial
 		case slices.Contains(versionNames, name) && version != "":
@@ -74,8 +79,8 @@ func (r *Row) decodeConflict(text []byte, o Options) error {
 	if action != "set" {
 		return errOnlySet
 	}
-	if fields["value"].Kind() == 'n' { // as a script leaves it that copies "merged" where there is none
-		return recantpb.Invalidf(`the value is null; leave it out to keep the conflict open, or give the row "op":"delete"`)
+	if fields["value"].Kind() == 'n' {
+		return errNullValue
 	}
 	if r.Write.Value = fields["value"]; r.Write.Value == nil {
 		return nil
@@ -100,10 +105,24 @@ func (s *sheet) conflictRecord(r Row, row tableRow) Row {
 	r.Write.Key = row.key
 	if i := s.column("action"); i >= 0 && row.cells[i].text != "" && row.cells[i].text != "set" {
 		r.Err = errOnlySet
-	} else if strings.TrimSpace(row.cells[s.columns[0].index].text) != "" {
-		if r.Write.Value, r.Err = s.valueOf(row.cells); r.Err == nil {
+	} else if text := strings.TrimSpace(row.cells[s.columns[0].index].text); text != "" {
+		if r.Write.Value, r.Err = s.conflictValue(text, row); r.Err == nil {
 			r.Err = r.replaces(row.cells[s.version].text)
 		}
 	}
 	return r
+}
+
+func (s *sheet) conflictValue(text string, row tableRow) ([]byte, error) {
+	switch {
+	case text == "null":
+		return nil, errNullValue
+	case readable.IsRounded(text):
+		return nil, recantpb.Invalidf("the value %.40q looks like a number that a spreadsheet has rounded; write it out in full", text)
+	}
+	value, err := s.valueOf(row.cells)
+	if err != nil && !cutNote.MatchString(text) {
+		return nil, recantpb.Invalidf(`the value %.40q is not JSON; text needs straight double quotes, and true and false are in lower case`, text)
+	}
+	return value, err
 }

@@ -90,7 +90,8 @@ func (m *model) holdsDrawn(key string, changes []change) bool {
 	line := each(m.line(key, m.history.newest(key).Version), change.ref)
 	for _, c := range changes {
 		for _, version := range c.drawn() {
-			if source := m.line(key, version); len(source) > 0 && !slices.Contains(line, source[len(source)-1].ref()) {
+			_, existed := m.history.find(ref{key, version})
+			if source := m.line(key, version); existed && len(source) > 0 && !slices.Contains(line, source[len(source)-1].ref()) {
 				return false
 			}
 		}

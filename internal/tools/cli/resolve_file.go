@@ -18,7 +18,7 @@ func (o *resolveOptions) checkForFile(args []string) error {
 	case o.one.Alone && o.run != "":
 		return recantpb.Invalidf("a key that is settled alone has no run, so give --alone or --run, not both")
 	}
-	return nil
+	return recantpb.CheckText("the run", o.run, recantpb.MaxNameBytes)
 }
 
 func (a *app) resolveFile(ctx context.Context, c *client.Client, o *resolveOptions, args []string) error {

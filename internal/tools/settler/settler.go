@@ -3,20 +3,27 @@ package settler
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
-	batchRows  = 1000
-	batchBytes = 8 << 20
+	batchRows   = 1000
+	batchBytes  = 8 << 20
+	readRows    = 250
+	callsAtOnce = 16
 )
 
 // ErrRefused says that some rows could not be read, and so nothing was written.
@@ -42,7 +49,8 @@ type Settler struct {
 	OnFailure func(intake.Row, error)
 	Tally
 
-	open map[string]bool
+	// states has each row's key. One with no conflict has no state.
+	states map[string]recantpb.ConflictState
 	// held are the rows that were refused by themselves, as those of linked conflicts are.
 	held []intake.Row
 }
@@ -52,13 +60,13 @@ func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) er
 	if err := s.check(rows); err != nil {
 		return err
 	}
-	list := &recantpb.ListConflictsRequest{Id: s.Rollback, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, Limit: recantpb.MaxPageRows}
+	list := &recantpb.ListConflictsRequest{Id: s.Rollback, Limit: recantpb.MaxPageRows}
 	for c, err := range s.Client.Conflicts(ctx, list) {
 		if err != nil {
 			return err
 		}
-		if _, inFile := s.open[c.Key]; inFile {
-			s.open[c.Key] = true
+		if _, inFile := s.states[c.Key]; inFile {
+			s.states[c.Key] = c.State
 		}
 	}
 	var batch []intake.Row
@@ -86,7 +94,7 @@ func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) er
 func isBlank(row intake.Row) bool { return row.Item == nil && row.Write.Value == nil }
 
 func (s *Settler) check(rows iter.Seq2[intake.Row, error]) error {
-	s.open = map[string]bool{}
+	s.states = map[string]recantpb.ConflictState{}
 	for row, err := range rows {
 		if err != nil {
 			return err
@@ -100,28 +108,27 @@ func (s *Settler) check(rows iter.Seq2[intake.Row, error]) error {
 	switch {
 	case s.Failed > 0:
 		return ErrRefused
-	case len(s.open) == 0:
+	case len(s.states) == 0:
 		return recantpb.Invalidf(`no row has a "value"; give one to each conflict that is to be settled`)
 	}
 	return nil
 }
 
-func (s *Settler) checkRow(row intake.Row) (err error) {
+func (s *Settler) checkRow(row intake.Row) error {
 	w := row.Write
-	switch _, again := s.open[w.Key]; {
+	switch _, again := s.states[w.Key]; {
 	case row.Err != nil:
 		return row.Err
 	case again:
 		return recantpb.Invalidf("%.100q has an earlier row too; keep one", w.Key)
 	case w.IfVersion == 0:
 		return recantpb.Invalidf(`the row needs "if_version"`)
-	case w.Op != client.OpDelete:
-		_, err = jsondoc.Compact(w.Value)
 	}
-	if s.open[w.Key] = false; err != nil {
-		return err
-	}
-	return recantpb.CheckRequired("the key", w.Key, recantpb.MaxKeyBytes)
+	s.states[w.Key] = 0
+	return service.CheckWrite(&recantpb.Write{
+		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: uint64(w.IfVersion), Overwrite: w.Overwrite, Unconditional: w.Unconditional,
+		Actor: w.Actor, Run: w.Run, Reason: w.Reason,
+	})
 }
 
 func (s *Settler) fail(row intake.Row, err error) {
@@ -132,7 +139,7 @@ func (s *Settler) fail(row intake.Row, err error) {
 // count returns the errors that are no fault of the rows, and so end the run.
 func (s *Settler) count(err error, rows ...intake.Row) error {
 	switch client.CodeOf(err) {
-	case client.CodeUnavailable, client.CodeOverloaded, client.CodeOutcomeUnknown, client.CodeUnauthenticated:
+	case client.CodeUnavailable, client.CodeOverloaded, client.CodeOutcomeUnknown, client.CodeUnauthenticated, client.CodeForbidden:
 		return err
 	default:
 	}
@@ -146,6 +153,14 @@ func (s *Settler) count(err error, rows ...intake.Row) error {
 	return nil
 }
 
+// graver prefers an error that leaves an outcome unknown.
+func graver(a, b error) error {
+	if client.CodeOf(b) == client.CodeOutcomeUnknown {
+		return b
+	}
+	return cmp.Or(a, b)
+}
+
 func writesOf(rows []intake.Row) (writes []client.Write) {
 	for _, row := range rows {
 		writes = append(writes, row.Write)
@@ -154,21 +169,27 @@ func writesOf(rows []intake.Row) (writes []client.Write) {
 }
 
 func (s *Settler) write(ctx context.Context, rows []intake.Row) (fatal error) {
-	var open []intake.Row
+	var open, settled []intake.Row
 	for _, row := range rows {
-		if s.open[row.Write.Key] {
+		switch s.states[row.Write.Key] {
+		case recantpb.ConflictState_CONFLICT_STATE_OPEN:
 			open = append(open, row)
-		} else if err := s.checkSettled(ctx, row); err == nil {
-			s.Unchanged++
-		} else if err := s.count(err, row); err != nil {
+		case recantpb.ConflictState_CONFLICT_STATE_RESOLVED:
+			settled = append(settled, row)
+		default:
+			s.fail(row, recantpb.Errorf(client.CodeNotFound, "%.100q is not among the conflicts of rollback %s that this token may see", row.Write.Key, s.Rollback))
+		}
+	}
+	for some := range slices.Chunk(settled, readRows) {
+		if err := s.checkSettled(ctx, some); err != nil {
 			return err
 		}
 	}
 	for i, result := range s.Client.Write(ctx, writesOf(open)) {
 		if client.CodeOf(result.Err) == client.CodeInvalid {
 			s.held = append(s.held, open[i])
-		} else if err := s.count(result.Err, open[i]); err != nil && client.CodeOf(fatal) != client.CodeOutcomeUnknown {
-			fatal = err
+		} else {
+			fatal = graver(fatal, s.count(result.Err, open[i]))
 		}
 	}
 	return fatal
@@ -178,69 +199,56 @@ func (s *Settler) detail(ctx context.Context, row intake.Row) (*recantpb.Conflic
 	return s.Client.Conflict(ctx, &recantpb.GetConflictRequest{Id: s.Rollback, Key: row.Write.Key, Limit: 1})
 }
 
-// checkSettled is for a row whose key has no open conflict. It passes if an earlier run could have written it.
-func (s *Settler) checkSettled(ctx context.Context, row intake.Row) error {
-	d, err := s.detail(ctx, row)
+// sideBySide makes a call for each row, and returns their errors.
+func sideBySide(rows []intake.Row, call func(int, intake.Row) error) []error {
+	errs := make([]error, len(rows))
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	for i, row := range rows {
+		calls.Go(func() error {
+			errs[i] = call(i, row)
+			return nil
+		})
+	}
+	_ = calls.Wait() // none returns an error
+	return errs
+}
+
+// checkSettled is for rows whose conflicts are resolved. One passes if an earlier run could have written it.
+func (s *Settler) checkSettled(ctx context.Context, rows []intake.Row) error {
+	var keys []string
+	for _, row := range rows {
+		keys = append(keys, row.Write.Key)
+	}
+	found, err := s.Client.GetMany(ctx, keys)
+	if client.CodeOf(err) == client.CodeForbidden { // a resolver need not be a reader
+		found = make([]client.Record, len(rows))
+		err = cmp.Or(sideBySide(rows, func(i int, row intake.Row) error {
+			d, err := s.detail(ctx, row)
+			found[i].Value = d.GetCurrent().GetValue()
+			return err
+		})...)
+	}
 	if err != nil {
 		return err
 	}
-	var value []byte
-	if row.Write.Op != client.OpDelete {
-		value, _ = jsondoc.Compact(row.Write.Value) // it has been checked
-	}
-	if d.Conflict.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN || !bytes.Equal(value, d.Current.GetValue()) {
-		return recantpb.Invalidf("the conflict on %.100q was already resolved; to change the record again, write to it", row.Write.Key)
-	}
-	return nil
-}
-
-// writeHeld commits each set of linked conflicts as one transaction.
-func (s *Settler) writeHeld(ctx context.Context) error {
-	left := map[string]intake.Row{}
-	for _, row := range s.held {
-		row.Write.IdempotencyKey = "" // it has had its refusal
-		left[row.Write.Key] = row
-	}
-	for _, held := range s.held {
-		row, isLeft := left[held.Write.Key]
-		if !isLeft {
-			continue
-		}
-		set, err := s.writeSet(ctx, row, left)
-		if err := s.count(err, set...); err != nil {
-			return err
-		}
-		for _, row := range set {
-			delete(left, row.Write.Key)
+	for i, row := range rows {
+		if leavesAsIs(row.Write, found[i].Value) {
+			s.Unchanged++
+		} else {
+			s.fail(row, recantpb.Invalidf("the conflict on %.100q was already resolved; to change the record again, write to it", row.Write.Key))
 		}
 	}
 	return nil
 }
 
-// writeSet returns the rows that share one's fate.
-func (s *Settler) writeSet(ctx context.Context, row intake.Row, left map[string]intake.Row) ([]intake.Row, error) {
-	set, w := []intake.Row{row}, row.Write
-	d, err := s.detail(ctx, row)
-	if err != nil {
-		return set, err
+func leavesAsIs(w client.Write, current []byte) bool {
+	if w.Op == client.OpDelete || len(current) == 0 {
+		return w.Op == client.OpDelete && len(current) == 0
 	}
-	missing := slices.IndexFunc(d.Linked, func(c *recantpb.LinkedConflict) bool { return left[c.Key].Write.Key == "" })
-	switch tooMany := d.MoreLinked || len(d.Linked) >= recantpb.MaxTransactionWrites; {
-	case missing < 0 && !tooMany:
-		for _, c := range d.Linked {
-			set = append(set, left[c.Key])
-		}
-		_, err = s.Client.Commit(ctx, client.Transaction{Writes: writesOf(set)})
-	case s.Alone && row.Item == nil:
-		_, err = s.Client.Resolve(ctx, &recantpb.ResolveRequest{
-			Id: s.Rollback, Key: w.Key, Action: recantpb.ResolveAction_RESOLVE_ACTION_SET, IfVersion: uint64(w.IfVersion), Value: w.Value, Reason: w.Reason, Alone: true,
-		})
-	case tooMany:
-		err = recantpb.Invalidf("transactions link %.100q to more conflicts than one can write; %s", w.Key, orAlone)
-	default:
-		err = recantpb.Invalidf("a transaction links %.100q to %.100q, whose row is missing or has failed; %s", w.Key, d.Linked[missing].Key, orAlone)
+	value, err := jsondoc.Compact(w.Value)
+	if err == nil && w.Op == client.OpPatch {
+		value, err = delta.Apply(nil, current, jsondoc.Patch(nil, current, value))
 	}
-	return set, err
+	return err == nil && bytes.Equal(value, current)
 }
-
-const orAlone = `--alone settles a row with no "op" by itself, after which records may not add up`

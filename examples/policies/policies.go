@@ -80,7 +80,7 @@ func (in Insurer) Reprice(ctx context.Context) error {
 func (in Insurer) SumRenewals(ctx context.Context, year int) error {
 	return in.edit(ctx, func(e *client.Editor) error {
 		key, sum := fmt.Sprint("due/", year), 0
-		if _, err := e.GetVersions([]string{key}); err != nil { // an edit replaces only what it has read
+		if _, err := e.GetMany([]string{key}); err != nil { // an edit replaces only what it has read
 			return err
 		}
 		for r, err := range e.Query(client.Query{Index: "renewals", From: fmt.Sprint(year), To: fmt.Sprint(year + 1)}) {

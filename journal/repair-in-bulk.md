@@ -47,3 +47,6 @@ One run each, on three nodes that shared six busy cores, with a load average nea
 | 100,000 | 65 s | 9.5 s | 3.4 s |
 
 The list is the slow part. It makes two calls for each conflict, and four conflicts at a time, since each may hold four values of 1 MiB. One call for each group and page would be the next step.
+
+A plain write gains two empty fields and a few comparisons. In `BenchmarkWork/small`, three runs each in turn on that busy machine, a change took 13.1, 9.3 and 10.8 µs of CPU before, and
+10.7, 10.2 and 10.9 µs after. Judging took 2.80, 2.32 and 2.75 µs, and then 2.78, 2.83 and 2.85. That noise would hide a few per cent. Allocations and stored bytes are the same, and the bytes allocated rose by 2.5%.

@@ -4,7 +4,6 @@ import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { count, plural } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
-import { hasRole } from '../lib/session.js';
 import { load, paged } from '../ui/load.js';
 import { actions, badge, button, empty, terms } from '../ui/parts.js';
 import { conflictDetail } from './conflict.js';
@@ -74,7 +73,7 @@ async function bulkOffer(id, filter, status, signal) {
   if (total === 0) return h('span.muted', 'None of these is open');
   const resolving = { role: 'resolver', disabled: whyNoResolve(await status) };
   return actions(
-    button('Save with values…', () => saveDialog(id, counted, asOf), { role: hasRole('auditor') ? 'auditor' : 'resolver' }),
+    button('Save with values…', () => saveDialog(id, counted, asOf), resolving),
     button('Resolve from a file…', () => settleDialog(id, () => go('rollback', { id })), resolving),
     button(`Resolve all ${count(total)}…`, () => bulkDialog(id, counted, asOf), resolving));
 }

@@ -78,6 +78,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [rollback-warnings](rollback-warnings.md) | What a rollback's counts hide |
 | [late-repeats](late-repeats.md) | How an operator's call happens once |
 | [resolving](resolving.md) | Counting, filtering and settling conflicts in bulk |
+| [repair-in-bulk](repair-in-bulk.md) | Settling conflicts with a corrected job, or from a file |
 | [gaps](gaps.md) | What a recovery's loss means to replies, feeds, rollbacks and tokens |
 | **Interfaces** | |
 | [transactions](transactions.md) | Several records in one fragment, and a commit time that hides the steps |

@@ -20,6 +20,3 @@ Every test still runs at full length. The seeded runs, which mix faults and requ
 
 The last option has a cost. The race detector also shuffles the order of goroutines, and the raced `TestALostZoneFailsNoSaveAndDelaysNoneForLong`
 found a real bug in the Go client that way, in 3 runs of 104. `RACE_ALL=1 .ci/run` runs those scenarios raced too.
-
-The raced drills run one at a time, each with a quarter of the cores. Two at once passed on eight cores, but one of them [failed on five](bugs/drill-collapses-under-race-detector.md),
-and a busy host can take that much away. The tests are unchanged, and that collapse is still an open bug.

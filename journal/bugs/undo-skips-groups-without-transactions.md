@@ -9,3 +9,5 @@ Fixed. No release had it.
 - **Fix:** Such a group says that it may have plain targets. To look would make every rollback with no transactions read its targets once more before it starts.
 - **Cost:** While some group has had no transaction, an undo of nothing but transactions reads its targets once more. That was not measured.
 - **Test:** `TestAnUndoOfTransactionsReachesGroupsThatHaveHadNone` in internal/verify/sim.
+- **Others like it:** None was found. A script gave each tiny random history a new cluster, so that most groups never met most features, and checked plans, undos and late writes against the manual.
+  It failed on 7 of 41 clusters before the fix, and on none of 295, with 921 rollbacks, after it. It did not try merges, single resolves, pauses, cancels, the archive or writes that race a rollback.

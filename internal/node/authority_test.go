@@ -58,7 +58,7 @@ func TestTheAuthorityIsReplacedUnderLoad(t *testing.T) {
 	check(leaked.Trust(next))
 	config, err := leaked.TLS()
 	check(err)
-	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{"recant-call/3"}
+	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{"recant-call/4"}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
 	conn, err := tls.Dial("tcp", c.Layout.Nodes[0].Peer, config)
 	check(err)

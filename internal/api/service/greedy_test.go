@@ -195,7 +195,7 @@ func TestAPeerNeedsTheClustersCertificate(t *testing.T) {
 	own := configOf(l)
 	for who, shown := range map[string]*tls.Certificate{"member": &own.Certificates[0], "none": {}, "another cluster's": &configOf(other).Certificates[0]} {
 		conn := must[*tls.Conn](t)(tls.Dial("tcp", l.Layout.Nodes[0].Peer, &tls.Config{
-			RootCAs: own.RootCAs, ServerName: l.Layout.Nodes[0].TLSName(), NextProtos: []string{"recant-call/3"},
+			RootCAs: own.RootCAs, ServerName: l.Layout.Nodes[0].TLSName(), NextProtos: []string{"recant-call/4"},
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return shown, nil },
 		}))
 		// In TLS 1.3 the verdict comes with the first read. A member is sent gRPC's greeting.

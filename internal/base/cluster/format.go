@@ -22,6 +22,9 @@ const FirstRolling Format = 2
 // Format3 has all that nodes store and send which release 0.2.0 does not know.
 const Format3 Format = 3
 
+// Format4 has all that nodes store and send which release 0.3.0 does not know.
+const Format4 Format = 4
+
 // Formats is a range of formats, both ends included.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -39,7 +42,7 @@ func (r Formats) String() string {
 }
 
 // Supported are the formats in which this build can take part.
-var Supported = Formats{Oldest: FirstRolling, Newest: Format3}
+var Supported = Formats{Oldest: FirstRolling, Newest: Format4}
 
 // Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
 func Release() string {

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -9,7 +10,10 @@ import (
 
 func TestTheLastReleaseReadsOnlyBackupsFromBeforeTheFinalize(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, lastRelease), compile(t, root)
+	fromEachRollingRelease(t, backUpAroundTheFinalize)
+}
+
+func backUpAroundTheFinalize(t *testing.T, last, next build, format uint32) {
 	s, place := up(t, last), t.TempDir()
 	s.run(last, "put", "before", "1")
 	s.killAll()
@@ -17,15 +21,15 @@ func TestTheLastReleaseReadsOnlyBackupsFromBeforeTheFinalize(t *testing.T) {
 		check(s.restart(name, next))
 	}
 	c := s.dial(s.Token)
-	s.awaitWhole(c, 2)
+	s.awaitWhole(c, format)
 	s.run(next, "backup", "create", place)
 	s.run(last, "backup", "check", place)
 
 	s.run(next, "cluster", "finalize")
-	s.awaitWhole(c, 3)
+	s.awaitWhole(c, newestFormat)
 	s.run(next, "backup", "create", place)
 	s.run(next, "backup", "check", place, "--any-signer")
-	if _, err := s.try(last, "backup", "check", place); err == nil || !strings.Contains(err.Error(), "format version 3") {
+	if _, err := s.try(last, "backup", "check", place); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", newestFormat)) {
 		t.Errorf("the last release's check gave %v", err)
 	}
 }

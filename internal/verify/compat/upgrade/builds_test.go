@@ -23,10 +23,20 @@ import (
 )
 
 const (
-	root         = "../../../.."
-	firstRelease = "2c32cb6"
-	lastRelease  = "8c464cd"
+	root          = "../../../.."
+	firstRelease  = "2c32cb6"
+	secondRelease = "8c464cd"
+	thirdRelease  = "f380cd7"
+	newestFormat  = 4
 )
+
+// fromEachRollingRelease runs a test for each release that can share a cluster with this build, and gives it that release's format.
+func fromEachRollingRelease(t *testing.T, test func(t *testing.T, last, next build, format uint32)) {
+	next := compile(t, root)
+	for i, commit := range []string{secondRelease, thirdRelease} {
+		t.Run(commit, func(t *testing.T) { test(t, compileRelease(t, commit), next, uint32(2+i)) })
+	}
+}
 
 // build is the path of a program.
 type build string

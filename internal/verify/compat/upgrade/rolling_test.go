@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,15 +15,17 @@ import (
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	slow.Test(t)
-	last := compileRelease(t, lastRelease)
-	next := compile(t, root)
+	fromEachRollingRelease(t, rollForwardAndBack)
+}
+
+func rollForwardAndBack(t *testing.T, last, next build, format uint32) {
 	s := up(t, last)
 	c := s.dial(s.Token)
 	stop := countUp(t, c)
 	roll := func(b build, names ...string) {
 		for _, name := range names {
 			check(s.restart(name, b))
-			s.awaitWhole(c, 2)
+			s.awaitWhole(c, format)
 		}
 	}
 
@@ -50,27 +53,27 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	}
 	roll(next, "n2")
 	s.run(next, "cluster", "finalize")
-	s.awaitWhole(c, 3)
+	s.awaitWhole(c, newestFormat)
 
 	// Now the earlier build is refused: by its own folder and, if that has forgotten, by the others.
-	if err := s.restart("n1", last); err == nil || !strings.Contains(err.Error(), "the cluster is in format 3") {
+	refusal := fmt.Sprint("the cluster is in format ", newestFormat)
+	if err := s.restart("n1", last); err == nil || !strings.Contains(err.Error(), refusal) {
 		t.Errorf("the earlier build started on a finalized folder: %v", err)
 	}
 	check(os.RemoveAll(must(s.Node("n1")).Data))
 	check(os.Remove(filepath.Join(s.Dir, "n1", "layout")))
 	s.wantRefusedByPeers("n1", last)
-	check(os.Remove(s.LogPath("n1"))) // or the first refusal would pass for this one
-	const refusal = "the cluster is in format 3"
+	check(os.Remove(s.LogPath("n1")))                                                        // or the first refusal would pass for this one
 	if err := s.restart("n1", last); err != nil && !strings.Contains(err.Error(), refusal) { // it may hear so at once
 		t.Fatal(err)
 	}
 	s.eventually("n1 is told of the format, and exits", func() bool { return s.hasLogged("n1", refusal) && !must(s.Running("n1")) })
 	check(s.restart("n1", next))
-	s.awaitWhole(c, 3)
+	s.awaitWhole(c, newestFormat)
 
 	wantCounted(t, c, stop())
 	for _, n := range must(c.Service().Status(t.Context(), &pb.StatusRequest{})).Nodes {
-		if n.Release == "" || n.OldestFormat != 2 || n.NewestFormat != 3 {
+		if n.Release == "" || n.OldestFormat != 2 || n.NewestFormat != newestFormat {
 			t.Errorf("the status has %v", n)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // A finalize needs every node, so without this there would be no way on.
 func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, lastRelease), compile(t, root)
+	last, next := compileRelease(t, secondRelease), compile(t, root)
 	s := up(t, last)
 	s.run(last, "put", "before", "1")
 	s.run(last, "cluster", "status", "--wait-whole", "1m")

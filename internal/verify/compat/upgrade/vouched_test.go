@@ -32,7 +32,7 @@ func (s site) loseTwo(b build) (oldFolder string) {
 // The folders have stand-ins' identities, skipped terms and a branch of the layout.
 func TestFoldersThatTheLastReleaseVouchedForGoOn(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, lastRelease), compile(t, root)
+	last, next := compileRelease(t, secondRelease), compile(t, root)
 	s := up(t, last)
 	c := s.dial(s.Token)
 	s.run(last, "put", "before", "1")

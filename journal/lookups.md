@@ -17,7 +17,7 @@ Each group indexes its own keys, in the fragment that changes them. An index pla
 Periods are 17 s long, and a lookup of the past seeks in each one since its moment. A year has 1.8 million, so the leader folds those over half an hour old into one run.
 
 Rows only name candidates, and each is checked against its record, which the lookup reads anyway. So no write has to read a row, and a build may write too much without harm.
-Only a missing row gives a wrong answer, and that is what the daily check looks for. It checks the present, on the leader.
+Only a missing row gives a wrong answer, and that is what the daily check looks for. Each replica [makes it for itself](bugs/lookups-trust-unchecked-rows.md).
 
 An index's first moment is in its definition, and each group builds from history back to that. So the groups need not agree on when they began, a restore keeps the past with no rows in the backup, and `since` came free.
 

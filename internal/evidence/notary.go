@@ -85,6 +85,9 @@ func (n *Notary) serveDigest(ctx context.Context, r *replica.Replica, req *evide
 		if err == nil {
 			err = r.Store().CheckStored(store.Range{After: at.Stamp, UpTo: reached}, step)
 		}
+		if err == nil {
+			err = r.Store().MendLookups(store.Range{After: at.Stamp, UpTo: reached}, step)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -225,7 +225,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair, n.control.RepairPartitions, query.Repair)
-	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms, Log: n.Log})
+	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.Survey), newBackupMetric(finished))

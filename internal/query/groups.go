@@ -64,7 +64,7 @@ type keeper struct{ woken chan struct{} }
 
 func (s *Indexes) newKeeper(lead *term.Term) *keeper {
 	woken, work := make(chan struct{}, 1), upkeep.Keeper{
-		Ctx: lead.Ctx, Group: lead.Replica.Store(), Now: s.deps.Router.Clock().Latest, Budget: s.deps.Budget, Log: s.deps.Log,
+		Ctx: lead.Ctx, Group: lead.Replica.Store(), Now: s.deps.Router.Clock().Latest, Budget: s.deps.Budget,
 		Update: func(write func(*store.Writer) error) error { return lead.Replica.Update(lead.Ctx, replica.Bulk, write) },
 	}
 	lead.Go(func() {

@@ -1,14 +1,13 @@
 // Package query finds records by the value of a field. Its callers have already been authorized.
 //
 // One system record lists the indexes, and its task has every group follow it. Each group indexes its own keys, in the
-// fragments that change them (package fieldindex), and its leader builds, checks and tidies those rows (package upkeep).
+// fragments that change them (package fieldindex), and its leader builds and tidies those rows (package upkeep). Each replica's scrub checks them.
 // A lookup asks every group for one moment, as a scan does (query.go).
 package query
 
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -34,7 +33,6 @@ type Deps struct {
 	Records *records.Records
 	System  *system.Records
 	Terms   *term.Runner
-	Log     *slog.Logger
 }
 
 // Indexes is one node's part in every index.

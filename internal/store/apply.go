@@ -189,7 +189,7 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 				}
 			}
 		case stepDropRows:
-			g.dirty.Drop(s.table.prefix(), key)
+			s.table.dropBelow(g.dirty, key)
 			g.noteLate(s)
 			if s.table == Suspensions {
 				maps.DeleteFunc(g.suspensions, func(actor, _ string) bool { return actor < key })

@@ -68,9 +68,9 @@ func onlyEarlyTables(key, _ string) (skipTo string) {
 func (b *brood) catchUp(ctx context.Context, p *preparation, late *lateRows) (rowFilter, error) {
 	for _, u := range b.due {
 		if late == nil {
-			u.tables.Drop(tablePrefix, afterTableRows)
+			u.tables.DropAll(tablePrefix)
 		} else {
-			u.tables.Drop(Retries.prefix(), late.droppedBefore)
+			Retries.dropBelow(u.tables, late.droppedBefore)
 		}
 	}
 	if late == nil {

@@ -13,9 +13,6 @@ import (
 // Most locks last for milliseconds. So fragments change only a table in memory, and a checkpoint or a pin takes the
 // rows of the locks that it finds there.
 
-// afterLockRows is above the key of every lock's row.
-const afterLockRows = "\xff\xff\xff\xff\xff\xff\xff\xff\xff"
-
 // Settled returns the time up to which the replica has every change that will ever commit to the keys in a scope. It never falls.
 func (g *Group) Settled(s locks.Scope) hlc.Timestamp {
 	g.mu.RLock()
@@ -53,7 +50,7 @@ func parseLocks(steps []step) (all []*locks.Lock, _ error) {
 
 // layLocks makes a layer show the rows of a table's locks, and no others.
 func layLocks(layer *kv.Layer, t *locks.Table) {
-	layer.Drop(Locks.prefix(), afterLockRows)
+	layer.DropAll(Locks.prefix())
 	for l := range t.All() {
 		layer.Set(Locks.rowKey(locks.RowKey(l.Attempt)), viewString(l.Row()))
 	}

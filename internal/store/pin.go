@@ -76,7 +76,7 @@ func (g *Group) viewWithin(entry []byte, steps []step, at hlc.Timestamp) (*kv.Cu
 		case stepSetRow:
 			written.Set(s.table.rowKey(string(s.key)), string(s.value))
 		case stepDropRows:
-			written.Drop(s.table.prefix(), string(s.key))
+			s.table.dropBelow(written, string(s.key))
 		}
 	}
 	newLocks, err := parseLocks(before)

@@ -54,6 +54,11 @@ func (t Table) prefix() string { return t.rowKey("") }
 
 func (t Table) rowKey(key string) string { return tablePrefix + string([]byte{byte(t)}) + key }
 
+// dropBelow deletes the table's rows whose keys are below one.
+func (t Table) dropBelow(layer *kv.Layer, key string) {
+	layer.DropBelow(t.rowKey(key), len(t.prefix()))
+}
+
 // Row is one row of a Table. Its value is never empty.
 type Row struct {
 	Key   string

@@ -24,6 +24,7 @@ const (
 	chainStage
 	liveStage
 	derivedStage
+	lookupsStage
 	stageCount
 )
 
@@ -32,7 +33,7 @@ type scrubCursor struct {
 	// ended is when the last pass did, in Unix seconds. It is zero while one is under way.
 	ended int64
 	stage int
-	// at is the next segment's number, or the first version of the next block of change records.
+	// at is the next segment's number, the first version of the next block of change records, or an index's slot.
 	at uint64
 	// row is the next row's key.
 	row string
@@ -101,8 +102,10 @@ func (s *scrub) run() error {
 			err = s.checkChain()
 		case s.stage == liveStage:
 			err = s.group.scrubLive(s.step)
-		default:
+		case s.stage == derivedStage:
 			err = s.checkDerived()
+		default:
+			err = s.mendLookups()
 		}
 		if err != nil {
 			return errors.Join(damage, err)
@@ -174,10 +177,7 @@ func (s *scrub) checkChain() error {
 	g := s.group
 	end := g.appliedPlace()
 	var start Place
-	from := hlc.Timestamp(s.at)
-	if local := g.LocalFrom(); local != 0 { // below the floor, a change may borrow its reads from one that has left
-		from = max(from, local, g.Floor())
-	}
+	from := max(hlc.Timestamp(s.at), g.readableFrom()) // below the floor, a change may borrow its reads from one that has left
 	if from != 0 {
 		blocks := g.columns[metaColumn].Scan(from)
 		if !blocks.NextBlock() {

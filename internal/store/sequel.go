@@ -105,7 +105,7 @@ func (g *Group) splice(state *groupState, batch *kv.Batch) (own [columnCount]col
 	}
 	state.lack = g.lack.Load()
 	tables := kv.NewLayer()
-	tables.Drop(tablePrefix, afterTableRows)
+	tables.DropAll(tablePrefix)
 	return own, batch.AddLayer(g.space(), tables)
 }
 

@@ -1,11 +1,10 @@
-// Package upkeep builds, checks and tidies one group's indexes while writes go on. It works in steps, each of which
+// Package upkeep builds and tidies one group's indexes while writes go on. It works in steps, each of which
 // commits its progress with its rows, so the next leader, or each group of a split, goes on from there.
 package upkeep
 
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -16,8 +15,7 @@ import (
 
 const (
 	// Departures are folded once they are foldAfter old. A lookup of the past reads every period since its moment that is not.
-	foldAfter  = 30 * time.Minute
-	checkEvery = 24 * time.Hour
+	foldAfter = 30 * time.Minute
 	// rowsPerStep keep the group's write lock for well under a millisecond.
 	rowsPerStep = 1024
 )
@@ -30,7 +28,6 @@ type Keeper struct {
 	Update func(write func(*store.Writer) error) error
 	Now    func() hlc.Timestamp
 	Budget *budget.Budget
-	Log    *slog.Logger
 }
 
 // Work gives the indexes a step each in turn, until none needs one. While any is being built, the others wait.
@@ -69,8 +66,7 @@ func (k *Keeper) step(x fieldindex.Index, class budget.Class) (did bool, err err
 	defer job.Pause()
 	if x.Ready() {
 		did, err = k.fold(job, x)
-	}
-	if !did && err == nil && (!x.Ready() || x.Walked.Add(checkEvery) < k.Now()) {
+	} else {
 		did, err = true, (&walk{Keeper: k, job: job, index: x}).step()
 	}
 	if errors.Is(err, errDropped) {

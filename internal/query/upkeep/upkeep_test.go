@@ -44,12 +44,12 @@ func run(t *testing.T, test func(*site)) {
 		defer time.Sleep(time.Second) // the budget's dispatcher ends
 		s := &site{T: t, rng: rand.New(rand.NewPCG(1, 2)), now: hlc.FromTime(time.Now())}
 		var err error
-		s.store, err = store.Open(vfs.NewMem(), "store", []cluster.GroupID{0}, store.Options{CacheBytes: 1 << 20})
+		s.store, err = store.Open(vfs.NewMem(), "store", []cluster.GroupID{0}, store.Options{CacheBytes: 1 << 20, Log: slog.New(slog.NewTextHandler(&s.logged, &slog.HandlerOptions{Level: slog.LevelWarn}))})
 		s.must(err)
 		defer func() { s.must(s.store.Close()) }()
 		s.Keeper = Keeper{
 			Ctx: t.Context(), Group: s.store.Group(0), Update: s.apply, Now: func() hlc.Timestamp { return s.now },
-			Budget: budget.New(1), Log: slog.New(slog.NewTextHandler(&s.logged, nil)),
+			Budget: budget.New(1),
 		}
 		s.writer = s.Group.NewWriter()
 		test(s)
@@ -226,17 +226,16 @@ func TestTheScrubFindsAndAddsAMissingRow(t *testing.T) {
 		s.follow(onN, fieldindex.Definition{Prefix: "r/", Field: "note", Since: s.now})
 		s.must(s.Work())
 		s.change(50, 12)
-		s.now = s.now.Add(checkEvery)
-		s.Update = func(write func(*store.Writer) error) error { s.change(20, 12); return s.apply(write) }
-		if s.must(s.Work()); s.logged.Len() > 0 {
+		s.now = s.now.Add(24 * time.Hour)
+		s.must(s.Work())
+		if s.must(s.Group.Scrub(s.sometimesChange)); s.logged.Len() > 0 {
 			t.Fatalf("a sound index was reported: %s", &s.logged)
 		}
 		s.must(s.apply(func(w *store.Writer) error {
 			w.SetIndexRow(w.Catalog().Find(onN), append(fieldindex.AppendCurrent(nil), s.places(hlc.Max)[0]...), nil)
 			return nil
 		}))
-		s.now, s.Update = s.now.Add(checkEvery+time.Second), s.apply
-		if s.must(s.Work()); !strings.Contains(s.logged.String(), "records=1") {
+		if s.must(s.Group.Scrub(s.Ctx.Err)); !strings.Contains(s.logged.String(), "records=1") {
 			t.Errorf("the log has %q", &s.logged)
 		}
 		s.requireWhole(10)

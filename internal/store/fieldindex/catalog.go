@@ -28,8 +28,7 @@ type Index struct {
 	Slot byte
 	// Added is the stamp from which every change has written its rows.
 	Added hlc.Timestamp
-	// Next is the key at which the walk through the records goes on, and Walked when the last walk ended.
-	// The first builds the index, and later ones check it.
+	// Next is the key at which the walk that builds the index goes on, and Walked when it ended.
 	Next   string
 	Walked hlc.Timestamp
 	// Folded is at or above every moment in its old rows, and lastFolded is the row at which folding goes on.
@@ -90,6 +89,7 @@ func (c *Catalog) Following(order Order, wanted []Definition, now hlc.Timestamp)
 	for _, d := range wanted {
 		if slot := slices.Index(taken[:], false); slot >= 0 && next.Find(d) == nil {
 			next.Indexes, taken[slot] = append(next.Indexes, Index{Definition: d, Slot: byte(slot), Added: now}), true
+			emptied = append(emptied, byte(slot)) // release 0.3.0 may have left a deleted index's rows there
 		}
 	}
 	return next, emptied

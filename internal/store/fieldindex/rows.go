@@ -7,6 +7,8 @@
 //	"d" + period + place  → when it left   it last left the place in that period
 //	"o" + place           → when it left   the same, for all the periods that have been folded together
 //
+// A row about a key outside the index's prefix names no candidate. Release 0.3.0 left such rows of deleted indexes.
+//
 // A lookup of the present reads the current rows and a period or two, so it does not slow down as records pass through its range.
 package fieldindex
 
@@ -68,13 +70,23 @@ type Row struct {
 	Value []byte
 }
 
+// CurrentRow returns a row which says that a record may have had a place ever since the index's first moment.
+func (x *Index) CurrentRow(place string) Row {
+	return Row{currentRows + place, AppendMoment(nil, x.Since)}
+}
+
+// DepartureRow gives the latest moment that the row could have, as it may replace that of a later departure in the same period.
+func DepartureRow(place string, left hlc.Timestamp) Row {
+	return Row{string(AppendDeparted(nil, left)) + place, AppendMoment(nil, EndOfPeriod(left))}
+}
+
 // Rows yields, in order, those of an index's rows whose keys begin with prefix and are at or above from. All its calls see the same rows.
 type Rows func(prefix, from string) iter.Seq2[Row, error]
 
 // Fold returns the writes that fold about so many of the oldest departures, if their periods ended before a moment. It notes that in x.
 // No earlier departure may be written afterwards.
 func (x *Index) Fold(rows Rows, before hlc.Timestamp, most int) (writes []Row, _ error) {
-	for row, err := range rows(departedRows, x.lastFolded) {
+	for row, err := range rows(departedRows, x.lastFolded+"\x00") { // a copy by release 0.3.0 may have left older forms of the folded rows
 		if err != nil || len(writes) >= 2*most || EndOfPeriod(periodOf(row.Key)) >= before {
 			return writes, err
 		}
@@ -87,13 +99,25 @@ func (x *Index) Fold(rows Rows, before hlc.Timestamp, most int) (writes []Row, _
 // maxPassedRows bounds what one search reads of any run of rows that name no candidate.
 const maxPassedRows = 10_000
 
+// Names reports whether a place is among the Candidates for a moment.
+func (x *Index) Names(rows Rows, place string, moment hlc.Timestamp) (bool, error) {
+	s := search{index: x, rows: rows, Range: fieldrange.Range{Low: place, High: place + "\x00"}, most: 1, anyWillDo: true}
+	s.run(moment)
+	return len(s.places) > 0, s.err
+}
+
 // Candidates returns, in order, at most so many of the first places in a range that a record may have had at a moment. It also
 // returns the rest of the range, which is always shorter. The rows must be from after that moment.
 func (x *Index) Candidates(rows Rows, within fieldrange.Range, moment hlc.Timestamp, most int) ([]string, fieldrange.Range, error) {
-	s := search{rows: rows, Range: within, most: most}
+	s := search{index: x, rows: rows, Range: within, most: most}
+	s.run(moment)
+	return s.places, fieldrange.Range{Low: s.High, High: within.High}, s.err
+}
+
+func (s *search) run(moment hlc.Timestamp) {
 	leftLater := func(left hlc.Timestamp) bool { return left > moment }
 	s.gather(currentRows, currentRows, func(came hlc.Timestamp) bool { return came <= moment })
-	if moment < x.Folded {
+	if moment < s.index.Folded {
 		s.gather(oldRows, oldRows, leftLater)
 	}
 	for period := moment; s.err == nil; {
@@ -103,21 +127,26 @@ func (x *Index) Candidates(rows Rows, within fieldrange.Range, moment hlc.Timest
 		}
 		period = max(EndOfPeriod(period)+1, periodOf(beyond))
 	}
-	return s.places, fieldrange.Range{Low: s.High, High: within.High}, s.err
 }
 
 // search has all the candidates in its range among the rows that it has read. To keep that so, it lowers High.
 type search struct {
-	rows Rows
+	index *Index
+	rows  Rows
 	fieldrange.Range
-	most   int
-	places []string
-	err    error
+	most int
+	// anyWillDo ends the search at its first candidate.
+	anyWillDo bool
+	places    []string
+	err       error
 }
 
 // gather reads the rows that have a place after a prefix. It returns the key of the row of that kind at which it stopped, if any.
 func (s *search) gather(kind, prefix string, counts func(hlc.Timestamp) bool) (stoppedAt string) {
 	had, passed := len(s.places), 0
+	if had > 0 && s.anyWillDo {
+		return ""
+	}
 	for row, err := range s.rows(kind, prefix+s.Low) {
 		if err != nil {
 			s.err = err
@@ -131,7 +160,7 @@ func (s *search) gather(kind, prefix string, counts func(hlc.Timestamp) bool) (s
 			stoppedAt = row.Key
 			break
 		}
-		if counts(MomentIn(row.Value)) {
+		if counts(MomentIn(row.Value)) && s.index.Covers(KeyOf(row.Key)) {
 			s.places = append(s.places, place)
 		} else {
 			passed++

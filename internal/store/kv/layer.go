@@ -88,13 +88,24 @@ func (l *Layer) all(pace func()) iter.Seq2[string, string] {
 	}
 }
 
-// Drop deletes the keys that begin with prefix and go on with something below before. Of two
-// prefixes that are ever dropped from, neither may begin with the other.
-func (l *Layer) Drop(prefix, before string) {
-	if before == "" {
-		return
+// DropAll deletes the keys that begin with a prefix, which must have a byte below 0xff.
+func (l *Layer) DropAll(prefix string) {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
 	}
-	drop := span{prefix, prefix + before}
+	end[len(end)-1]++
+	l.drop(span{prefix, string(end)})
+}
+
+// DropBelow deletes the keys that sort below one, and begin with the same so many bytes.
+func (l *Layer) DropBelow(key string, sharedBytes int) {
+	if len(key) > sharedBytes {
+		l.drop(span{key[:sharedBytes], key})
+	}
+}
+
+func (l *Layer) drop(drop span) {
 	l.dropScattered(drop)
 	l.dropLogged(drop)
 	var doomed []string
@@ -107,12 +118,15 @@ func (l *Layer) Drop(prefix, before string) {
 	for _, key := range doomed {
 		l.rows.Delete(key)
 	}
-	i, found := slices.BinarySearchFunc(l.dropped, prefix, func(s span, from string) int { return strings.Compare(s.from, from) })
-	if found {
-		l.dropped[i].before = max(l.dropped[i].before, drop.before)
-	} else {
-		l.dropped = slices.Insert(l.dropped, i, drop)
-	}
+	l.dropped = slices.DeleteFunc(l.dropped, func(s span) bool {
+		meets := s.from <= drop.before && drop.from <= s.before
+		if meets {
+			drop = span{min(s.from, drop.from), max(s.before, drop.before)}
+		}
+		return meets
+	})
+	i, _ := slices.BinarySearchFunc(l.dropped, drop.from, func(s span, from string) int { return strings.Compare(s.from, from) })
+	l.dropped = slices.Insert(l.dropped, i, drop)
 }
 
 // Get returns a key's value, or "" if it was dropped. If known is false, the answer lies below.

@@ -50,8 +50,8 @@ func compareWithTree(t *testing.T, logged bool) {
 			got.Set(prefix+rest, fmt.Sprint(n))
 		}
 		if r.IntN(3000) == 0 && n < 20_000 {
-			got.Drop(prefix, rest)
-			want.Drop(prefix, rest)
+			got.DropBelow(prefix+rest, len(prefix))
+			want.DropBelow(prefix+rest, len(prefix))
 		}
 		key := fmt.Sprint(prefix, r.IntN(1000))
 		if a, b := fmt.Sprint(got.Get(key)), fmt.Sprint(want.Get(key)); a != b && !logged {

@@ -50,7 +50,12 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 	if err := checkEach("scans", w.Scans, recantpb.MaxBatchItems, c.checkScan); err != nil {
 		return err
 	}
-	w.Scans = readset.Join(w.Scans)
+	given := len(w.Scans)
+	if w.Scans = readset.Join(w.Scans); len(w.Scans) < given { // history keeps this form for good
+		if err := checkEach("scans", w.Scans, given, c.checkScan); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),

@@ -15,13 +15,14 @@ import (
 // Range is the places from Low up to, but not including, High.
 type Range struct{ Low, High string }
 
-// afterKeys is above every key, as it is not UTF-8.
+// afterKeys is above every key and every sort key, as it is not UTF-8.
 const afterKeys = "\xff"
 
 // SortKey returns that of a compact value, or "" if it has none.
 func SortKey(value []byte) string { return string(jsondoc.AppendSortKey(nil, value)) }
 
-// Of returns the places of a lookup that Normalize has accepted.
+// Of returns the places of a lookup that Normalize has accepted. History from release 0.3.0 also has lookups with no bound,
+// which stood for all values of some type. Such a one has every place.
 func Of(s *recantpb.ScanRange) Range {
 	from, to := SortKey(s.From), SortKey(s.To)
 	if len(s.Equals) > 0 {
@@ -29,6 +30,9 @@ func Of(s *recantpb.ScanRange) Range {
 		if to = from; s.Through == "" {
 			to += afterKeys
 		}
+	}
+	if from == "" && to == "" {
+		return Range{High: afterKeys}
 	}
 	low, high := jsondoc.TypeBounds(cmp.Or(from, to))
 	if s.After != "" {

@@ -51,7 +51,8 @@ func Expand(w *recantpb.Write) error {
 }
 
 // Join returns the same reads as scans, in order, with each run of ranges that meet or overlap made
-// one. Only ranges with the same prefix, field and time are joined. It leaves scans as it is.
+// one. Only ranges with the same prefix, field and time are joined. A lookup keeps one of its bounds, as those give it its type.
+// It leaves scans as it is.
 func Join(scans []*recantpb.ScanRange) []*recantpb.ScanRange {
 	if len(scans) < 2 {
 		return scans
@@ -75,7 +76,8 @@ func Join(scans []*recantpb.ScanRange) []*recantpb.ScanRange {
 	var joined []*recantpb.ScanRange
 	last := sorted[0]
 	for _, s := range sorted[1:] {
-		if kin(last, s) != 0 || last.High < s.Low {
+		boundless := s.Field != "" && s.Equals == "" && last.From == "" && s.To == ""
+		if kin(last, s) != 0 || last.High < s.Low || boundless {
 			joined, last = append(joined, last.Proto()), s
 		} else if s.High > last.High {
 			last.High, last.To, last.Through = s.High, s.To, s.Through

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/base/workers"
@@ -74,9 +75,15 @@ type Result[Resp any] struct {
 }
 
 // Register defines a method. A local call is not serialized, so the handler must not change its request.
+// Unless it writes, a panic in it fails only the call.
 func Register[Req, Resp Message](rt *Router, name string, mode Mode, handler func(context.Context, *replica.Replica, Req) (Resp, error)) *Method[Req, Resp] {
 	m := RegisterInSteps(rt, name, mode, func(ctx context.Context, r *replica.Replica, req Req) Rest[Resp] {
-		return Rest[Resp]{Apart: true, Run: func() (Resp, error) { return handler(ctx, r, req) }}
+		return Rest[Resp]{Apart: true, Run: func() (_ Resp, err error) {
+			if mode&Writes == 0 {
+				defer contain.Panic(&err)
+			}
+			return handler(ctx, r, req)
+		}}
 	})
 	m.room = new(requestRoom)
 	return m

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 )
 
@@ -71,6 +72,7 @@ func (l *Long[Resp]) join(term context.Context, runner Runner, name string, work
 		started := runner.Go(func() {
 			defer close(w.done)
 			defer cancel()
+			defer contain.Panic(&w.err)
 			w.resp, w.err = work(ctx)
 		})
 		if !started {

@@ -76,6 +76,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		}
 		node.TuneProcess(o.Cores, o.CacheBytes)
 		o.FS = cpu.Disk
+		slog.SetDefault(o.Log)
 		node.DumpOnSignal(o.Dir, o.Log)
 		if *profileAddr != "" {
 			server, err := serveProfiles(*profileAddr, o.Log)

@@ -15,6 +15,10 @@ func TestTheLastReleaseReadsOnlyBackupsFromBeforeTheFinalize(t *testing.T) {
 
 func backUpAroundTheFinalize(t *testing.T, last, next build, format uint32) {
 	s, place := up(t, last), t.TempDir()
+	checkBackup := []string{"backup", "check", place}
+	if format >= 3 {
+		checkBackup = append(checkBackup, "--any-signer")
+	}
 	s.run(last, "put", "before", "1")
 	s.killAll()
 	for _, name := range []string{"n1", "n2", "n3"} {
@@ -23,13 +27,13 @@ func backUpAroundTheFinalize(t *testing.T, last, next build, format uint32) {
 	c := s.dial(s.Token)
 	s.awaitWhole(c, format)
 	s.run(next, "backup", "create", place)
-	s.run(last, "backup", "check", place)
+	s.run(last, checkBackup...)
 
 	s.run(next, "cluster", "finalize")
 	s.awaitWhole(c, newestFormat)
 	s.run(next, "backup", "create", place)
 	s.run(next, "backup", "check", place, "--any-signer")
-	if _, err := s.try(last, "backup", "check", place); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", newestFormat)) {
+	if _, err := s.try(last, checkBackup...); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", newestFormat)) {
 		t.Errorf("the last release's check gave %v", err)
 	}
 }

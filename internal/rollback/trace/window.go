@@ -29,6 +29,9 @@ type Window struct {
 	reads       []read // those that its changes declared, in order
 	// readBytes is the most that those take on their way to other groups.
 	readBytes int
+	// fixed is what its late changes take: those that lie across either end of the range, between their commit times and
+	// their versions. A shorter window would have them too, so they do not count towards filling it.
+	fixed load
 
 	// inbound are the reads of its own keys, as they came, and oldReads those of them that name a version below the range.
 	inbound   []*pb.Reads
@@ -57,27 +60,39 @@ const (
 // Bytes returns about how much memory the window holds.
 func (w *Window) Bytes() int { return w.bytes() + len(w.reads)*int(unsafe.Sizeof(read{})) }
 
+// load is some bytes that a window holds, and some that it has to send to other groups.
+type load struct{ held, sent int }
+
+// filling returns the load of all but the late changes.
+func (w *Window) filling() load {
+	return load{w.Bytes() - w.fixed.held, w.readBytes + w.scanBytes - w.fixed.sent}
+}
+
 // NewWindow returns an empty window.
 func NewWindow() *Window { return &Window{events: newEvents()} }
 
-// ReadToKeep is Read into a new window, which holds no more memory than its Bytes say.
+// ReadToKeep is Read into a new window, which holds no more memory than its Bytes and the reply say.
 func ReadToKeep(ctx context.Context, source Source, pacer Pacer, req *pb.StepRequest) (*Window, *pb.StepResponse, error) {
 	roomy := spareWindow(int(req.GetWindowBytes()))
 	defer roomy.recycle()
 	resp, err := roomy.Read(ctx, source, pacer, req)
+	if err != nil {
+		return nil, nil, err
+	}
+	resp.Bytes = uint64(roomy.Bytes())
 	kept := *roomy
 	kept.list, kept.text, kept.reads, kept.oldReads = slices.Clone(roomy.list), slices.Clone(roomy.text), append([]read(nil), roomy.reads...), nil
-	return &kept, resp, err
+	return &kept, resp, nil
 }
 
 // Read fills an empty window from the start of a request's range, to its end or until it is full. It replies
-// with where that was, and with the reads that the other groups are to be told of.
+// with where that was, how full it is, and the reads that the other groups are to be told of.
 func (w *Window) Read(ctx context.Context, source Source, pacer Pacer, req *pb.StepRequest) (*pb.StepResponse, error) {
 	if err := w.fillFrom(ctx, source, pacer, rangeOf(req), int(req.GetWindowBytes()), int(req.GetReadBytes())); err != nil {
 		return nil, err
 	}
 	outbound, err := w.outbound(source.Partitions(), req.GetShards(), req.GetFirstShards(), paceOf(ctx, pacer))
-	return &pb.StepResponse{Through: uint64(w.UpTo), Bytes: uint64(w.Bytes()), Reads: outbound}, err
+	return &pb.StepResponse{Through: uint64(w.UpTo), Bytes: uint64(w.filling().held), Reads: outbound}, err
 }
 
 // spareWindows are empty. To touch fresh memory would add half to the cost of reading one.
@@ -120,6 +135,14 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 		}
 	}
 	w.firstChange = uint32(len(w.list))
+	take := func(c *change.Change, late bool) {
+		before := w.filling()
+		if w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c)); late {
+			after := w.filling()
+			w.fixed.held += after.held - before.held
+			w.fixed.sent += after.sent - before.sent
+		}
+	}
 	seen := 0
 	for c, err := range source.Skim(w.Range) {
 		if seen++; err == nil && (seen%changesPerStep == 1 || len(c.Reads) > changesPerStep) {
@@ -129,9 +152,9 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 			return err
 		}
 		if !recantpb.IsSystemKey(c.Key) {
-			w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c))
+			take(c, c.Commit() <= r.After)
 		}
-		if w.Bytes() >= maxBytes || w.readBytes >= maxReadBytes {
+		if now := w.filling(); now.held >= maxBytes || now.sent >= maxReadBytes {
 			w.UpTo = c.Version
 			break
 		}
@@ -140,7 +163,7 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 		if err := cmp.Or(err, pacer.Step(ctx)); err != nil {
 			return err
 		}
-		w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c))
+		take(c, true)
 	}
 	return nil
 }

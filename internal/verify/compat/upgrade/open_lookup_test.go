@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
@@ -28,7 +29,10 @@ func TestARollbackPassesAStoredLookupWithNoBound(t *testing.T) {
 		check(s.restart(n.Name, next))
 		s.awaitWhole(c, 3)
 	}
-	s.run(next, "rollback", "start", "--run", "bad")
+	const completeWithConflicts = "exit status 3"
+	if _, err := s.try(next, "rollback", "start", "--run", "bad"); err == nil || !strings.Contains(err.Error(), completeWithConflicts) {
+		t.Fatalf("the rollback gave %v", err)
+	}
 	id := must(c.Service().ListRollbacks(t.Context(), &pb.ListRollbacksRequest{})).Rollbacks[0].Id
 	if listed := must(c.Service().ListConflicts(t.Context(), &pb.ListConflictsRequest{Id: id})).Conflicts; len(listed) != 1 || listed[0].Key != "total" {
 		t.Errorf("the conflicts are %v", listed)

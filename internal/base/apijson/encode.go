@@ -21,7 +21,7 @@ var encodeOptions = json.JoinOptions(
 	jsontext.PreserveRawStrings(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true),
 	json.Deterministic(true),
 	json.WithMarshalers(json.JoinMarshalers(
-		as(errorForm), as(gapForm), as(refForm), as(recordForm), as(foundForm), as(changeForm),
+		as(errorForm), as(gapForm), as(refForm), as(scanRangeForm), as(recordForm), as(foundForm), as(changeForm),
 		as(getForm), as(transactedForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
 		as(signingKeyForm), as(checkpointForm), as(verificationForm), as(exportPageForm),
 		as(backupCutForm), as(backupRowsForm), as(backupHistoryForm), as(finishedBackupForm), as(readOnlyForm),

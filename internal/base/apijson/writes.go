@@ -119,18 +119,40 @@ type Item struct {
 
 var writeOps = map[string]recantpb.Op{"put": recantpb.Op_OP_PUT, "patch": recantpb.Op_OP_PATCH, "delete": recantpb.Op_OP_DELETE}
 
+type itemForm struct {
+	Op             string `json:"op"`
+	Key            string `json:"key"`
+	Actor          name   `json:"actor"`
+	IdempotencyKey name   `json:"idempotency_key"`
+	Write          write  `json:",embed"`
+}
+
 // DecodeItem decodes a write that names its own op and key.
 func DecodeItem(text []byte) Item {
-	var form struct {
-		Op             string `json:"op"`
-		Key            string `json:"key"`
-		Actor          name   `json:"actor"`
-		IdempotencyKey name   `json:"idempotency_key"`
-		Write          write  `json:",embed"`
-	}
+	var form itemForm
 	if err := Decode(text, &form); err != nil {
 		return Item{Key: keyOf(text), Err: err}
 	}
+	return form.item()
+}
+
+// DecodeRow is DecodeItem for a row of an import, which may name a set of rows that go together.
+func DecodeRow(text []byte) (_ Item, together string) {
+	var form struct {
+		Item     itemForm `json:",embed"`
+		Together string   `json:"together"`
+	}
+	if err := Decode(text, &form); err != nil {
+		var set struct {
+			Together string `json:"together"`
+		}
+		_ = json.Unmarshal(text, &set, lenient) // so that the set fails with its row
+		return Item{Key: keyOf(text), Err: err}, set.Together
+	}
+	return form.Item.item(), form.Together
+}
+
+func (form *itemForm) item() Item {
 	op, ok := writeOps[form.Op]
 	if !ok {
 		return Item{Key: form.Key, Err: recantpb.Invalidf("op is %.40q, and must be put, patch or delete", form.Op)}

@@ -17,23 +17,27 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// item is a write as a batch has it.
+// item is a write as an import takes it.
 type item struct {
-	Op        string         `json:"op"`
-	Key       string         `json:"key"`
-	Value     jsontext.Value `json:"value,omitzero"`
-	IfVersion string         `json:"if_version,omitzero"`
-	Reason    string         `json:"reason"`
+	Op        string                `json:"op"`
+	Key       string                `json:"key"`
+	Value     jsontext.Value        `json:"value,omitzero"`
+	IfVersion string                `json:"if_version,omitzero"`
+	Reason    string                `json:"reason"`
+	Reads     []*recantpb.Ref       `json:"reads,omitempty"`
+	Scans     []*recantpb.ScanRange `json:"scans,omitempty"`
+	Together  string                `json:"together,omitzero"`
 }
 
 // Write writes JSON Lines for "recant import": for each key, the write that takes it to its last salvaged state.
 // That is conditional on the version which its first salvaged change replaced, so a record that has changed since is left alone.
+// It declares what that state was built on, and the rows that salvaged transactions join are marked as one set.
 // System records are left out, as no import may write them.
 //
 // It reads the changes twice, so as to keep no values. Those of one key must come oldest first.
 func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
 	type run struct{ base, last uint64 }
-	runs := map[string]run{}
+	runs, builtOn, sets := map[string]run{}, sources{}, newSets()
 	for c, err := range changes {
 		if err != nil {
 			return err
@@ -43,13 +47,18 @@ func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
 			r.base = c.Prev
 		}
 		runs[c.Key] = run{r.base, c.Version}
+		builtOn.add(c)
+		sets.add(c)
 	}
 	for c, err := range changes {
 		if err != nil {
 			return err
 		}
 		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) && !recantpb.IsSystemKey(c.Key) {
-			if err := apijson.Encode(w, itemOf(c, r.base)); err != nil {
+			it := itemOf(c, r.base)
+			it.Reads, it.Scans = builtOn.of(ref{c.Key, c.Version}, ref{c.Key, r.base})
+			it.Together = sets.of(c.Key)
+			if err := apijson.Encode(w, it); err != nil {
 				return err
 			}
 		}

@@ -52,7 +52,8 @@ type Outcome struct {
 var ErrRefused = errors.New("some rows failed, so nothing was written")
 
 // Run checks every row as a dry run does. If any fails, it reports just those and returns ErrRefused, unless the file
-// is read with Skipping. Then it writes the rows, and reports their outcomes in the file's order, a batch at a time.
+// is read with Skipping. Then it writes the rows, and reports their outcomes in the file's order, a batch at a time,
+// with the sets that go together last.
 // It stops at a failure that the rows to come would share. Rows after the last that it reported may have been written.
 func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, report func([]Outcome)) error {
 	if !o.DryRun {
@@ -98,7 +99,11 @@ func (o Options) pass(ctx context.Context, c *client.Client, rows iter.Seq2[inta
 			select {
 			case started <- done:
 				go func() {
-					o.apply(ctx, c, batch)
+					if batch[0].Together == "" {
+						o.apply(ctx, c, batch)
+					} else {
+						o.applyTogether(ctx, c, batch)
+					}
 					done <- batch
 				}()
 				return true
@@ -150,10 +155,13 @@ func untilStop(batch []Outcome) ([]Outcome, error) {
 }
 
 // inBatches passes on batches that are not empty, until the rows end or send reports false.
+// Each set of rows that go together is a batch of its own, and is held until the file has been read to its end.
 func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Outcome) bool) (err error) {
 	// Hashes take about 30 bytes a key. Should two collide, the row is refused, and a rerun has another seed.
 	seed, lines := maphash.MakeSeed(), map[uint64]int{}
 	batch, size := make([]Outcome, 0, batchRows), 0
+	var sets [][]Outcome
+	placeOfSet := map[string]int{}
 	var row intake.Row
 	for row, err = range rows {
 		if err != nil {
@@ -167,6 +175,14 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 				lines[hash] = row.Line
 			}
 		}
+		if row.Together != "" {
+			place, begun := placeOfSet[row.Together]
+			if !begun {
+				place, sets = len(sets), append(sets, nil)
+			}
+			placeOfSet[row.Together], sets[place] = place, append(sets[place], Outcome{Row: row})
+			continue
+		}
 		batch, size = append(batch, Outcome{Row: row}), size+len(row.Write.Key)+len(row.Write.Value)
 		if len(batch) == batchRows || size >= batchBytes {
 			if !send(batch) {
@@ -175,8 +191,13 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 			batch, size = make([]Outcome, 0, batchRows), 0
 		}
 	}
-	if len(batch) > 0 {
-		send(batch)
+	if len(batch) > 0 && !send(batch) || err != nil {
+		return err
 	}
-	return err
+	for _, set := range sets {
+		if !send(set) {
+			break
+		}
+	}
+	return nil
 }

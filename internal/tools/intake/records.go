@@ -58,6 +58,8 @@ type Row struct {
 	Source client.Version
 	// Item is the row as it was given, if that is an item of a batch, which has its own conditions.
 	Item *recantpb.Write
+	// Together names the set of rows, if any, that is to be written whole or not at all.
+	Together string
 }
 
 // copiedFrom takes the version that a scan printed beside the row's value. An overwrite replaces only that
@@ -241,8 +243,8 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		return recantpb.Invalidf(
 			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
 	}
-	item := apijson.DecodeItem(text)
-	r.Write.Key = item.Key
+	item, together := apijson.DecodeRow(text)
+	r.Write.Key, r.Together = item.Key, together
 	if item.Err != nil {
 		return item.Err
 	}

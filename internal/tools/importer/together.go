@@ -1,0 +1,52 @@
+package importer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// applyTogether is apply for rows that are to be written whole or not at all.
+func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outcome) {
+	trial := o
+	trial.DryRun, trial.Replay = true, false
+	trial.apply(ctx, c, set)
+	rows := pick(set, (*Outcome).pending)
+	if i := slices.IndexFunc(set, func(row Outcome) bool { return row.Err != nil }); i >= 0 {
+		for _, row := range rows {
+			row.Err = recantpb.Errorf(client.CodeOf(set[i].Err), "%.100q can only be written together with %.100q, on line %d, which failed", row.Write.Key, set[i].Write.Key, set[i].Line)
+		}
+	} else if !o.DryRun && len(rows) > 0 {
+		written, err := commit(ctx, c, rows)
+		if written > 0 && err != nil {
+			err = recantpb.Errorf(client.CodeOf(err), "the set %.100q is now divided: it was too large for one transaction, and %d of its rows were written before this: %v",
+				set[0].Together, written, err)
+		}
+		for _, row := range rows[written:] {
+			row.Err = err
+		}
+	}
+}
+
+// commit writes rows in one transaction, or in several if they are too many for that. It stops at the first that fails.
+func commit(ctx context.Context, c *client.Client, rows []*Outcome) (written int, err error) {
+	var t client.Transaction
+	for _, row := range rows {
+		w := row.Write
+		w.IfChanged, w.IfNew = false, row.createsOnly()
+		t.Writes = append(t.Writes, w)
+	}
+	switch _, err = c.Commit(ctx, t); {
+	case err == nil:
+		return len(rows), nil
+	case client.CodeOf(err) != client.CodeTooLarge || len(rows) == 1:
+		return 0, err
+	}
+	if written, err = commit(ctx, c, rows[:len(rows)/2]); err != nil {
+		return written, err
+	}
+	more, err := commit(ctx, c, rows[written:])
+	return written + more, err
+}

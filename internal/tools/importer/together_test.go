@@ -1,0 +1,40 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/internal/tools/importer"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func rowOfSet(key, set string) string {
+	return fmt.Sprintf(`{"op":"put","key":%q,"value":1,"together":%q}`+"\n", key, set)
+}
+
+func TestASetOfRowsIsWrittenWholeOrNotAtAll(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	change(t, c, client.OpPut, "b", "2")
+	file := rowOfSet("a", "1") + rowOfSet("c", "2") + rowOfSet("alone", "") + rowOfSet("b", "1") + rowOfSet("d", "2")
+	skipping := intake.Options{Skipping: true}
+	wantLoad(t, c, file, skipping, importer.Options{}, "written exists exists written written")
+	wantLoad(t, c, file, skipping, importer.Options{}, "unchanged exists exists unchanged unchanged")
+	wantValueOfA(t, c, "")
+	page, err := c.Service().Audit(t.Context(), &recantpb.AuditRequest{Keys: []string{"c", "d"}})
+	if err != nil || len(page.Changes) != 2 || page.Changes[0].Txn == "" || page.Changes[0].Txn != page.Changes[1].Txn {
+		t.Errorf("the sound set's history is %v, %v", page, err)
+	}
+}
+
+func TestASetThatNoTransactionCanHoldIsWrittenInSeveral(t *testing.T) {
+	const rows = 2500
+	var file strings.Builder
+	for i := range rows {
+		file.WriteString(rowOfSet(fmt.Sprint(i), "all"))
+	}
+	wantLoad(t, nodetest.Start(t, 1).Dial(), file.String(), intake.Options{}, importer.Options{}, strings.Repeat(" written", rows)[1:])
+}

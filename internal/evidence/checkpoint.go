@@ -107,14 +107,15 @@ func OpenCheckpoint(text []byte, key string) (*Checkpoint, error) {
 	return c, nil
 }
 
-// openOwn is OpenCheckpoint for one that is to be held against this cluster's history. Each group here has shards of only one of its groups.
+// openOwn is OpenCheckpoint for one that is to be held against this cluster's history. Each group here has shards of only one of its groups,
+// unless a recovery has lost a split.
 func (n *Notary) openOwn(ctx context.Context, text []byte, key string) (*Checkpoint, error) {
 	c, err := OpenCheckpoint(text, key)
 	if err != nil {
 		return nil, err
 	}
 	layout := n.router.Layout()
-	if _, ok := layout.Ranges.Heirs(c.GroupRanges()); c.Shards == layout.Shards && ok {
+	if _, ok := layout.Ranges.Heirs(c.GroupRanges()); c.Shards == layout.Shards && (ok || c.chainsIn(layout) != nil) {
 		return c, n.router.Clock().Admit(ctx, hlc.Timestamp(c.Cut))
 	}
 	if c.Cluster == layout.ID {
@@ -168,13 +169,9 @@ func (n *Notary) chainsToExtend(ctx context.Context, layout *cluster.Layout, che
 	if err != nil {
 		return nil, err
 	}
-	ancestors, ok := previous.Ancestors(layout.Ranges)
-	if !ok {
+	chains := previous.chainsIn(layout)
+	if chains == nil {
 		return nil, recantpb.Invalidf("a checkpoint of other groups cannot be extended")
-	}
-	chains := map[cluster.GroupID]Chain{}
-	for i, r := range layout.Ranges {
-		chains[r.Group] = previous.beforeNewGaps(previous.Groups[ancestors[i]], r, layout.Gaps)
 	}
 	return chains, nil
 }

@@ -32,14 +32,25 @@ func GapsOf(signed []Gap) (gaps []cluster.Gap) {
 	return gaps
 }
 
-// beforeNewGaps returns the spans of one of the checkpoint's chains that no later recovery can have lost. The checkpoint that
-// goes on from them lists the gaps, so it claims no more.
-func (c *Checkpoint) beforeNewGaps(chain Chain, r cluster.Range, gaps []cluster.Gap) Chain {
-	known := GapsOf(c.Gaps)
-	for _, gap := range gaps {
-		if gap.Meets(r.First, r.Last) && !slices.Contains(known, gap) {
-			chain = slices.DeleteFunc(slices.Clone(chain), func(s span) bool { return hlc.Timestamp(s.UpTo) > gap.After })
+// chainsIn returns, for each of a layout's groups, the checkpoint's spans that no later recovery can have lost. The checkpoint that
+// goes on from them lists the gaps, so it claims no more. It returns nil if some group's history goes on from none of the checkpoint's.
+func (c *Checkpoint) chainsIn(layout *cluster.Layout) map[cluster.GroupID]Chain {
+	chains, known, earlier := map[cluster.GroupID]Chain{}, GapsOf(c.Gaps), c.GroupRanges()
+	for _, r := range layout.Ranges {
+		kept := hlc.Max
+		for _, gap := range layout.Gaps {
+			if gap.Meets(r.First, r.Last) && !slices.Contains(known, gap) {
+				kept = min(kept, gap.After)
+			}
 		}
+		// A gap may have lost a split. Up to there, each heir's chain is its parent's.
+		i := slices.IndexFunc(earlier, func(e cluster.Range) bool {
+			return e.Stored() == r.Stored() && (e.Span().Covers(r.Span()) || kept < hlc.Max && e.Span().Has(r.First))
+		})
+		if i < 0 {
+			return nil
+		}
+		chains[r.Group] = slices.DeleteFunc(slices.Clone(c.Groups[i]), func(s span) bool { return hlc.Timestamp(s.UpTo) > kept })
 	}
-	return chain
+	return chains
 }

@@ -103,9 +103,9 @@ func (n *Notary) checkGroup(ctx context.Context, caller string, shards cluster.S
 }
 
 // copiesOf returns the sets of groups that each hold all the history of an earlier group with some shards. After a split
-// each heir does by itself. After a restore into more groups, only all of them together do.
+// each heir does by itself, as does the parent if a recovery has lost that split. After a restore into more groups, only all of them together do.
 func copiesOf(layout *cluster.Layout, shards cluster.Span) [][]cluster.GroupID {
-	heirs := layout.Ranges.Within(shards)
+	heirs := slices.DeleteFunc(slices.Clone(layout.Ranges), func(r cluster.Range) bool { return r.Last < shards.First || shards.Last < r.First })
 	if heirs[0].Stored().Covers(shards) {
 		return slices.Collect(slices.Chunk(heirs.Groups(), 1))
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -59,11 +60,10 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 	for attempt := 1; ; attempt++ {
 		groups := len(t.Groups)
 		cursors, err := t.begin(ctx, found)
-		if err != nil {
-			return nil, err
-		}
-		if found.base != nil && !slices.Equal(found.base.Checkpoint.Gaps, t.Checkpoint.Gaps) {
+		if errors.Is(err, errNewGap) {
 			return Take(ctx, cluster, s, true, progress)
+		} else if err != nil {
+			return nil, err
 		}
 		// A full backup that ends after this cut adds one with a later cut. One that has ended before it must be built on.
 		if labels, err := readLabels(ctx, s); err != nil {
@@ -143,6 +143,8 @@ func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context,
 	return work.Wait()
 }
 
+var errNewGap = errors.New("a recovery may have lost history that the last backup has")
+
 // begin fixes the cut, and starts each group from as much of the base's history as is still on the shelf.
 func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string, err error) {
 	cut, err := t.cluster.BeginBackup(ctx, &recantpb.BeginBackupRequest{SignRows: true})
@@ -167,6 +169,9 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 	base := found.base
 	if t.Series = t.Checkpoint.Cut; base == nil {
 		return cut.RowCursors, nil
+	}
+	if !slices.Equal(base.Checkpoint.Gaps, t.Checkpoint.Gaps) {
+		return nil, errNewGap
 	}
 	t.Series = base.Series
 	for _, list := range base.lostLists {

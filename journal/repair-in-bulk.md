@@ -16,7 +16,7 @@ and otherwise judges the write like any other. So conditions, retries, suspensio
 | Where is a refusal given? | By the leader, from the finding | Only it knows whether an earlier attempt succeeded. A resolver's repeat would be refused for the conflict that it had just settled |
 | A transaction's keys that have no conflict | Are resolves too | Every member reads what the others replace, so each would be a new conflict |
 | `overwrite`, `unconditional` | Refused | A resolve promises that somebody saw the version which it replaces |
-| A repair that declares another tainted record | Accepted, and not flagged | A job that reads a batch or a scan declares all of it, and could never settle anything. The price is that the caller must repair sources first |
+| A repair that declares another tainted record | Accepted, and not flagged | A job that reads a batch or a scan declares all of it, and could never settle anything. The price is that the caller must repair sources first. That [hid bad values](bugs/resolving-write-hides-bad-value.md), and is now refused |
 | Who reads a file? | The command line and the console | A job on the nodes would need stored uploads. Conditional writes already make a second run safe |
 
 Those were decided by reasoning; the other ways were not built.

@@ -47,7 +47,9 @@ func Repair(ctx context.Context, shards *repair.Shards) error {
 	return err
 }
 
-func passesOf(id string) []*pb.Pass { return []*pb.Pass{{Id: id}, {Id: id, Dry: true}} }
+func passesOf(id string) []*pb.Pass {
+	return []*pb.Pass{{Id: id}, {Id: id, Repairs: true}, {Id: id, Dry: true}}
+}
 
 func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Record) error {
 	var names []string

@@ -72,7 +72,9 @@ func (s *Splitter) Split(row store.Row) error {
 	case under(table.SkipRows(id)):
 		return s.splitSkips(id, row)
 	}
-	switch p := (&pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true}))}); {
+	newest := &pb.Pass{Id: id, Repairs: true}
+	p := &pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true})), Repairs: under(table.TraceRows(newest)) || under(table.IndexRows(newest))}
+	switch {
 	case under(table.OldIndexRows(p)), row.Key == table.OldFiledRow(p):
 		return nil
 	case under(table.TraceRows(p)), under(table.OldTraceRows(p)):

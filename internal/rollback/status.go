@@ -89,14 +89,14 @@ func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.R
 		}
 		return status, nil
 	}
-	traced, err := s.trace.Progress(ctx, rec.Pass())
+	traced, err := s.trace.Progress(ctx, s.rollbacks.Traced(rec))
 	if err != nil {
 		return nil, err
 	}
 	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
 	status := s.describe(rec, sum.Totals, s.shardsDone(sum.Groups), traced)
 	status.Groups, status.Deciding = sum.Groups, decidingOf(rec, sum, traced, s.rt.Clock().Now())
-	// A pass that release 0.1.0 finished has to be traced again.
+	// A pass that was finished under earlier rules has to be traced again.
 	status.Behind = (rec.State == record.Planned || rec.State == record.Complete) && hlc.Timestamp(traced.GetThrough()) < rec.Cut
 	if rec.Started() && sum.Reverted > 0 {
 		undone, err := s.undone.By(ctx, rec.ID)

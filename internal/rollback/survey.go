@@ -68,7 +68,7 @@ func (s *Rollbacks) surveyOne(r *replica.Replica, id string) (*recantpb.Rollback
 	status := &recantpb.Rollback{Id: id, State: rec.State}
 	if rec.State != record.Planning && rec.State != record.Running {
 		if status.Counts = (&recantpb.RollbackCounts{}); rec.Started() {
-			status.Counts.Open, err = s.trace.OpenConflicts(r, rec.Pass())
+			status.Counts.Open, err = s.trace.OpenConflicts(r, s.rollbacks.Traced(rec))
 		}
 	}
 	return status, err

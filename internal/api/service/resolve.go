@@ -17,7 +17,7 @@ type Resolutions interface {
 	GroupConflicts(context.Context, records.Author, *recantpb.GroupConflictsRequest) (*recantpb.GroupConflictsResponse, error)
 	GetConflictPath(context.Context, records.Author, *recantpb.GetConflictPathRequest) (*recantpb.ConflictPath, error)
 	Resolve(context.Context, records.Author, *recantpb.ResolveRequest) (*recantpb.Ref, error)
-	ExamineWrites(ctx context.Context, by records.Author, id string, units [][]*recantpb.Write, mayWrite bool) error
+	ExamineWrites(ctx context.Context, by records.Author, id string, units []*recantpb.TransactRequest, mayWrite bool) error
 	CreateResolution(context.Context, records.Author, *recantpb.CreateResolutionRequest) (*recantpb.Resolution, error)
 	GetResolution(context.Context, records.Author, *recantpb.GetResolutionRequest) (*recantpb.Resolution, error)
 	CancelResolution(context.Context, records.Author, *recantpb.CancelResolutionRequest) (*recantpb.Resolution, error)

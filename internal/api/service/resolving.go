@@ -66,11 +66,11 @@ type resolving []*resolvingOne
 type resolvingOne struct {
 	id     string
 	places []int
-	units  [][]*recantpb.Write
+	units  []*recantpb.TransactRequest
 }
 
-func (r resolving) with(place int, unit []*recantpb.Write) resolving {
-	id := unit[0].Resolves
+func (r resolving) with(place int, unit *recantpb.TransactRequest) resolving {
+	id := unit.Writes[0].Resolves
 	i := slices.IndexFunc(r[:min(len(r), maxRollbacksInBatch)], func(one *resolvingOne) bool { return one.id == id })
 	if i < 0 {
 		i, r = len(r), append(r, &resolvingOne{id: id})
@@ -96,7 +96,7 @@ func (s *Service) examineWrites(ctx context.Context, c Caller, b *batch) {
 	var items resolving
 	for i, w := range b.writes {
 		if hasResolves(w) {
-			items = items.with(i, []*recantpb.Write{w})
+			items = items.with(i, &recantpb.TransactRequest{Writes: []*recantpb.Write{w}})
 		}
 	}
 	s.examine(ctx, c, items, b)
@@ -107,7 +107,7 @@ func (s *Service) examineTransactions(ctx context.Context, c Caller, all []*reca
 	var items resolving
 	for i, t := range all {
 		if t.GetResolves() != "" && len(t.Writes) > 0 {
-			items = items.with(i, t.Writes)
+			items = items.with(i, t)
 		}
 	}
 	s.examine(ctx, c, items, refusals)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -56,6 +57,8 @@ type state struct {
 	hurry    *hurry
 	profiles review.Cache
 	heads    review.Heads
+	// metFormat4 says that some trace's driver knows of that format, which this node may yet have to hear of.
+	metFormat4 atomic.Bool
 	// overlays has each pass's *trace.Overlay, by its rows' prefix.
 	overlays sync.Map
 }
@@ -80,13 +83,21 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.
 }
 
 // MarksFor returns what a real pass tells of its conflicts, in a group that this node leads.
-func (s *Index) MarksFor(lead *term.Term, id string) trace.Marks {
-	return marker{s.states.In(lead), id}
+func (s *Index) MarksFor(lead *term.Term, p *pb.Pass) trace.Marks {
+	st := s.states.In(lead)
+	if p.GetRepairs() {
+		st.metFormat4.Store(true)
+	}
+	return marker{st, p.GetId(), func() bool {
+		return !p.GetRepairs() && (st.metFormat4.Load() || s.rt.Layout().ActiveFormat() >= cluster.Format4)
+	}}
 }
 
 type marker struct {
 	*state
 	id string
+	// superseded reports whether the trace goes by rules that no longer hold, as for a job that was reviewed by those.
+	superseded func() bool
 }
 
 // Expect notes how far a new leader must read the index.
@@ -128,6 +139,9 @@ func (st *state) await(ctx context.Context, done <-chan struct{}) error {
 }
 
 func (m marker) Set(through hlc.Timestamp, open, closed []string) {
+	if m.superseded() {
+		return
+	}
 	m.marks.Set(m.id, through, marks.FiledOpen, open...)
 	m.marks.Set(m.id, through, marks.FiledClosed, closed...)
 }
@@ -149,7 +163,8 @@ func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica
 func (s *Index) AwaitSettled(ctx context.Context, r *replica.Replica, p *replica.Proposal, settled []records.Settled) error {
 	return s.awaitAndMark(ctx, r, p, func(m *marks.Marks) {
 		for _, c := range settled {
-			m.Set(c.Rollback, c.Version, marks.SettledHere, c.Key)
+			// It may have settled nothing, so an index that has reached it has the last word.
+			m.Set(c.Rollback, c.Version-1, marks.SettledHere, c.Key)
 		}
 	})
 }
@@ -232,7 +247,9 @@ type saved struct {
 
 // savedIn returns an index with nothing in it if no save has been finished.
 func savedIn(r *replica.Replica, id string) (s saved, err error) {
-	s.rows = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: id}))
+	if s.rows, err = table.NewestIndex(r, id); err != nil {
+		return s, err
+	}
 	if s.whole, err = trace.WholeThrough(s.rows); err == nil && s.whole != 0 {
 		s.through, err = table.ReadVersion(r.Store(), table.IndexList+id)
 	}

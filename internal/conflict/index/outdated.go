@@ -57,7 +57,7 @@ func without(ids []string, id string) []string {
 
 // Saved implements trace.Marks. A trace rests while no record changes, so it need not reach the term's own stamp.
 func (m marker) Saved(through hlc.Timestamp) error {
-	if !slices.Contains(m.outdated.list(), m.id) {
+	if !slices.Contains(m.outdated.list(), m.id) || m.superseded() {
 		return nil
 	}
 	next, err := lookup.NextChangeIn(m.lead.Replica.Store(), through)

@@ -8,6 +8,7 @@ package list
 import (
 	"context"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
@@ -25,9 +26,11 @@ type Trace interface {
 	Await(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error
 	AwaitReadable(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp) error
 	Now(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
-	AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error)
+	AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (*pb.Scope, error)
 	Entry(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, key string) (*pb.ConflictResponse, error)
 	TaintedSince(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []*recantpb.Ref) ([]uint64, error)
+	Tainted(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []change.Ref) ([]change.Ref, error)
+	ScannedKeys(ctx context.Context, p *pb.Pass, scan *recantpb.ScanRange, most int, caller string) ([]string, error)
 	ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, caller string) ([]*recantpb.Ref, error)
 }
 

@@ -34,7 +34,7 @@ func (s *Lists) Open(ctx context.Context, id string, filter []byte, text string)
 	if err != nil {
 		return nil, err
 	}
-	l := &Position{Record: rec, Pass: rec.Pass(), query: fmt.Appendf(filter, " %q", id)}
+	l := &Position{Record: rec, Pass: s.rollbacks.Traced(rec), query: fmt.Appendf(filter, " %q", id)}
 	if text == "" {
 		return l, nil
 	}
@@ -70,7 +70,7 @@ func (s *Lists) fixMoment(ctx context.Context, l *Position, after, asOf hlc.Time
 	case l.IsEmpty():
 		l.At.AsOf = l.Record.Version
 	default:
-		if _, err = s.rollbacks.RulesSince(ctx, l.Record.ID); err == nil { // so that a job can be given this moment
+		if _, err = s.rollbacks.RulesSince(ctx, l.Pass); err == nil { // so that a job can be given this moment
 			l.At.AsOf, err = s.trace.Now(ctx, l.Record, after)
 		}
 	}

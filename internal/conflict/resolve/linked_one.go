@@ -19,7 +19,7 @@ const orAlone = "set alone (--alone) to settle only this key, after which record
 
 // linkedSet returns the conflicts that one request settles together, with their drafts, or nil if it settles only its own.
 // The rollback ended at a version, and within has the caller's prefixes.
-func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, ended hlc.Timestamp, within []string) (*linked.Set, error) {
+func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, scope *pb.Scope, ended hlc.Timestamp, within []string) (*linked.Set, error) {
 	asked, detail := req.GetResolve(), req.GetDetail()
 	if asked.GetAlone() || !s.linked.Possible() || detail.GetEntry().GetConflict().GetState() != open {
 		return nil, nil
@@ -28,7 +28,6 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, end
 	if action == setValue {
 		action = cmp.Or(asked.GetOthers(), keep)
 	}
-	scope := &pb.Scope{Pass: &pb.Pass{Id: asked.GetId()}, Targets: detail.GetTargets(), AsOf: detail.GetAsOf(), Caller: detail.GetCaller()}
 	set, err := linked.Find(ctx, s.linked.Source(&pb.ExamineRequest{Scope: scope, Action: action}, nil), asked.GetKey(), recantpb.MaxUnitKeys)
 	if err != nil {
 		return nil, err

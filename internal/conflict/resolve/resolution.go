@@ -223,7 +223,7 @@ func (s *Resolver) startResolution(ctx context.Context, by records.Author, j res
 
 // momentOf checks that a job may start, and returns the moment whose conflicts it resolves.
 func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution) (hlc.Timestamp, error) {
-	rec, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
+	rec, _, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
 	if err != nil {
 		return 0, err
 	}
@@ -352,20 +352,20 @@ func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []by
 		return err
 	}
 	starter := func() *pb.Author { return &pb.Author{Actor: j.StartedBy, Via: j.Via} }
-	rec, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
+	rec, pass, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID { // only release 0.1.0 can have accepted it
 		j.Reason = strings.TrimSpace(j.Reason + " (cancelled by the upgrade from 0.1.0; review the conflicts again)")
 		return s.finishResolution(ctx, j, record.Cancelled, starter())
 	} else if err != nil {
 		return err
 	}
-	if err := s.trace.Await(ctx, rec.Pass(), j.asOf); err != nil {
+	if err := s.trace.Await(ctx, pass, j.asOf); err != nil {
 		return err
 	}
 	filter := proto.CloneOf(j.filter)
 	filter.State = open
 	progress := fanout.UntilDone(ctx, s.terms, j.key(), s.rt.Layout().AllGroups(), s.settle, &pb.SettleRequest{
-		Scope: &pb.Scope{Pass: rec.Pass(), Targets: rec.Targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
+		Scope: &pb.Scope{Pass: pass, Targets: rec.Targets(), AsOf: uint64(j.asOf), Filter: filter, Caller: j.ID},
 		Job:   j.ID, Action: j.action, Dry: j.DryRun, Order: uint64(j.version), Author: starter(), Reason: j.Reason, Together: j.Together, Within: j.Within,
 	})
 	if err := ctx.Err(); err != nil {

@@ -83,30 +83,31 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.Resolv
 	if !s.linked.Possible() { // nodes of format 2 would refuse these
 		req.Others, req.AsOf, req.Alone = 0, 0, false
 	}
-	rec, asOf, err := s.traceToNow(ctx, req.GetId(), by.After)
+	rec, scope, err := s.traceToNow(ctx, req.GetId(), by.After)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := s.trace.Entry(ctx, rec.Pass(), asOf, req.GetKey())
+	entry, err := s.trace.Entry(ctx, scope.GetPass(), hlc.Timestamp(scope.GetAsOf()), req.GetKey())
 	if err != nil {
 		return nil, err
 	}
-	one.Detail = &pb.DetailRequest{Targets: rec.Targets(), AsOf: uint64(asOf), Entry: entry, Caller: by.Subject}
-	return s.linkedSet(ctx, one, rec.Version, by.Prefixes)
+	scope.Caller = by.Subject
+	one.Detail = &pb.DetailRequest{Targets: rec.Targets(), AsOf: scope.GetAsOf(), Entry: entry, Caller: by.Subject}
+	return s.linkedSet(ctx, one, scope, rec.Version, by.Prefixes)
 }
 
-// traceToNow returns a rollback that has ended, and a moment of its trace that covers every acknowledged write.
-func (s *Resolver) traceToNow(ctx context.Context, id string, after hlc.Timestamp) (*record.Record, hlc.Timestamp, error) {
+// traceToNow returns a rollback that has ended, and its conflicts at a moment that covers every acknowledged write.
+func (s *Resolver) traceToNow(ctx context.Context, id string, after hlc.Timestamp) (*record.Record, *pb.Scope, error) {
 	rec, err := s.rollbacks.LoadEnded(ctx, id, 0)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	// A cancel is recorded before the groups have heard of it. This stops them.
 	if _, err := s.decider.SumTallies(ctx, rec); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	asOf, err := s.trace.AwaitNow(ctx, rec, after)
-	return rec, asOf, err
+	scope, err := s.trace.AwaitNow(ctx, rec, after)
+	return rec, scope, err
 }
 
 // handleResolve relies on this: a key's conflict depends on no version of the key but those it has.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
+	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/records"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system"
@@ -18,11 +19,11 @@ import (
 // keysAtOnce bounds the work of one call to a group.
 const keysAtOnce = 1000
 
-// ExamineWrites gives a finding to each of some writes that name a rollback in `resolves`. A unit is a single write, or those of
+// ExamineWrites gives a finding to each of some writes that name a rollback in `resolves`. A unit has a single write, or is
 // a transaction. Without mayWrite, every key must have an open conflict. After an error none of them may be sent on.
 //
 // A refusal goes in the finding, as only the key's leader knows whether an earlier attempt has had another outcome.
-func (s *Resolver) ExamineWrites(ctx context.Context, by records.Author, id string, units [][]*recantpb.Write, mayWrite bool) error {
+func (s *Resolver) ExamineWrites(ctx context.Context, by records.Author, id string, units []*recantpb.TransactRequest, mayWrite bool) error {
 	err := s.examineWrites(ctx, by, strings.Clone(id), units, mayWrite)
 	refusal := records.FinalRefusal(err)
 	if err == nil {
@@ -33,28 +34,37 @@ func (s *Resolver) ExamineWrites(ctx context.Context, by records.Author, id stri
 	if refusal.Code == recantpb.Code_CODE_NOT_FOUND { // from a write, that would be about its record
 		refusal = recantpb.Invalidf("resolves: %s", refusal.Message)
 	}
-	for _, w := range slices.Concat(units...) {
-		w.Finding = &recantpb.ConflictFinding{Refusal: refusal}
+	for _, unit := range units {
+		for _, w := range unit.Writes {
+			w.Finding = &recantpb.ConflictFinding{Refusal: refusal}
+		}
 	}
 	return nil
 }
 
-func (s *Resolver) examineWrites(ctx context.Context, by records.Author, id string, units [][]*recantpb.Write, mayWrite bool) error {
-	rec, asOf, err := s.traceToNow(ctx, id, by.After)
+func (s *Resolver) examineWrites(ctx context.Context, by records.Author, id string, units []*recantpb.TransactRequest, mayWrite bool) error {
+	x := &examination{mayWrite: mayWrite, within: by.Prefixes, trace: s.trace, keys: map[string]*pb.Examined{}}
+	var all []string
+	for _, unit := range units {
+		x.largestUnit = max(x.largestUnit, len(unit.Writes))
+		for _, w := range unit.Writes {
+			all, by.After = append(all, strings.Clone(w.Key)), max(by.After, records.NewestRead(w))
+		}
+		for _, check := range unit.Checks {
+			all = append(all, strings.Clone(check.Key))
+		}
+	}
+	slices.Sort(all)
+	_, scope, err := s.traceToNow(ctx, id, by.After)
 	if err != nil {
 		return err
 	}
-	x := &examination{mayWrite: mayWrite, keys: map[string]*pb.Examined{}}
-	scope := &pb.Scope{Pass: rec.Pass(), Targets: rec.Targets(), AsOf: uint64(asOf), Caller: by.Caller()}
+	x.scope, scope.Caller = scope, by.Caller()
 	x.source = s.linked.Source(&pb.ExamineRequest{Scope: scope, Action: keep, Purpose: pb.ExamineRequest_WRITE}, func(key string) bool {
 		set := x.knownSet(key)
 		return set != nil && set.TooLarge
 	})
-	for writes := range slices.Chunk(slices.Concat(units...), keysAtOnce) {
-		keys := make([]string, len(writes))
-		for i, w := range writes {
-			keys[i] = strings.Clone(w.Key)
-		}
+	for keys := range slices.Chunk(slices.Compact(all), keysAtOnce) {
 		found, err := x.source.Examine(ctx, keys, 0)
 		if err != nil {
 			return err
@@ -63,19 +73,28 @@ func (s *Resolver) examineWrites(ctx context.Context, by records.Author, id stri
 			x.keys[e.GetKey()] = e
 		}
 	}
-	work, ctx := errgroup.WithContext(ctx)
+	work, each := errgroup.WithContext(ctx)
 	work.SetLimit(setsAtOnce)
 	for _, unit := range units {
-		work.Go(func() error { return x.giveFindings(ctx, unit) })
+		work.Go(func() error { return x.giveFindings(each, unit.Writes) })
 	}
-	return work.Wait()
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	return x.checkSources(ctx, units)
 }
 
 // examination is what one call has learnt of a rollback's conflicts.
 type examination struct {
 	mayWrite bool
-	source   linked.Source
-	keys     map[string]*pb.Examined
+	// within has the caller's prefixes.
+	within      []string
+	largestUnit int
+
+	trace  list.Trace
+	scope  *pb.Scope
+	source linked.Source
+	keys   map[string]*pb.Examined
 	// sets has a *linked.Set for each key that has been found in one.
 	sets sync.Map
 }

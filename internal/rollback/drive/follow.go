@@ -31,7 +31,7 @@ func (s *driver) followCancelled(ctx context.Context, lead *term.Term, rec *reco
 	if err != nil {
 		return err
 	}
-	t, err := s.trace.TraceOf(lead, rec.Pass())
+	t, err := s.trace.TraceOf(lead, s.rollbacks.Traced(rec))
 	if err != nil {
 		return err
 	}
@@ -46,13 +46,13 @@ func (s *driver) followCancelled(ctx context.Context, lead *term.Term, rec *reco
 // follow keeps the trace moving for a rollback that had ended by a time. It never finishes, since a write may declare a
 // read of any old version. It may fall behind, because whoever reads a conflict list brings its trace up to date.
 func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record, ended hlc.Timestamp) error {
-	t, err := s.trace.TraceOf(lead, rec.Pass())
+	t, err := s.trace.TraceOf(lead, s.rollbacks.Traced(rec))
 	if err != nil {
 		return err
 	}
 	f := t.Follow(ended)
 	defer f.Stop()
-	// A cancelled rollback's trace may not have begun, or have been saved. Nor has that of one from release 0.1.0.
+	// A cancelled rollback's trace may not have begun, or have been saved. Nor has one whose rules an upgrade has changed.
 	for rest, saved := time.Duration(0), rec.State == record.Complete && t.Progress().Through >= rec.Cut; wait.Sleep(ctx, rest); {
 		upTo, shared := ended, false
 		if saved {

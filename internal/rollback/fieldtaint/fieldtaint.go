@@ -49,6 +49,8 @@ type Case struct {
 	Lookups []change.Scan
 	// Keys yields, in order, at least those under the prefix that are tainted at any of the moments, each with all its spells.
 	Keys iter.Seq2[string, []Spell]
+	// Excused, if set, reports whether a key does not count for one of the lookups.
+	Excused func(lookup int, key string) bool
 	// Pace is called for each piece of work, and its error ends the case.
 	Pace func() error
 	// Room is the most that the judge may remember.
@@ -66,6 +68,7 @@ func (j *Judge) First(c Case) ([]string, error) {
 		j.trails = map[fieldOfKey]*trail{}
 	}
 	open := newOpenLookups(c.Lookups)
+	open.excused = c.Excused
 	for key, spells := range c.Keys {
 		name := fieldOfKey{field, key}
 		t, known := j.trails[name]

@@ -19,6 +19,7 @@ type openLookups struct {
 	first            []string
 	count            int
 	earliest, latest hlc.Timestamp
+	excused          func(lookup int, key string) bool
 }
 
 // asked is one range, with the lookups of it that have no verdict, in order of their moments.
@@ -76,11 +77,15 @@ func (o *openLookups) settleIn(tree []asked, place, key string, from, until hlc.
 		}
 		if place < a.High {
 			i := sort.Search(len(a.lookups), func(i int) bool { return a.lookups[i].moment >= from })
-			j := i
+			j, kept := i, i
 			for ; j < len(a.lookups) && a.lookups[j].moment < until; j++ {
-				o.first[a.lookups[j].number] = key
+				if l := a.lookups[j]; o.excused != nil && o.excused(l.number, key) {
+					a.lookups[kept], kept = l, kept+1
+				} else {
+					o.first[l.number] = key
+				}
 			}
-			a.lookups, o.count = slices.Delete(a.lookups, i, j), o.count-(j-i)
+			a.lookups, o.count = slices.Delete(a.lookups, kept, j), o.count-(j-kept)
 		}
 		tree = tree[middle+1:]
 	}

@@ -34,6 +34,7 @@ type Lookup struct {
 	current     *route.Method[*recantpb.Ref, *pb.Stamp]
 	membersOf   *route.Method[*pb.Members, *pb.Members]
 	storedBy    *route.Method[*pb.Stamp, *pb.Stamp]
+	bygone      *route.Method[*pb.RepairReads, *pb.RepairReads]
 }
 
 // New registers the node's handlers.
@@ -46,6 +47,7 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s.current = route.Register(rt, "rollback.current", route.AnyReplica, s.handleCurrent).ByKeys(route.OneKey)
 	s.membersOf = route.Register(rt, "rollback.membersOf", route.AnyReplica, s.handleMembersOf).Divided()
 	s.storedBy = route.Register(rt, "rollback.storedBy", route.AnyReplica, s.handleStoredBy)
+	s.bygone = route.Register(rt, "rollback.bygone", route.AnyReplica, s.handleBygone).ByKeys(keysRead)
 	return s
 }
 
@@ -114,8 +116,8 @@ func NextChangeIn(g *store.Group, after hlc.Timestamp) (hlc.Timestamp, error) {
 	return hlc.Max, nil
 }
 
-// missingOf returns the references that name no change. None may be in the future.
-func (s *Lookup) missingOf(ctx context.Context, refs []change.Ref) (missing []change.Ref, err error) {
+// MissingOf returns the references that name no change. None may be in the future.
+func (s *Lookup) MissingOf(ctx context.Context, refs []change.Ref) (missing []change.Ref, err error) {
 	layout, reqs := s.rt.Layout(), map[cluster.GroupID]*pb.Refs{}
 	for _, ref := range refs {
 		g := layout.GroupOf(ref.Key)
@@ -139,7 +141,7 @@ func (s *Lookup) CheckExist(ctx context.Context, changes []*recantpb.Ref) error 
 			return err
 		}
 	}
-	missing, err := route.Replan(func() ([]change.Ref, error) { return s.missingOf(ctx, refs) })
+	missing, err := route.Replan(func() ([]change.Ref, error) { return s.MissingOf(ctx, refs) })
 	if len(missing) > 0 {
 		return recantpb.Invalidf("%.40q has no version %s", missing[0].Key, missing[0].Version)
 	}

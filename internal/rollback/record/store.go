@@ -20,7 +20,7 @@ type Store struct {
 	system *system.Records
 
 	askRulesSince *route.Method[*pb.Pass, *pb.Stamp]
-	rulesSince    sync.Map // its answers, which never change, by ID
+	rulesSince    sync.Map // its answers, which never change, by row
 }
 
 // NewStore returns a node's store.

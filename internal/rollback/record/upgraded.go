@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -13,17 +14,32 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// RulesSince returns a moment that is above every review of a rollback that release 0.1.0 gave, or zero if that gave none.
-// The release had other rules for conflicts. The first call fixes the moment, and any present taken after it is no earlier.
-func (s *Store) RulesSince(ctx context.Context, id string) (hlc.Timestamp, error) {
-	if since, ok := s.rulesSince.Load(id); ok {
+// Traced is a rollback's Pass, with the rules by which the cluster traces it now. Its trace must be read by the pass that was awaited.
+func (s *Store) Traced(rec *Record) *pb.Pass {
+	p := rec.Pass()
+	p.Repairs = s.rt.Layout().ActiveFormat() >= cluster.Format4
+	return p
+}
+
+// RulesSince returns a moment that is above every review of a real pass by the rules before its own, or zero if there was none. The rules
+// changed after release 0.1.0, and with format 4. The first call fixes the moment, and any present taken after it is no earlier.
+func (s *Store) RulesSince(ctx context.Context, p *pb.Pass) (hlc.Timestamp, error) {
+	since, err := s.fixRules(ctx, &pb.Pass{Id: p.GetId()})
+	if err != nil || !p.GetRepairs() {
+		return since, err
+	}
+	return s.fixRules(ctx, &pb.Pass{Id: p.GetId(), Repairs: true})
+}
+
+func (s *Store) fixRules(ctx context.Context, p *pb.Pass) (hlc.Timestamp, error) {
+	if since, ok := s.rulesSince.Load(table.RulesSinceRow(p)); ok {
 		return since.(hlc.Timestamp), nil
 	}
-	resp, err := s.askRulesSince.CallFor(ctx, Prefix+id, &pb.Pass{Id: id})
+	resp, err := s.askRulesSince.CallFor(ctx, Prefix+p.GetId(), p)
 	if err != nil {
 		return 0, system.BeforeWriting(err)
 	}
-	s.rulesSince.Store(id, hlc.Timestamp(resp.GetStamp()))
+	s.rulesSince.Store(table.RulesSinceRow(p), hlc.Timestamp(resp.GetStamp()))
 	return hlc.Timestamp(resp.GetStamp()), nil
 }
 
@@ -36,7 +52,7 @@ func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.
 	if err != nil || since != 0 {
 		return &pb.Stamp{Stamp: uint64(since)}, err
 	}
-	if traced, err := table.HasOldTrace(r, p); err != nil || !traced {
+	if traced, err := table.SpaceOf(r, table.FormerTraceRows(p)).HasRows(); err != nil || !traced {
 		return &pb.Stamp{}, err
 	}
 	now, err := s.system.Now(ctx, 0)
@@ -57,15 +73,22 @@ func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.
 	return &pb.Stamp{Stamp: uint64(since)}, err
 }
 
-// LoadReviewed is LoadEnded for a job, which must take only what a review as of its moment showed.
-func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, error) {
+// LoadReviewed is LoadEnded for a job, which must take only what a review as of its moment showed. It also returns the pass that shows that.
+func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, *pb.Pass, error) {
 	rec, err := s.LoadEnded(ctx, id, asOf)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	since, err := s.RulesSince(ctx, id)
+	since, err := s.RulesSince(ctx, rec.Pass())
 	if asOf != 0 && asOf < since {
 		err = recantpb.Invalidf("at %s, rollback %s was still judged by the rules of release 0.1.0; review its conflicts again, and give that list's as_of", asOf, id)
 	}
-	return rec, err
+	if err != nil {
+		return nil, nil, err
+	}
+	p := s.Traced(rec)
+	if since, err = s.RulesSince(ctx, p); asOf != 0 && asOf < since {
+		p.Repairs = false
+	}
+	return rec, p, err
 }

@@ -91,7 +91,9 @@ type Pass struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Dry   bool                   `protobuf:"varint,2,opt,name=dry,proto3" json:"dry,omitempty"`
 	// For a read, since format 3: some group had no room to save, so each must show that it has reached the read's moment.
-	Unsaved       bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// Since format 4: the trace follows what the rollback's own resolves read. A real pass has other rows for that trace.
+	Repairs       bool `protobuf:"varint,4,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Pass) GetDry() bool {
 func (x *Pass) GetUnsaved() bool {
 	if x != nil {
 		return x.Unsaved
+	}
+	return false
+}
+
+func (x *Pass) GetRepairs() bool {
+	if x != nil {
+		return x.Repairs
 	}
 	return false
 }
@@ -978,6 +987,7 @@ type StepRequest struct {
 	// The reply is to have the group's verdicts. The first such request has all the step's scans.
 	Judge         bool                  `protobuf:"varint,19,opt,name=judge,proto3" json:"judge,omitempty"`
 	Scans         []*recantpb.ScanRange `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`
+	Repairs       []*Repair             `protobuf:"bytes,30,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	Verdicts      []*Verdict            `protobuf:"bytes,21,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1167,6 +1177,13 @@ func (x *StepRequest) GetScans() []*recantpb.ScanRange {
 	return nil
 }
 
+func (x *StepRequest) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 func (x *StepRequest) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
@@ -1194,6 +1211,7 @@ type StepResponse struct {
 	Tainted []byte   `protobuf:"bytes,10,opt,name=tainted,proto3" json:"tainted,omitempty"`
 	// For BEGIN and SEARCH: the scans that the group's changes declared.
 	Scans         []*recantpb.ScanRange `protobuf:"bytes,11,rep,name=scans,proto3" json:"scans,omitempty"`
+	Repairs       []*Repair             `protobuf:"bytes,20,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	Verdicts      []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1306,9 +1324,191 @@ func (x *StepResponse) GetScans() []*recantpb.ScanRange {
 	return nil
 }
 
+func (x *StepResponse) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 func (x *StepResponse) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+// Repair is a write or a transaction that made resolves, and declared scans.
+type Repair struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Commit uint64                 `protobuf:"fixed64,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// All that it wrote, in order.
+	Keys          []string              `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Scans         []*recantpb.ScanRange `protobuf:"bytes,3,rep,name=scans,proto3" json:"scans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Repair) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Repair) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Repair) GetScans() []*recantpb.ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+// RepairRead is a version that such a transaction read, of a key that it wrote.
+type RepairRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	Commit        uint64                 `protobuf:"fixed64,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairRead) Reset() {
+	*x = RepairRead{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRead) ProtoMessage() {}
+
+func (x *RepairRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
+func (*RepairRead) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RepairRead) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RepairRead) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RepairRead) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+type RepairReads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rollback      string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Reads         []*RepairRead          `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairReads) Reset() {
+	*x = RepairReads{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairReads) ProtoMessage() {}
+
+func (x *RepairReads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
+func (*RepairReads) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RepairReads) GetRollback() string {
+	if x != nil {
+		return x.Rollback
+	}
+	return ""
+}
+
+func (x *RepairReads) GetReads() []*RepairRead {
+	if x != nil {
+		return x.Reads
 	}
 	return nil
 }
@@ -1325,7 +1525,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1537,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1550,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1370,7 +1570,7 @@ func (x *Reads) GetReads() []byte {
 // Verdict is the first tainted version that a scan is known to have read.
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A place among the step's scans.
+	// A place among the step's scans, which those of its repairs follow.
 	Scan          uint32        `protobuf:"varint,1,opt,name=scan,proto3" json:"scan,omitempty"`
 	Read          *recantpb.Ref `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1379,7 +1579,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1591,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1604,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1431,7 +1631,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1643,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1656,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1475,7 +1675,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1687,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1700,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -1521,7 +1721,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1733,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1746,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -1579,7 +1779,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1791,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1804,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -1667,7 +1867,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1879,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1892,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -1731,7 +1931,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1943,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1956,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1831,7 +2031,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2043,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2056,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -1901,7 +2101,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2113,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2126,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -1968,7 +2168,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2180,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2193,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2025,7 +2225,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2237,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2250,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2096,7 +2296,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2308,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2321,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2163,7 +2363,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2375,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2388,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Undoers) GetId() string {
@@ -2218,7 +2418,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2430,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2443,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2285,7 +2485,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2497,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2510,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2366,7 +2566,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2578,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2591,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2429,7 +2629,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2641,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2654,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -2489,11 +2689,12 @@ var File_internal_rollback_rollbackpb_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
-	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"B\n" +
+	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"\\\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03dry\x18\x02 \x01(\bR\x03dry\x12\x18\n" +
-	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"v\n" +
+	"\aunsaved\x18\x03 \x01(\bR\aunsaved\x12\x18\n" +
+	"\arepairs\x18\x04 \x01(\bR\arepairs\"v\n" +
 	"\aTargets\x12+\n" +
 	"\x06select\x18\x01 \x01(\v2\x13.recant.v1.SelectorR\x06select\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12,\n" +
@@ -2556,7 +2757,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xa8\x06\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xdb\x06\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -2582,7 +2783,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\vmax_tainted\x18\x12 \x01(\rR\n" +
 	"maxTainted\x12\x14\n" +
 	"\x05judge\x18\x13 \x01(\bR\x05judge\x12*\n" +
-	"\x05scans\x18\x14 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x124\n" +
+	"\x05scans\x18\x14 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x121\n" +
+	"\arepairs\x18\x1e \x03(\v2\x17.recant.rollback.RepairR\arepairs\x124\n" +
 	"\bverdicts\x18\x15 \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"E\n" +
 	"\x02Do\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\b\n" +
@@ -2591,7 +2793,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x03\x12\t\n" +
 	"\x05ROUND\x10\x04\x12\t\n" +
-	"\x05CLOSE\x10\x05\"\xfb\x02\n" +
+	"\x05CLOSE\x10\x05\"\xae\x03\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -2606,8 +2808,21 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05reads\x18\t \x03(\v2\x16.recant.rollback.ReadsR\x05reads\x12\x18\n" +
 	"\atainted\x18\n" +
 	" \x01(\fR\atainted\x12*\n" +
-	"\x05scans\x18\v \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x124\n" +
-	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"3\n" +
+	"\x05scans\x18\v \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x121\n" +
+	"\arepairs\x18\x14 \x03(\v2\x17.recant.rollback.RepairR\arepairs\x124\n" +
+	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"`\n" +
+	"\x06Repair\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12*\n" +
+	"\x05scans\x18\x03 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\"P\n" +
+	"\n" +
+	"RepairRead\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\x06R\x06commit\"\\\n" +
+	"\vRepairReads\x12\x1a\n" +
+	"\brollback\x18\x01 \x01(\tR\brollback\x121\n" +
+	"\x05reads\x18\x02 \x03(\v2\x1b.recant.rollback.RepairReadR\x05reads\"3\n" +
 	"\x05Reads\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\fR\x05reads\"A\n" +
@@ -2711,7 +2926,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -2727,85 +2942,92 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*Stamp)(nil),                   // 11: recant.rollback.Stamp
 	(*StepRequest)(nil),             // 12: recant.rollback.StepRequest
 	(*StepResponse)(nil),            // 13: recant.rollback.StepResponse
-	(*Reads)(nil),                   // 14: recant.rollback.Reads
-	(*Verdict)(nil),                 // 15: recant.rollback.Verdict
-	(*Extent)(nil),                  // 16: recant.rollback.Extent
-	(*Refs)(nil),                    // 17: recant.rollback.Refs
-	(*Range)(nil),                   // 18: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 19: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 20: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 21: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 22: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 23: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 24: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 25: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 26: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 27: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 28: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 29: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 30: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 31: recant.rollback.ConflictResponse
-	nil,                             // 32: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 33: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 34: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 35: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 36: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 37: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 38: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 39: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 40: recant.v1.Change
-	(*recantpb.Error)(nil),          // 41: recant.v1.Error
-	(*recantpb.Count)(nil),          // 42: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 43: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 44: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 45: recant.v1.Conflict
+	(*Repair)(nil),                  // 14: recant.rollback.Repair
+	(*RepairRead)(nil),              // 15: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 16: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 17: recant.rollback.Reads
+	(*Verdict)(nil),                 // 18: recant.rollback.Verdict
+	(*Extent)(nil),                  // 19: recant.rollback.Extent
+	(*Refs)(nil),                    // 20: recant.rollback.Refs
+	(*Range)(nil),                   // 21: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 22: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 23: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 24: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 25: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 26: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 27: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 28: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 29: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 30: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 31: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 32: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 33: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 34: recant.rollback.ConflictResponse
+	nil,                             // 35: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 36: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 37: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 38: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 39: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 40: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 41: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 42: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 43: recant.v1.Change
+	(*recantpb.Error)(nil),          // 44: recant.v1.Error
+	(*recantpb.Count)(nil),          // 45: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 46: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 47: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 48: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	35, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	38, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
 	1,  // 2: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 3: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
 	4,  // 4: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 5: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 6: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	36, // 7: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	37, // 8: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	39, // 7: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	40, // 8: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 9: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 10: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 11: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	14, // 12: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	38, // 13: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	15, // 14: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	14, // 15: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	38, // 16: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	15, // 17: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	39, // 18: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	39, // 19: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 20: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	31, // 21: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	40, // 22: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 23: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	41, // 24: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	41, // 25: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	39, // 26: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 27: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 28: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	32, // 29: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	33, // 30: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	42, // 31: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 32: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	43, // 33: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	34, // 34: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	44, // 35: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 36: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	45, // 37: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	18, // 38: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 39: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	17, // 12: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	41, // 13: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	14, // 14: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	18, // 15: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	17, // 16: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	41, // 17: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	14, // 18: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	18, // 19: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	41, // 20: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	15, // 21: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	42, // 22: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	42, // 23: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 24: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	34, // 25: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	43, // 26: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 27: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	44, // 28: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	44, // 29: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	42, // 30: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 31: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 32: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	35, // 33: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	36, // 34: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	45, // 35: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 36: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	46, // 37: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	37, // 38: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	47, // 39: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 40: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	48, // 41: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	21, // 42: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 43: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -2819,7 +3041,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

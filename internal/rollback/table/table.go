@@ -40,10 +40,29 @@ func DecisionRows(p *pb.Pass) string { return PassRows(p) + "d" }
 func TargetRows(p *pb.Pass) string { return PassRows(p) + "v" }
 
 // TraceRows begins the rows of the trace's driver, in the group of the rollback's record.
-func TraceRows(p *pb.Pass) string { return PassRows(p) + "y" }
+func TraceRows(p *pb.Pass) string {
+	if FollowsRepairs(p) {
+		return PassRows(p) + "Y"
+	}
+	return PassRows(p) + "y"
+}
 
 // IndexRows begins the rows of a group's part of the trace, which are its conflict index.
-func IndexRows(p *pb.Pass) string { return PassRows(p) + "i" }
+func IndexRows(p *pb.Pass) string {
+	if FollowsRepairs(p) {
+		return PassRows(p) + "I"
+	}
+	return PassRows(p) + "i"
+}
+
+// FollowsRepairs reports whether a pass is traced by the rules of format 4. Those make no difference to a plan, which has no resolves.
+func FollowsRepairs(p *pb.Pass) bool { return p.GetRepairs() && !p.GetDry() }
+
+// NewestIndex returns a real pass's conflict index of format 4 or, until the group has begun to save that, the earlier one.
+func NewestIndex(r *replica.Replica, id string) (Space, error) {
+	begun, err := SpaceOf(r, IndexRows(&pb.Pass{Id: id, Repairs: true})).HasRows()
+	return SpaceOf(r, IndexRows(&pb.Pass{Id: id, Repairs: begun})), err
+}
 
 // Release 0.1.0 traced by other rules, so its traces are made again from history.
 
@@ -52,14 +71,19 @@ func OldTraceRows(p *pb.Pass) string { return PassRows(p) + "x" }
 
 // HasOldTrace is for the group of the rollback's record.
 func HasOldTrace(r *replica.Replica, p *pb.Pass) (bool, error) {
-	for _, err := range SpaceOf(r, OldTraceRows(p)).Scan("", "") {
-		return true, err
-	}
-	return false, nil
+	return SpaceOf(r, OldTraceRows(p)).HasRows()
 }
 
-// RulesSinceRow holds, beside such a trace, the moment from which its pass has been reviewed by the present rules.
-func RulesSinceRow(p *pb.Pass) string { return OldTraceRows(p) + "/since" }
+// FormerTraceRows begins the driver's rows of the trace that a pass had under the rules before its own.
+func FormerTraceRows(p *pb.Pass) string {
+	if FollowsRepairs(p) {
+		return TraceRows(&pb.Pass{Id: p.GetId()})
+	}
+	return OldTraceRows(p)
+}
+
+// RulesSinceRow holds, beside such a trace, the moment from which the pass has been reviewed by its own rules.
+func RulesSinceRow(p *pb.Pass) string { return FormerTraceRows(p) + "/since" }
 
 // OldFiledRow is another that it kept there. Nothing reads it.
 func OldFiledRow(p *pb.Pass) string { return PassRows(p) + "f" }
@@ -212,6 +236,14 @@ func (s Space) Scan(prefix, from string) iter.Seq2[store.Row, error] {
 			}
 		}
 	}
+}
+
+// HasRows reports whether the space has any.
+func (s Space) HasRows() (bool, error) {
+	for _, err := range s.Scan("", "") {
+		return true, err
+	}
+	return false, nil
 }
 
 // A fragment of 1,024 rows or 128 KiB holds the group's write lock for well under a millisecond.

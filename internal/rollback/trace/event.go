@@ -34,14 +34,17 @@ const (
 	AfterCut Kind = 1 << 7
 	// Unconditional is added to an Edit or an Overwrite that had no condition.
 	Unconditional Kind = 1 << 6
-	// Drawing is added to an Edit that is another rollback's resolve. Its reads may have older versions of its own key.
+	// Drawing is added to an Edit that is another rollback's resolve, and to a Resolve that is a repair (repairs.go).
+	// Its reads may have older versions of its own key.
 	Drawing Kind = 1 << 5
 )
 
 func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional | Drawing) }
 
 // reads reports whether declared reads and scans can taint the event.
-func (k Kind) reads() bool { return k.plain() <= Overwrite }
+func (k Kind) reads() bool { return k.plain() <= Overwrite || k.isRepair() }
+
+func (k Kind) isRepair() bool { return k.plain() == Resolve && k&Drawing != 0 }
 
 func (k Kind) reverts() bool { return k.plain() == Revert || k.plain() == Undo }
 
@@ -85,6 +88,8 @@ type events struct {
 	bereft map[uint32]cause
 	// lagging are the changes that took effect before their versions, as most of a transaction's do.
 	lagging []lagging
+	// calls are for the repairs that transactions of several changes made.
+	calls map[uint32]call
 }
 
 type lagging struct {
@@ -154,6 +159,12 @@ func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 	}
 	if commit := c.Commit(); commit < c.Version {
 		x.lagging = append(x.lagging, lagging{number, commit})
+	}
+	if kind.isRepair() && c.Members > 1 {
+		if x.calls == nil {
+			x.calls = map[uint32]call{}
+		}
+		x.calls[number] = call{c.Txn, c.Members}
 	}
 	if kind&Unconditional != 0 {
 		x.keep(c.Actor)

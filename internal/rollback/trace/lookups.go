@@ -22,10 +22,11 @@ func (s *step) judgeLookups(ctx context.Context, keys *timeline) (map[int]string
 		reach, free := change.Scan{Prefix: x.prefix, AsOf: hlc.Max}, int(p.Memory.Keys-p.account())
 		c := fieldtaint.Case{
 			History: p.History, Pace: func() error { return p.Pacer.Step(ctx) }, Room: (p.lookups.Size() + free) / 2,
-			Keys: func(yield func(string, []fieldtaint.Spell) bool) { keys.eachTaintedFrom(&reach, yield) },
+			Keys:    func(yield func(string, []fieldtaint.Spell) bool) { keys.eachTaintedFrom(&reach, yield) },
+			Excused: func(n int, key string) bool { return s.excuses(ctx, &s.judged.scans[some[n]], key) },
 		}
 		for _, i := range some {
-			c.Lookups, reach.AsOf = append(c.Lookups, s.judged.scans[i]), min(reach.AsOf, s.judged.scans[i].AsOf)
+			c.Lookups, reach.AsOf = append(c.Lookups, s.judged.scans[i].Scan), min(reach.AsOf, s.judged.scans[i].AsOf)
 		}
 		first, err := p.lookups.First(c)
 		if err != nil {

@@ -105,7 +105,8 @@ func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Vers
 
 // source returns the tainted version that another rollback's resolve drew on, or nil.
 func (m *model) source(e *entry) *change.Ref {
-	if i := slices.IndexFunc(e.Reads, m.tainted); i >= 0 && e.kind&Drawing != 0 {
+	drawn := func(read change.Ref) bool { return read.Key == e.Key && read.Version < e.Prev && m.tainted(read) }
+	if i := slices.IndexFunc(e.Reads, drawn); i >= 0 && e.kind&Drawing != 0 && !m.settles(e) {
 		return &e.Reads[i]
 	}
 	return nil
@@ -116,8 +117,16 @@ func (m *model) cause(e *entry) *change.Ref {
 	if source := m.source(e); source != nil {
 		return source
 	}
+	reads := m.readBy(e)
+	if i := slices.IndexFunc(reads, m.tainted); i >= 0 {
+		return &reads[i]
+	}
+	return nil
+}
+
+func (m *model) readBy(e *entry) []change.Ref {
 	reads := e.Reads
-	if e.is(Edit) {
+	if e.is(Edit, Resolve) {
 		reads = append([]change.Ref{{Key: e.Key, Version: e.Prev}}, reads...)
 	}
 	for _, scan := range e.Scans {
@@ -127,10 +136,7 @@ func (m *model) cause(e *entry) *change.Ref {
 			}
 		}
 	}
-	if i := slices.IndexFunc(reads, m.tainted); i >= 0 {
-		return &reads[i]
-	}
-	return nil
+	return reads
 }
 
 func (m *model) tainted(ref change.Ref) bool {
@@ -141,7 +147,7 @@ func (m *model) tainted(ref change.Ref) bool {
 	if e.is(Revert, Undo) {
 		m.taint[ref] = m.tainted(change.Ref{Key: e.Key, Version: e.Restores})
 	} else {
-		m.taint[ref] = e.is(Target) || !e.is(Resolve) && m.cause(e) != nil
+		m.taint[ref] = e.is(Target) || !m.settles(e) && m.cause(e) != nil
 	}
 	return m.taint[ref]
 }
@@ -199,7 +205,7 @@ func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
 	past := m.past(key, asOf)
 	line, _ := m.walk(past, false)
 	trail, skipped := m.walk(past, true)
-	decision, oldest, resolve := first(past, Conflict, Overtaken), first(trail, Target), first(trail, Resolve)
+	decision, oldest, resolve := first(past, Conflict, Overtaken), first(trail, Target), first(slices.DeleteFunc(slices.Clone(trail), func(e *entry) bool { return !m.settles(e) }), Resolve)
 	c := &recantpb.Conflict{Key: key, Kind: recantpb.ConflictKind_CONFLICT_KIND_DERIVED, State: recantpb.ConflictState_CONFLICT_STATE_RESOLVED}
 	for _, e := range trail {
 		byPlace := decision != nil && oldest != nil && e.Version > oldest.Version && (resolve == nil || e.Version < resolve.Version)
@@ -210,7 +216,7 @@ func (m *model) finding(key string, asOf hlc.Timestamp) (f finding) {
 		if isFlagged && c.Because == nil && m.tainted(e.ref()) {
 			c.Because = m.cause(e).Proto()
 		}
-		if e.is(Resolve) {
+		if m.settles(e) {
 			f.onset = 0
 		} else if f.onset == 0 && m.tainted(e.ref()) {
 			f.onset = e.Version

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/radix"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -36,6 +37,7 @@ type step struct {
 	fresh     mentions
 	// judged are the scans that any group's events declared, once the driver has sent them.
 	judged judged
+	inquiry
 }
 
 // finder is one of the two ways to come by a step's events.
@@ -81,12 +83,17 @@ func (s *step) mark(number uint32) {
 	}
 }
 
-// blame taints an event for one of its reads.
+// blame taints an event for one of its reads. A repair is only suspected, and its scans have verdicts of their own.
 func (s *step) blame(number uint32, c cause) {
 	if known, ok := s.causes[number]; !ok || c.place <= known.place {
 		s.causes[number] = c
 	}
-	s.taint(number)
+	switch {
+	case !s.list[number].kind.isRepair() || c.place == lostPlace:
+		s.taint(number)
+	case c.place < firstScanPlace && !s.tainted[number]:
+		s.suspicions = append(s.suspicions, suspicion{number, change.Ref{Key: string(c.key), Version: c.version}})
+	}
 }
 
 // round takes the other groups' news.
@@ -112,6 +119,9 @@ func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 
 // news returns the oldest of the tainted versions that have not been mentioned. It has none only if there are none.
 func (s *step) news(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	if err := s.inquire(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.finder.settle(ctx); err != nil {
 		return nil, err
 	}

@@ -26,7 +26,8 @@ func (p *Part) take(number uint32, k hashed) error {
 		return err
 	}
 	p.progress.count(e.kind, was, next.state)
-	if next.state != was || next.shape != plainSpan {
+	// Any resolve takes its key's mark off as it is written, and only a span brings that back.
+	if next.state != was || next.shape != plainSpan || p.step.isTaintedRepair(number) {
 		if s == nil {
 			s = p.table.add(k, nil)
 		}
@@ -74,6 +75,12 @@ func (p *Part) judge(s *slot, number uint32, next *unsaved) error {
 			next.state |= withdrawing
 		}
 	case Resolve:
+		if p.step.isTaintedRepair(number) {
+			if err := p.takeEdit(s, number, next); err != nil {
+				return err
+			}
+			break
+		}
 		if s == nil || s.first == 0 {
 			return nil // only a listed key can be resolved, and a search finds the changes of no others
 		}
@@ -160,7 +167,7 @@ func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 			return err
 		}
 		next.state &^= withdrawing
-	case e.kind.plain() == Edit && was.has(tainted):
+	case e.kind.plain() != Overwrite && was.has(tainted):
 		c = cause{key: next.key, version: e.follows}
 	case c.version == 0:
 		next.state &^= tainted

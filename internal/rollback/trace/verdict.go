@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -15,28 +16,36 @@ import (
 // gives its verdict on each scan: the first of its keys of which that read a tainted version. The driver
 // announces the first of those. Taint only grows, so a verdict only moves to an earlier key, and the rounds are
 // over once none has moved.
+//
+// A repair's scans are judged a second time, without the keys that its call put right. Only that verdict taints it.
 
 // hearing is the driver's part in that.
 type hearing struct {
 	// scans are numbered by their places. They are sent with the first request to judge them.
-	scans []*recantpb.ScanRange
-	first []string
-	sent  bool
+	scans   []*recantpb.ScanRange
+	repairs []*pb.Repair
+	first   []string
+	sent    bool
 	// judging says that the last request was one to judge.
 	judging bool
 }
 
 // newHearing takes the groups' first replies in a step.
 func newHearing(groups Groups, replies Replies) *hearing {
-	h, known := &hearing{}, map[change.Scan]bool{}
+	h, known, named, again := &hearing{}, map[change.Scan]bool{}, map[callName]bool{}, 0
 	for _, g := range groups.IDs {
 		for _, scan := range replies[g].GetScans() {
 			if s := change.ScanOf(scan); !known[s] {
 				known[s], h.scans = true, append(h.scans, scan)
 			}
 		}
+		for _, r := range replies[g].GetRepairs() {
+			if !named[nameOf(r)] {
+				named[nameOf(r)], h.repairs, again = true, append(h.repairs, r), again+len(r.GetScans())
+			}
+		}
 	}
-	h.first = make([]string, len(h.scans))
+	h.first = make([]string, len(h.scans)+again)
 	return h
 }
 
@@ -45,7 +54,7 @@ func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
 	moved := map[uint32]*pb.Verdict{}
 	for _, reply := range replies {
 		for _, v := range reply.GetVerdicts() {
-			if int(v.GetScan()) >= len(h.scans) {
+			if int(v.GetScan()) >= len(h.first) {
 				return false, errMalformed
 			}
 			if first := &h.first[v.GetScan()]; *first == "" || v.GetRead().GetKey() < *first {
@@ -58,14 +67,14 @@ func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
 	}
 	req.Judge = len(h.scans) > 0 && !h.judging && len(req.GetTainted()) == 0
 	if h.judging = req.GetJudge(); h.judging && !h.sent {
-		req.Scans, h.sent = h.scans, true
+		req.Scans, req.Repairs, h.sent = h.scans, h.repairs, true
 	}
 	return h.judging || len(moved) > 0, nil
 }
 
 // judged is a group's part.
 type judged struct {
-	scans []change.Scan
+	scans []question
 	// shown has what Overhanging returned for each of their moments.
 	shown map[hlc.Timestamp]map[string]hlc.Timestamp
 	// first has the group's own verdicts. They are stale if there has been more taint since.
@@ -73,6 +82,13 @@ type judged struct {
 	stale bool
 	// declarers has, for each scan, the group's events that declared it.
 	declarers [][]declarer
+	failure   error
+}
+
+// question is a scan, which with a repair is judged for that alone.
+type question struct {
+	change.Scan
+	repair *pb.Repair
 }
 
 type declarer struct {
@@ -101,23 +117,28 @@ func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
 }
 
 // declaredScans returns the step's.
-func (s *step) declaredScans() ([]*recantpb.ScanRange, error) {
+func (s *step) declaredScans(ctx context.Context) ([]*recantpb.ScanRange, []*pb.Repair, error) {
 	scans := s.scansUpTo(s.UpTo)
-	if _, searching := s.finder.(*search); searching && len(scans) > maxSearchedScans {
-		return nil, errTooDear
+	repairs, err := s.scanningRepairs(ctx)
+	count := len(scans)
+	for _, r := range repairs {
+		count += len(r.GetScans()) + r.SizeVT()/bytesPerScan
 	}
-	return scans, nil
+	if _, searching := s.finder.(*search); searching && count > maxSearchedScans {
+		return nil, nil, errTooDear
+	}
+	return scans, repairs, err
 }
 
 func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	j, pace := &s.judged, s.part.pace(ctx)
 	if n := len(req.GetScans()); n > 0 {
-		*j = judged{scans: make([]change.Scan, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
+		*j = judged{scans: make([]question, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
 		numbers := make(map[change.Scan]int, n)
 		for i, scan := range req.GetScans() {
 			pace()
-			j.scans[i] = change.ScanOf(scan)
-			numbers[j.scans[i]] = i
+			j.scans[i].Scan = change.ScanOf(scan)
+			numbers[j.scans[i].Scan] = i
 		}
 		for _, c := range s.scanners {
 			pace()
@@ -127,10 +148,22 @@ func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 				}
 			}
 		}
+		for _, r := range req.GetRepairs() {
+			for _, scan := range r.GetScans() {
+				pace()
+				j.scans, j.first = append(j.scans, question{change.ScanOf(scan), r}), append(j.first, "")
+			}
+		}
 	}
 	for _, v := range req.GetVerdicts() {
 		if int(v.GetScan()) >= len(j.scans) {
 			return errMalformed
+		}
+		if r := j.scans[v.GetScan()].repair; r != nil {
+			for _, number := range s.madeBy[nameOf(r)] {
+				s.taint(number)
+			}
+			continue
 		}
 		key := []byte(v.GetRead().GetKey())
 		for _, d := range j.declarers[v.GetScan()] {
@@ -156,44 +189,49 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 	if x.root == nil {
 		return nil, ctx.Err()
 	}
-	lookups, err := s.judgeLookups(ctx, x.root)
-	if err != nil {
-		return nil, err
-	}
-	for i, scan := range j.scans {
-		shown, known := j.shown[scan.AsOf]
-		if !known {
+	for _, scan := range j.scans {
+		if _, known := j.shown[scan.AsOf]; !known {
 			m, err := MomentOf(scan.AsOf, p.Source.Late)
 			if err != nil {
 				return nil, err
 			}
-			shown, j.shown[scan.AsOf] = m.Late, m.Late
+			j.shown[scan.AsOf] = m.Late
 		}
-		key := lookups[i]
-		if !scan.IsLookup() {
-			key = x.root.firstShown(scan, shown, pace)
+	}
+	lookups, err := s.judgeLookups(ctx, x.root)
+	if err != nil {
+		return nil, err
+	}
+	for i := range j.scans {
+		q, key := &j.scans[i], lookups[i]
+		if !q.IsLookup() {
+			key = x.root.firstShown(q.Scan, j.shown[q.AsOf], func(key string) bool { return s.excuses(ctx, q, key) }, pace)
 		}
 		if key == j.first[i] {
 			continue
 		}
-		version, err := p.Source.VersionAt(key, max(scan.AsOf, shown[key]))
+		version, err := s.versionScanned(q, key)
 		if err != nil {
 			return nil, err
 		}
 		j.first[i], moved = key, append(moved, &pb.Verdict{Scan: uint32(i), Read: change.Ref{Key: key, Version: version}.Proto()})
 	}
-	return moved, ctx.Err()
+	return moved, cmp.Or(j.failure, ctx.Err())
 }
 
-// firstShown is first for a scan that read some keys at versions above its moment.
-func (n *timeline) firstShown(scan change.Scan, shown map[string]hlc.Timestamp, visit func()) string {
+func (s *step) versionScanned(q *question, key string) (hlc.Timestamp, error) {
+	return s.part.Source.VersionAt(key, max(q.AsOf, s.judged.shown[q.AsOf][key]))
+}
+
+// firstShown is first for a scan that read some keys at versions above its moment. It passes over those that are excused.
+func (n *timeline) firstShown(scan change.Scan, shown map[string]hlc.Timestamp, excused func(key string) bool, visit func()) string {
 	rest := scan
 	first := n.first(&rest, visit)
-	for ; shown[first] != 0; first = n.first(&rest, visit) {
+	for ; shown[first] != 0 || excused(first); first = n.first(&rest, visit) {
 		rest.After = first
 	}
 	for key, version := range shown {
-		if scan.Place(key) == 0 && (first == "" || key < first) && n.first(&change.Scan{Prefix: key, Through: key, AsOf: version}, visit) != "" {
+		if scan.Place(key) == 0 && (first == "" || key < first) && n.first(&change.Scan{Prefix: key, Through: key, AsOf: version}, visit) != "" && !excused(key) {
 			first = key
 		}
 	}

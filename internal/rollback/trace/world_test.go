@@ -283,7 +283,7 @@ func (g *group) lose() {
 func (g *group) ownPart() *Part {
 	if w := g.world; g.part == nil {
 		c := Config{
-			Source: g, Rows: g.rows, Pacer: w, Memory: w.memory, Cut: w.cut, Marks: w, MaxBacklogBytes: w.maxBacklogBytes, PackFrom: w.packFrom,
+			Source: g, Repairs: w, Rows: g.rows, Pacer: w, Memory: w.memory, Cut: w.cut, Marks: w, MaxBacklogBytes: w.maxBacklogBytes, PackFrom: w.packFrom,
 			Confirm: func(context.Context) error { return w.fault() }, SpansSaved: func() { g.watched().Changed("rb", 0) },
 		}
 		if w.plan != nil {

@@ -35,7 +35,11 @@ type watched struct {
 
 func (s *Tracer) newWatched(lead *term.Term) *watched {
 	keysOf := func(id string) iter.Seq2[watch.Key, error] {
-		return trace.WatchedKeys(table.SpaceOf(lead.Replica, table.IndexRows(&pb.Pass{Id: id})))
+		rows, err := table.NewestIndex(lead.Replica, id)
+		if err != nil {
+			return func(yield func(watch.Key, error) bool) { yield(watch.Key{}, err) }
+		}
+		return trace.WatchedKeys(rows)
 	}
 	return &watched{Index: watch.New(keysOf, &s.watchRoom), refreshes: make(chan chan struct{})}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
@@ -97,7 +98,7 @@ func (s *Tracer) handleStep(ctx context.Context, r *replica.Replica, req *pb.Ste
 func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	name := table.PassRows(req.GetPass())
+	name := table.IndexRows(req.GetPass())
 	w := all.byRows[name]
 	if w == nil {
 		if req.GetDo() != pb.StepRequest_OPEN {
@@ -179,7 +180,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
-		History: r.Store(), MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
+		History: r.Store(), Repairs: lookup.Repairs{Lookup: s.lookup, Rollback: p.GetId()}, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
 		Publish: func(overlay *trace.Overlay) { s.index.Publish(all.lead, p, overlay) },
 		Confirm: func(ctx context.Context) (err error) {
 			if _, err := r.Confirm(ctx); err != nil {
@@ -193,7 +194,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 		Shared: func(ctx context.Context, id uint64) (*trace.Window, error) { return all.shared.seenBy(ctx, id, source) },
 	}
 	if !p.GetDry() {
-		c.Plan, c.Marks = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: p.GetId(), Dry: true})), s.index.MarksFor(all.lead, p.GetId())
+		c.Plan, c.Marks = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: p.GetId(), Dry: true})), s.index.MarksFor(all.lead, p)
 		c.SpansSaved = func() { all.watched.Changed(p.GetId(), 0) }
 	}
 	return trace.NewPart(c)

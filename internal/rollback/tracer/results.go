@@ -2,10 +2,15 @@ package tracer
 
 import (
 	"context"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -44,13 +49,14 @@ func (s *Tracer) Now(ctx context.Context, rec *record.Record, after hlc.Timestam
 	return s.system.Now(ctx, max(after, rec.Version))
 }
 
-// AwaitNow is Await for the present, which it returns.
-func (s *Tracer) AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (hlc.Timestamp, error) {
+// AwaitNow is Await for the present. It returns all the rollback's conflicts as of then.
+func (s *Tracer) AwaitNow(ctx context.Context, rec *record.Record, after hlc.Timestamp) (*pb.Scope, error) {
 	now, err := s.Now(ctx, rec, after)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return now, s.Await(ctx, rec.Pass(), now)
+	scope := &pb.Scope{Pass: s.rollbacks.Traced(rec), Targets: rec.Targets(), AsOf: uint64(now)}
+	return scope, s.Await(ctx, scope.GetPass(), now)
 }
 
 // Glance is AwaitNow for one who can do without. Unless somebody else needs the trace, it stops soon after ctx ends.
@@ -59,7 +65,7 @@ func (s *Tracer) Glance(ctx context.Context, rec *record.Record, after hlc.Times
 	if err != nil {
 		return err
 	}
-	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: rec.Pass(), AsOf: uint64(now), Glance: true})
+	return s.askUntilReached(ctx, &pb.TraceRequest{Pass: s.rollbacks.Traced(rec), AsOf: uint64(now), Glance: true})
 }
 
 func (s *Tracer) askUntilReached(ctx context.Context, req *pb.TraceRequest) error {
@@ -111,30 +117,68 @@ func (s *Tracer) TaintedSince(ctx context.Context, p *pb.Pass, asOf hlc.Timestam
 	return since, nil
 }
 
+// Tainted returns those of some versions that exist and are tainted.
+func (s *Tracer) Tainted(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []change.Ref) ([]change.Ref, error) {
+	return route.Replan(func() (tainted []change.Ref, _ error) {
+		since, err := s.TaintedSince(ctx, p, asOf, change.RefProtos(refs))
+		if err != nil {
+			return nil, err
+		}
+		for i, ref := range refs {
+			if since[i] != 0 {
+				tainted = append(tainted, ref)
+			}
+		}
+		missing, err := s.lookup.MissingOf(ctx, tainted)
+		return slices.DeleteFunc(tainted, func(ref change.Ref) bool { return slices.Contains(missing, ref) }), err
+	})
+}
+
+// ScannedKeys returns the first keys, up to so many, of which a scan read a tainted version.
+func (s *Tracer) ScannedKeys(ctx context.Context, p *pb.Pass, scan *recantpb.ScanRange, most int, caller string) ([]string, error) {
+	return route.Replan(func() ([]string, error) {
+		groups := s.rt.Layout().AllGroups()
+		found := make([][]string, len(groups))
+		calls, ctx := errgroup.WithContext(ctx)
+		for i, g := range groups {
+			calls.Go(func() (err error) {
+				found[i], err = s.scannedIn(ctx, g, p, scan, most, caller)
+				return err
+			})
+		}
+		err := calls.Wait()
+		keys := slices.Sorted(slices.Values(slices.Concat(found...)))
+		return keys[:min(len(keys), most)], err
+	})
+}
+
+func (s *Tracer) scannedIn(ctx context.Context, g cluster.GroupID, p *pb.Pass, scan *recantpb.ScanRange, most int, caller string) (keys []string, _ error) {
+	var from string
+	if scan.GetField() == "" {
+		from = scan.GetAfter()
+	}
+	for {
+		resp, err := s.scanTaint.Call(ctx, g, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: from, Caller: caller})
+		if from = resp.GetNext(); resp.GetKey() != "" {
+			keys, from = append(keys, resp.GetKey()), resp.GetKey()+"\x00"
+		}
+		if err != nil || from == "" || len(keys) == most {
+			return keys, err
+		}
+	}
+}
+
 // ScannedCause returns the first tainted version that some scans read, or nothing. Like the trace,
 // it takes the scans in order, and each one's keys in order.
 func (s *Tracer) ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, caller string) ([]*recantpb.Ref, error) {
 	for _, scan := range scans {
-		var key string
-		err := fanout.ReadThrough(ctx, s.rt.Layout().AllGroups(),
-			func(ctx context.Context, g cluster.GroupID, from string) (*pb.ScanTaintResponse, error) {
-				if scan.GetField() == "" {
-					from = max(from, scan.GetAfter())
-				}
-				return s.scanTaint.Call(ctx, g, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: from, Caller: caller})
-			},
-			func(resp *pb.ScanTaintResponse) error {
-				if found := resp.GetKey(); found != "" && (key == "" || found < key) {
-					key = found
-				}
-				return nil
-			})
+		keys, err := s.ScannedKeys(ctx, p, scan, 1, caller)
 		if err != nil {
 			return nil, err
 		}
-		if key != "" {
-			version, err := s.lookup.VersionAt(ctx, key, hlc.Timestamp(scan.GetAsOf()))
-			return []*recantpb.Ref{{Key: key, Version: uint64(version)}}, err
+		if len(keys) > 0 {
+			version, err := s.lookup.VersionAt(ctx, keys[0], hlc.Timestamp(scan.GetAsOf()))
+			return []*recantpb.Ref{{Key: keys[0], Version: uint64(version)}}, err
 		}
 	}
 	return nil, nil

@@ -3,12 +3,14 @@ package tracer
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -48,6 +50,8 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 		return trace.Undo
 	case c.Op == change.Revert:
 		return trace.Revert | late
+	case c.Op == change.Resolve && own && table.FollowsRepairs(s.pass) && readsOthers(c):
+		return trace.Resolve | trace.Drawing | late
 	case c.Op == change.Resolve && own:
 		return trace.Resolve | late
 	case c.Op == change.Resolve:
@@ -57,6 +61,10 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 	default:
 		return trace.Overwrite | late | unconditional
 	}
+}
+
+func readsOthers(c *change.Change) bool {
+	return len(c.Scans) > 0 || slices.ContainsFunc(c.Reads, func(read change.Ref) bool { return read.Key != c.Key })
 }
 
 func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.Change, error] {

@@ -30,7 +30,7 @@ import (
 
 // Index is the groups' conflict indexes.
 type Index interface {
-	MarksFor(lead *term.Term, id string) trace.Marks
+	MarksFor(lead *term.Term, p *pb.Pass) trace.Marks
 	Outdated(lead *term.Term) []string
 	Publish(lead *term.Term, p *pb.Pass, overlay *trace.Overlay)
 	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, trace.Moment, error)

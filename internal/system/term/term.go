@@ -1,7 +1,7 @@
 // Package term runs background work on a group's leader, for one term of leading it.
 //
 // Each system record under a watched prefix has one task, which is replaced whenever the record
-// changes or groups are split, and retried until it succeeds. A new leader starts the unfinished ones again (agenda.go),
+// changes, groups are split or the format rises, and retried until it succeeds. A new leader starts the unfinished ones again (agenda.go),
 // so a task keeps nothing that it cannot read back. What a package holds in memory for a term is its Local.
 package term
 
@@ -30,7 +30,7 @@ const (
 	warnEvery = 10 * time.Second
 )
 
-// Task does what one version of a system record calls for. Its context ends when the record or the set of groups changes, or the term ends.
+// Task does what one version of a system record calls for. Its context ends when the record, the set of groups or the format changes, or the term ends.
 type Task func(ctx context.Context, lead *Term, value []byte, version hlc.Timestamp) error
 
 // Runner keeps a Term for each group that the node leads.
@@ -89,9 +89,15 @@ type Term struct {
 
 type running struct {
 	version   hlc.Timestamp
-	groups    int // how many there were
+	shape     shape
 	stop      context.CancelFunc
 	succeeded *atomic.Bool
+}
+
+// shape is what a task may take for granted of the layout.
+type shape struct {
+	groups int
+	format cluster.Format
 }
 
 func (s *Runner) lead(ctx context.Context, r *replica.Replica) {
@@ -109,7 +115,7 @@ func (s *Runner) lead(ctx context.Context, r *replica.Replica) {
 	defer reread.Stop()
 	for {
 		layout, newer := s.view.Watch()
-		if !s.Persist(ctx, "reading system records", func() error { return t.assignTasks(len(layout.Ranges)) }) {
+		if !s.Persist(ctx, "reading system records", func() error { return t.assignTasks(shape{len(layout.Ranges), layout.ActiveFormat()}) }) {
 			return
 		}
 		select {
@@ -137,8 +143,8 @@ func (t *Term) Go(work func()) bool { return t.work.Go(work) }
 // Wake tells the term that a system record may have changed.
 func (t *Term) Wake() { wait.Nudge(t.woken) }
 
-// assignTasks gives each unfinished record a task for its newest version, and for so many groups.
-func (t *Term) assignTasks(groups int) error {
+// assignTasks gives each unfinished record a task for its newest version, and for that shape.
+func (t *Term) assignTasks(now shape) error {
 	keys, err := t.unfinished()
 	if err != nil {
 		return err
@@ -148,20 +154,20 @@ func (t *Term) assignTasks(groups int) error {
 		if err != nil {
 			return err
 		}
-		if old := t.tasks[key]; version != old.version || groups != old.groups {
-			t.replaceTask(key, version, groups, t.runner.taskFor(key))
+		if old := t.tasks[key]; version != old.version || now != old.shape {
+			t.replaceTask(key, version, now, t.runner.taskFor(key))
 		}
 	}
 	return nil
 }
 
-func (t *Term) replaceTask(key string, version hlc.Timestamp, groups int, task Task) {
+func (t *Term) replaceTask(key string, version hlc.Timestamp, now shape, task Task) {
 	if old, ok := t.tasks[key]; ok {
 		old.stop()
 	}
 	ctx, stop := context.WithCancel(t.Ctx)
 	succeeded := new(atomic.Bool)
-	t.tasks[key] = running{version, groups, stop, succeeded}
+	t.tasks[key] = running{version, now, stop, succeeded}
 	t.Go(func() {
 		defer stop()
 		done := t.runner.Persist(ctx, key, func() error {

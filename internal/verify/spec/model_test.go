@@ -182,7 +182,22 @@ func (m *model) decide(key string, v verdict) {
 	m.outcomes[key], m.onlyLost[key], m.deletes[key], m.linked[key] = v.outcome, v.lost, v.deletes, v.linked
 }
 
-func (m *model) resolves(c change) bool { return c.Op == "resolve" && c.Rollback == m.id }
+// resolves reports whether a change is a resolve of the rollback, and was built on no bad value but those that its call put right.
+func (m *model) resolves(c change) bool {
+	if c.Op != "resolve" || c.Rollback != m.id {
+		return false
+	} else if len(c.Scans) == 0 && !slices.ContainsFunc(c.Reads, func(read ref) bool { return read.Key != c.Key }) {
+		return true
+	}
+	call := m.history.members(c)
+	return !slices.ContainsFunc(m.history.readBy(c), func(read ref) bool {
+		written := slices.ContainsFunc(call, func(c change) bool { return c.Key == read.Key })
+		bygone := len(call) > 1 && slices.ContainsFunc(m.history[read.Key], func(later change) bool {
+			return read.Version < later.Version && later.Version < c.commit() && (later.Op == "revert" || later.Rollback == m.id)
+		})
+		return (!written || bygone) && m.tainted(read)
+	})
+}
 
 func (m *model) tainted(r ref) bool {
 	if known, ok := m.taint[r]; ok {

@@ -84,20 +84,25 @@ func (w *world) repair(m *model, specs []write) {
 		}
 		wants, items = append(wants, want), append(items, item)
 	}
+	builtOnBad := slices.ContainsFunc(w.log.readBy(shared), func(read ref) bool {
+		settled := slices.Contains(open, read.Key) && slices.ContainsFunc(wants, func(c change) bool { return c.Key == read.Key })
+		return !settled && m.tainted(read)
+	})
+	taken := whole && (!settles || !builtOnBad)
 	c := w.with("Recant-After", w.latest)
 	var done page
 	var txn string
 	switch {
 	case len(items) == 1:
 		done.Results = c.batch(items...)
-		same(w.T, "the repair's error", done.Results[0].Error.Code, map[bool]string{false: "invalid"}[whole])
-	case whole:
+		same(w.T, "the repair's error", done.Results[0].Error.Code, map[bool]string{false: "invalid"}[taken])
+	case taken:
 		r := c.transact(object{}, items...).ok()
 		done, txn = decode[page](r), decode[committed](r).Txn
 	default:
 		c.transact(object{}, items...).fails("invalid")
 	}
-	if !whole {
+	if !taken {
 		return
 	}
 	for i, want := range wants {

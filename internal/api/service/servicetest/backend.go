@@ -237,6 +237,6 @@ func (p parts) Status(ctx context.Context) (*pb.StatusResponse, error) {
 }
 
 // ExamineWrites finds no conflict.
-func (parts) ExamineWrites(context.Context, records.Author, string, [][]*pb.Write, bool) error {
+func (parts) ExamineWrites(context.Context, records.Author, string, []*pb.TransactRequest, bool) error {
 	return nil
 }

@@ -1,0 +1,83 @@
+package upgrade_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
+	slow.Test(t)
+	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	s := up(t, last)
+	c, ctx := s.dial(s.Token), t.Context()
+	heads, id := map[string]client.Ref{}, ""
+	write := func(txn client.Transaction, keys ...string) {
+		for _, key := range keys {
+			txn.Resolves, txn.Writes = id, append(txn.Writes, client.Write{Op: client.OpPut, Key: key, Value: []byte(`{"n":9}`), IfVersion: heads[key].Version})
+		}
+		for i, version := range must(c.Commit(ctx, txn)).Versions {
+			heads[keys[i]] = client.Ref{Key: keys[i], Version: version}
+		}
+	}
+	reading := func(key string) client.Transaction { return client.Transaction{Reads: []client.Ref{heads[key]}} }
+	write(client.Transaction{Run: "bad"}, "rate")
+	for _, key := range []string{"source", "read", "member", "scan/1", "scan/2", "lookup/1", "lookup/2", "sound/1", "sound/2"} {
+		write(reading("rate"), key)
+	}
+	id = must(c.Service().CreateRollback(ctx, &pb.CreateRollbackRequest{Select: &pb.Selector{Run: "bad"}})).Id
+	must(c.WaitRollback(ctx, id, nil))
+	scanning := func(prefix, field, equals string) client.Transaction {
+		return client.Transaction{Scans: []client.ScanRange{{Prefix: prefix, Field: field, Equals: equals, AsOf: heads["sound/2"].Version}}}
+	}
+	write(reading("source"), "read")
+	write(reading("source"), "member", "invoice")
+	write(reading("invoice"), "payment")
+	write(scanning("scan/", "", ""), "scan/1")
+	write(scanning("lookup/", "n", "9"), "lookup/1")
+	write(scanning("sound/", "n", "9"), "sound/1", "sound/2", "receipt")
+	write(client.Transaction{}, "source", "scan/2", "lookup/2")
+
+	open := &pb.ListConflictsRequest{Id: id, State: pb.ConflictState_CONFLICT_STATE_OPEN}
+	reviewed := must(c.ConflictsPage(ctx, open))
+	if len(reviewed.Conflicts) > 0 {
+		t.Fatalf("the release lists %v", reviewed.Conflicts)
+	}
+	restartAll := func(format uint32) {
+		s.killAll()
+		for _, n := range s.Nodes {
+			check(s.restart(n.Name, next))
+		}
+		s.awaitWhole(c, format)
+	}
+	restartAll(3)
+	s.run(next, "cluster", "finalize")
+
+	hidden := []string{"invoice", "lookup/1", "member", "payment", "read", "scan/1"}
+	want := func(keys []string) {
+		s.eventually("the open conflicts are marked", func() bool {
+			for key := range heads {
+				if r := must(c.GetMany(ctx, []string{key}))[0]; slices.Contains(r.OpenConflicts, id) != slices.Contains(keys, key) {
+					return false
+				}
+			}
+			return true
+		})
+		if got := must(c.ConflictsPage(ctx, open)).Conflicts; !slices.EqualFunc(got, keys, func(c *pb.Conflict, key string) bool { return c.Key == key }) {
+			t.Fatalf("the open conflicts are %v, and should be %q", got, keys)
+		}
+	}
+	keepAll := func(asOf uint64) {
+		job := must(c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_KEEP, AsOf: asOf}))
+		must(c.WaitResolution(ctx, id, job.Id, nil))
+	}
+	want(hidden)
+	keepAll(reviewed.AsOf) // that review showed none of them
+	restartAll(newestFormat)
+	want(hidden)
+	keepAll(0)
+	want(nil)
+}

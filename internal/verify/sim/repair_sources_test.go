@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"iter"
+	"strings"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (f *firm) openKeys(id string) (keys []string) {
+	for _, c := range listed(f.world, func() iter.Seq2[*recantpb.Conflict, error] {
+		return f.client.Conflicts(f.t.Context(), &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN})
+	}) {
+		keys = append(keys, c.Key)
+	}
+	return keys
+}
+
+func putsOver(refs ...client.Ref) (writes []client.Write) {
+	for _, ref := range refs {
+		writes = append(writes, client.Write{Op: client.OpPut, Key: ref.Key, IfVersion: ref.Version, Value: []byte(`{"n":1}`)})
+	}
+	return writes
+}
+
+func TestARepairThatReadABadValueIsRefused(t *testing.T) {
+	supported := cluster.Supported
+	t.Cleanup(func() { cluster.Supported = supported })
+	for _, format := range []cluster.Format{cluster.Format3, supported.Newest} {
+		cluster.Supported.Newest = format
+		runScenario(t, withGroups(oneGroup(1), 1, 4), checkRepairsSources)
+	}
+}
+
+func checkRepairsSources(s *scenario) {
+	f, ctx := s.openFirm(0), s.t.Context()
+	defer f.client.Close()
+	rate := f.create(client.Write{Key: "rate", Value: []byte("9"), Run: "bad"})
+	derive := func(key, value string, from client.Ref) client.Ref {
+		return f.create(client.Write{Key: key, Value: []byte(value), Reads: []client.Ref{from}})
+	}
+	one, two := derive("cover/1", `{"n":8}`, rate), derive("cover/2", `{"n":9}`, rate)
+	total, id := derive("total", "17", one), f.rollBack("bad")
+	reverted, err := get(s.machines[0], "rate")
+	s.must(err)
+	scan := []client.ScanRange{{Prefix: "cover/", AsOf: total.Version}}
+	lookup := func(from string) []client.ScanRange {
+		return []client.ScanRange{{Prefix: "cover/", Field: "n", From: from, AsOf: total.Version}}
+	}
+	for i, c := range []struct {
+		client.Transaction
+		blames string
+	}{
+		{client.Transaction{Writes: putsOver(total), Reads: []client.Ref{one}}, one.Key},
+		{client.Transaction{Writes: putsOver(total), Checks: []client.Ref{one}}, one.Key},
+		{client.Transaction{Writes: putsOver(one), Scans: scan}, two.Key},
+		{client.Transaction{Writes: putsOver(one), Scans: lookup("8")}, two.Key},
+		{client.Transaction{Writes: putsOver(two, client.Ref{Key: "invoice"}), Reads: []client.Ref{one}}, one.Key},
+		{client.Transaction{Writes: putsOver(two, client.Ref{Key: "rate", Version: client.Version(reverted.Version)}), Reads: []client.Ref{rate}}, rate.Key},
+		{client.Transaction{Writes: putsOver(one, two), Scans: append(scan, lookup("8")...)}, ""},
+		{client.Transaction{Writes: putsOver(total), Scans: scan}, one.Key},
+		{client.Transaction{Writes: putsOver(total), Scans: lookup("10"), Reads: []client.Ref{{Key: one.Key, Version: two.Version}}}, ""},
+	} {
+		c.Resolves = id
+		_, err := f.client.Commit(ctx, c.Transaction)
+		if refused := client.CodeOf(err) == client.CodeInvalid && strings.Contains(err.Error(), `"`+c.blames+`"`); !refused && (err != nil || c.blames != "") {
+			s.t.Fatalf("repair %d got %v, and should be refused for %q", i, err, c.blames)
+		}
+		if i == 6 { // so that a client's transaction runs again
+			_, err := f.client.Commit(ctx, client.Transaction{Writes: putsOver(total), Checks: []client.Ref{one}, Reads: []client.Ref{one}, Resolves: id})
+			if client.CodeOf(err) != client.CodeVersionMismatch {
+				s.t.Fatalf("a repair whose source has been settled since got %v", err)
+			}
+		}
+	}
+	if open := f.openKeys(id); open != nil {
+		s.t.Errorf("%q are still open", open)
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -36,6 +37,7 @@ type Committed struct {
 
 // Commit applies a transaction that is already worked out. [Client.Transact] works one out from a function.
 func (c *Client) Commit(ctx context.Context, t Transaction) (Committed, error) {
+	t.IdempotencyKey = cmp.Or(t.IdempotencyKey, contextKey(ctx))
 	result := c.CommitEach(ctx, []Transaction{t})[0]
 	if result.Err != nil {
 		return Committed{}, result.Err
@@ -49,7 +51,7 @@ func (c *Client) CommitEach(ctx context.Context, transactions []Transaction) []C
 	all, count := make([]int, len(transactions)), 0
 	for i, m := range transactionMessages(transactions, actorOf(ctx)) {
 		t, it := &transactions[i], &b.items[i]
-		it.transaction, it.message.Key, it.bytes = m, m.LeastKey(), m.SizeVT()
+		it.transaction, it.message.Key, it.bytes, it.keyed = m, m.LeastKey(), m.SizeVT(), t.IdempotencyKey != ""
 		all[i], count = i, count+it.count()
 		b.alone = b.alone || c.mayDeclareFuture(t.Writes) || c.mayDeclareFuture([]Write{t.declared()})
 	}

@@ -18,10 +18,13 @@ import (
 // Edits of a busy record take turns, as [Client.Update]'s do. So a run may be given a value that is then not
 // saved. Then, or if the record's leader changes, that run saves nothing, its result is dropped, and fn runs again.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
+	if err := refuseContextKey(ctx, "an edit"); err != nil {
+		return err
+	}
 	retry, turn := c.newRetrier(), time.Duration(0)
 	var lostOn, turnFirstAt string
 	for {
-		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newDeclared()}
+		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView()}
 		e.takePlainTurn(turnFirstAt)
 		err := fn(e)
 		if e.outrunOn == "" || !raced(err) {
@@ -53,7 +56,7 @@ type Editor struct {
 
 	client   *Client
 	ctx      context.Context
-	read     declared
+	read     view
 	outrunOn string // a key that someone else changed between our read and our save
 	saves    saves
 	// turn is how long a turn it asks for. began is when it started, or got one.
@@ -78,10 +81,12 @@ func errOnlyInPart(key string) error {
 
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	base, known := e.read.baseOf(key)
-	switch {
-	case base == 0 && e.read.appeared[key]: // a creation would go through if it has been deleted again
+	if err := e.read.checkOneState(key); err != nil {
+		e.saves.note(key, 0, err)
 		e.outrunOn = cmp.Or(e.outrunOn, key)
-		return 0, recantpb.Errorf(CodeVersionMismatch, "%q was created after the edit found it absent", key)
+		return 0, err
+	}
+	switch {
 	case op == OpPut && e.read.onlyInPart(key):
 		return 0, errOnlyInPart(key)
 	case op == OpPut:
@@ -97,10 +102,10 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 		Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, ReadSets: e.read.sets, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves,
 	})
 	if err == nil {
-		e.read.base[key] = version
+		e.read.keys[key] = keyState{version: version, exists: op != OpDelete, saved: true}
 	}
 	if raced(err) { // The function has learned something of the record, and may build on that.
-		e.read.addRecords([]Record{{Key: key, Version: Version(recantpb.AsError(err, 0).Version)}}, false)
+		e.read.addRef(Ref{Key: key, Version: Version(recantpb.AsError(err, 0).Version)})
 	}
 	e.saves.note(key, version, err)
 	if known && raced(err) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -24,6 +25,14 @@ type Query struct {
 
 // QueryPage returns one page of records, in the order of the field and then of their keys.
 func (c *Client) QueryPage(ctx context.Context, q Query) (Snapshot, error) {
+	req, err := q.request()
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return pageOf(c.service.Query(ctx, req))
+}
+
+func (q Query) request() (*recantpb.QueryRequest, error) {
 	var failure error
 	encode := func(value any) []byte {
 		if value == nil {
@@ -37,54 +46,19 @@ func (c *Client) QueryPage(ctx context.Context, q Query) (Snapshot, error) {
 		Index: q.Index, Equals: encode(q.Equals), From: encode(q.From), To: encode(q.To), AsOf: uint64(q.AsOf), Limit: q.Limit, Cursor: q.Cursor, Fields: q.Fields,
 	}
 	if failure != nil {
-		return Snapshot{}, recantpb.Invalidf("a query's value is not JSON: %v", failure)
+		return nil, recantpb.Invalidf("a query's value is not JSON: %v", failure)
 	}
-	return pageOf(c.service.Query(ctx, req))
+	return req, nil
 }
 
 // Query yields every matching record from one snapshot. An error is its last item.
 func (c *Client) Query(ctx context.Context, q Query) iter.Seq2[Record, error] {
-	return q.all(func(q Query) (Snapshot, error) { return c.QueryPage(ctx, q) })
-}
-
-func (q Query) all(fetch func(Query) (Snapshot, error)) iter.Seq2[Record, error] {
 	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]Record, string, error) {
 		q := q
 		q.Limit, q.Cursor = limit, cursor
-		page, err := fetch(q)
+		page, err := c.QueryPage(ctx, q)
 		return page.Records, page.Cursor, err
 	})
-}
-
-// QueryPage is [Client.QueryPage]. It declares the page, and so also the records that a bad change has kept out of it.
-// With an AsOf it is like [Editor.GetAsOf].
-func (e *Editor) QueryPage(q Query) (Snapshot, error) {
-	if err := e.proveOffer(); err != nil {
-		return Snapshot{}, err
-	}
-	page, err := e.client.QueryPage(e.ctx, q)
-	if err != nil {
-		return Snapshot{}, err
-	}
-	if q.AsOf == 0 && q.Cursor == "" {
-		e.read.moments[page.AsOf] = true
-	}
-	e.read.addScan(*page.Range, page.Records...)
-	return page, nil
-}
-
-// Query is [Client.Query]. It counts as one read, of all the pages that it has fetched.
-func (e *Editor) Query(q Query) iter.Seq2[Record, error] { return q.all(e.QueryPage) }
-
-// Query is to [Editor.Query] what [Tx.Scan] is to [Editor.Scan]. It must begin before any save under the index's prefix.
-func (tx *Tx) Query(q Query) iter.Seq2[Record, error] {
-	return tx.withSaves(q.all(func(next Query) (Snapshot, error) {
-		page, err := tx.reader.QueryPage(next)
-		if err == nil && next.Cursor == q.Cursor {
-			err = tx.checkUnsaved(page.Range.scan())
-		}
-		return page, err
-	}))
 }
 
 // CreateIndex indexes a field of the records under a prefix, and waits until that is ready. It needs the role operator.
@@ -92,7 +66,11 @@ func (c *Client) CreateIndex(ctx context.Context, name, prefix, field string) (*
 	if _, err := c.service.CreateIndex(ctx, &recantpb.CreateIndexRequest{Name: name, Prefix: prefix, Field: field}); err != nil {
 		return nil, err
 	}
-	return c.WaitIndex(ctx, name)
+	index, err := c.WaitIndex(ctx, name)
+	if err != nil { // its own code would say that nothing was applied
+		err = fmt.Errorf("%w: %w", recantpb.Errorf(CodeOutcomeUnknown, "the index %s was created, but the wait for it failed", name), err)
+	}
+	return index, err
 }
 
 // WaitIndex returns an index once it is ready.

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"iter"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -19,10 +18,13 @@ import (
 // unchanged by then, and is declared on every save. Otherwise fn runs again, for up to RetryFor. So it does
 // if it fails after reading records that have since changed.
 func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, error) {
+	if err := refuseContextKey(ctx, "Transact"); err != nil {
+		return Committed{}, err
+	}
 	retry, turn, lostOn := c.newRetrier(), time.Duration(0), ""
 	for {
 		tx := &Tx{
-			reader: &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newDeclared(), tookTurn: true},
+			reader: &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView(), tookTurn: true},
 			seen:   map[string]Record{}, saved: map[string][]byte{},
 		}
 		tx.takeTurn(lostOn)
@@ -38,7 +40,7 @@ func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, e
 	}
 }
 
-// Tx is the handle of one run of a transaction. One goroutine at a time may use it. Its gets show its own saves.
+// Tx is the handle of one run of a transaction. One goroutine at a time may use it. Its reads show its own saves.
 type Tx struct {
 	// Run and Reason are recorded with each save.
 	Run, Reason string
@@ -51,6 +53,9 @@ type Tx struct {
 	seen   map[string]Record
 	saved  map[string][]byte
 	writes []Write
+	// peeks are checked only if the run saves their keys.
+	peeks []Record
+	ended bool
 
 	turnAt, outrunOn string
 }
@@ -71,38 +76,81 @@ func (tx *Tx) turnKey() string {
 	return tx.outrunOn
 }
 
-// finish commits the run or, if it has failed, sees whether what it read still holds.
-func (tx *Tx) finish(failure error) (Committed, error) {
-	read := &tx.reader.read
-	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves}
-	if failure != nil {
-		t = Transaction{}
+// finish commits the run or, if it has failed or saved nothing, sees whether what it read still holds.
+func (tx *Tx) finish(failure error) (result Committed, err error) {
+	tx.ended = true
+	if err = tx.checkView(failure == nil); err != nil {
+		return result, err
 	}
-	if len(t.Writes) == 0 && len(read.base) <= 1 {
-		return Committed{}, failure
+	if failure == nil && len(tx.writes) > 0 {
+		result, err = tx.commit()
+	} else {
+		err = tx.confirm(failure)
 	}
-	for key := range read.appeared { // a check would pass if it has been deleted again
-		tx.outrunOn = key
-		return Committed{}, recantpb.Errorf(CodeVersionMismatch, "%q was created after the transaction found it absent", key).ForKey(key)
-	}
-	for _, key := range slices.Sorted(maps.Keys(read.base)) {
-		if _, saves := tx.saved[key]; !saves || failure != nil {
-			t.Checks = append(t.Checks, Ref{key, read.base[key]})
-		}
-	}
-	t.Reads = slices.DeleteFunc(slices.Clone(read.refs), func(r Ref) bool { return read.base[r.Key] == r.Version })
-	result, err := tx.reader.client.Commit(tx.reader.ctx, t)
-	if raced(err) {
-		key := recantpb.AsError(err, 0).Key
-		if _, known := read.baseOf(key); known {
-			tx.outrunOn = key
-		}
-	} else if _, saves := tx.saved[tx.turnAt]; saves && err == nil && failure == nil {
+	if _, saves := tx.saved[tx.turnAt]; saves && err == nil {
 		tx.reader.client.busy.add(tx.turnAt)
-	} else if tx.turnAt != "" {
+	} else if tx.turnAt != "" && !raced(err) {
 		tx.reader.client.busy.remove(tx.turnAt) // or runs that only read it would queue too
 	}
-	return result, cmp.Or(failure, err)
+	return result, err
+}
+
+// checkView fails if the run has been shown two states of a record.
+func (tx *Tx) checkView(commits bool) error {
+	read := &tx.reader.read
+	for _, peek := range tx.peeks {
+		if _, saves := tx.saved[peek.Key]; saves && commits {
+			read.noteState(peek)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(read.keys)) {
+		if err := read.checkOneState(key); err != nil {
+			tx.outrunOn = key
+			return err
+		}
+	}
+	return nil
+}
+
+func (tx *Tx) commit() (Committed, error) {
+	read := &tx.reader.read
+	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves}
+	for _, key := range slices.Sorted(maps.Keys(read.keys)) {
+		if _, saves := tx.saved[key]; !saves {
+			t.Checks = append(t.Checks, Ref{key, read.keys[key].version})
+		}
+	}
+	t.Reads = slices.DeleteFunc(slices.Clone(read.refs), func(r Ref) bool { return read.keys[r.Key].version == r.Version })
+	result, err := tx.reader.client.Commit(tx.reader.ctx, t)
+	if !raced(err) {
+		return result, err
+	}
+	key := recantpb.AsError(err, 0).Key
+	if _, known := read.baseOf(key); !known { // A node names one failed condition, which may only follow from another.
+		return result, tx.confirm(err)
+	}
+	tx.outrunOn = key
+	return result, err
+}
+
+// confirm returns the outcome of a run that has applied nothing, provided that what it read still holds.
+func (tx *Tx) confirm(outcome error) error {
+	read := &tx.reader.read
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(read.keys)), func(key string) bool { return read.keys[key].assumed })
+	if len(keys) == 0 {
+		return outcome
+	}
+	records, err := tx.reader.client.Versions().GetMany(tx.reader.ctx, keys)
+	if err != nil && outcome != nil {
+		return fmt.Errorf("%w, so the reads could not be checked on which the transaction failed with: %s", err, outcome.Error())
+	}
+	for _, record := range records {
+		if !read.keys[record.Key].is(record) {
+			tx.outrunOn = record.Key
+			return recantpb.Errorf(CodeVersionMismatch, "%q has changed since the transaction read it", record.Key).ForKey(record.Key)
+		}
+	}
+	return cmp.Or(err, outcome)
 }
 
 // Get is [Client.Get]. Finding a record absent counts as a read too.
@@ -110,89 +158,70 @@ func (tx *Tx) Get(key string) (Record, error) { return first(tx.GetMany([]string
 
 // GetMany is [Client.GetMany]. A record that the run has saved has that value, and still the version that was read.
 func (tx *Tx) GetMany(keys []string) ([]Record, error) {
-	unseen := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		_, seen := tx.seen[key]
-		_, saved := tx.saved[key]
-		return seen || saved
-	})
-	if len(unseen) > 0 {
+	records, err := tx.load(keys...)
+	for _, record := range records {
+		tx.reader.read.noteExtent(record)
+	}
+	return records, err
+}
+
+// load is GetMany for records that the function is not shown.
+func (tx *Tx) load(keys ...string) ([]Record, error) {
+	if unseen := slices.DeleteFunc(slices.Clone(keys), tx.has); len(unseen) > 0 {
 		if i := slices.IndexFunc(unseen, tx.reader.client.busy.has); i >= 0 && len(tx.seen) == 0 {
 			tx.takeTurn(unseen[i])
 		}
-		found, err := tx.reader.GetMany(unseen)
+		found, err := tx.reader.client.GetMany(tx.reader.ctx, unseen)
 		if err != nil {
 			return nil, err
 		}
 		for _, record := range found {
+			tx.reader.read.noteState(record)
 			tx.seen[record.Key] = record
 		}
 	}
 	records := make([]Record, len(keys))
 	for i, key := range keys {
-		records[i] = tx.seen[key]
-		records[i].Key, records[i].Value = key, bytes.Clone(tx.value(key))
+		records[i] = tx.record(key)
 	}
 	return records, nil
 }
 
-func (tx *Tx) value(key string) []byte {
+// has reports whether the run knows a key's whole value.
+func (tx *Tx) has(key string) bool {
+	_, seen := tx.seen[key]
+	_, saved := tx.saved[key]
+	return seen || saved
+}
+
+// record returns a copy of one that the run has.
+func (tx *Tx) record(key string) Record {
+	record := tx.seen[key]
 	if value, saved := tx.saved[key]; saved {
-		return value
+		record.Value = value
 	}
-	return tx.seen[key].Value
+	record.Version = cmp.Or(record.Version, tx.reader.read.keys[key].version)
+	record.Key, record.Value = key, bytes.Clone(record.Value)
+	return record
 }
 
 // GetAsOf is [Client.GetAsOf]. What it reads is declared and not checked.
 func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
+	if asOf == 0 && tx.has(key) {
+		return tx.Get(key)
+	}
 	record, err := tx.reader.client.GetAsOf(tx.reader.ctx, key, asOf)
 	if err == nil || CodeOf(err) == CodeNotFound {
-		tx.reader.read.addRecords([]Record{record}, false)
+		if tx.reader.read.addRecords([]Record{record}, false); asOf == 0 {
+			tx.peeks = append(tx.peeks, record)
+		}
 	}
 	return record, err
 }
 
 // Peek is GetAsOf for the present, such as for a table of rates whose change need not make the function run again.
+// Of a record that the run has read or saved, it is a Get. One that the run goes on to save is checked after all.
 func (tx *Tx) Peek(key string) (Record, error) { return tx.GetAsOf(key, 0) }
-
-// Scan is [Editor.Scan], and must begin before any save in its range. The records that it yields are checked, and
-// show the saves made since. One that is created in its range meanwhile does not fail the transaction.
-func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		if err := tx.checkUnsaved(change.Scan{Prefix: q.Prefix, After: q.After, Through: q.Through}); err != nil {
-			yield(Record{}, err)
-			return
-		}
-		tx.withSaves(tx.reader.Scan(q))(yield)
-	}
-}
-
-func (tx *Tx) checkUnsaved(keys change.Scan) error {
-	if i := slices.IndexFunc(tx.writes, func(w Write) bool { return keys.Place(w.Key) == 0 }); i >= 0 {
-		return recantpb.Invalidf("a scan would not show the transaction's own save of %q; scan first", tx.writes[i].Key)
-	}
-	return nil
-}
-
-// withSaves notes the records of a list as seen, and shows the run's saves in their places.
-func (tx *Tx) withSaves(list iter.Seq2[Record, error]) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		for record, err := range list {
-			if _, seen := tx.seen[record.Key]; err == nil && !seen && !record.Partial && tx.reader.read.base[record.Key] == record.Version {
-				kept := record
-				kept.Value = bytes.Clone(record.Value)
-				tx.seen[record.Key] = kept
-			}
-			if value, saved := tx.saved[record.Key]; saved && err == nil {
-				if record.Value, record.Partial = bytes.Clone(value), false; value == nil {
-					continue
-				}
-			}
-			if !yield(record, err) {
-				return
-			}
-		}
-	}
-}
 
 // Declare is [Editor.Declare]. Those reads are not checked.
 func (tx *Tx) Declare(sets ...ReadSet) { tx.reader.Declare(sets...) }
@@ -203,15 +232,16 @@ func (tx *Tx) Put(key string, value []byte) error {
 		return errOnlyInPart(key)
 	}
 	value, err := jsondoc.Compact(bytes.Clone(value))
-	if err == nil {
-		tx.save(Write{Op: OpPut, Key: key, Value: value}, value)
+	if err != nil {
+		return err
 	}
-	return err
+	tx.reader.read.noteExtent(Record{Key: key, Value: value})
+	return tx.save(Write{Op: OpPut, Key: key, Value: value}, value)
 }
 
 // Patch applies an RFC 7396 merge patch to a record, which it reads if the run has not.
 func (tx *Tx) Patch(key string, patch []byte) error {
-	old, err := tx.Get(key)
+	old, err := first(tx.load(key))
 	if err != nil {
 		return err
 	}
@@ -219,20 +249,22 @@ func (tx *Tx) Patch(key string, patch []byte) error {
 		return err
 	}
 	value, err := delta.Apply(nil, old.Value, jsondoc.Patch(nil, old.Value, patch))
-	if err == nil {
-		tx.save(Write{Op: OpPatch, Key: key, Value: patch}, value)
+	if err != nil {
+		return err
 	}
-	return err
+	return tx.save(Write{Op: OpPatch, Key: key, Value: patch}, value)
 }
 
 // Delete removes a record, which it reads if the run has not.
 func (tx *Tx) Delete(key string) error {
-	if _, err := tx.Get(key); err != nil {
+	if _, err := first(tx.load(key)); err != nil {
 		return err
 	}
-	tx.save(Write{Op: OpDelete, Key: key}, nil)
+	if err := tx.save(Write{Op: OpDelete, Key: key}, nil); err != nil {
+		return err
+	}
 	// If that cancelled a creation, no write is left to find that the key was taken.
-	left, err := tx.GetMany([]string{key})
+	left, err := tx.load(key)
 	if err == nil && left[0].Exists() {
 		return recantpb.Errorf(CodeExists, "%q exists, and the transaction put it without reading it", key).ForKey(key)
 	}
@@ -240,16 +272,26 @@ func (tx *Tx) Delete(key string) error {
 }
 
 // save notes a write that leaves a value. A key's several saves become one.
-func (tx *Tx) save(w Write, value []byte) {
+func (tx *Tx) save(w Write, value []byte) error {
+	if tx.ended {
+		return recantpb.Invalidf("the transaction's function has returned, so %q would not be saved", w.Key)
+	}
+	read := &tx.reader.read
 	if _, again := tx.saved[w.Key]; again {
 		tx.writes = slices.DeleteFunc(tx.writes, func(earlier Write) bool { return earlier.Key == w.Key })
-		if value == nil && tx.seen[w.Key].Value == nil {
-			delete(tx.saved, w.Key)
-			return
+		if value == nil && !read.keys[w.Key].exists {
+			if delete(tx.saved, w.Key); read.keys[w.Key].assumed {
+				delete(read.keys, w.Key)
+			}
+			return nil
 		} else if value != nil {
 			w.Op, w.Value = OpPut, value
 		}
 	}
-	w.IfVersion, _ = tx.reader.read.baseOf(w.Key)
+	if _, noted := read.keys[w.Key]; !noted {
+		read.keys[w.Key] = keyState{assumed: !read.passedOver(w.Key)}
+	}
+	w.IfVersion = read.keys[w.Key].version
 	tx.writes, tx.saved[w.Key] = append(tx.writes, w), value
+	return nil
 }

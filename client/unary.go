@@ -51,15 +51,6 @@ var mutating = map[string]bool{
 	recantpb.Recant_SetSecondOperator_FullMethodName: true,
 }
 
-type idempotencyKey struct{}
-
-// WithIdempotencyKey returns a context that makes it safe to repeat a call that changes something, such
-// as [Client.CreateRollback] or [Client.ControlRollback], for ten minutes: the same request with the same
-// key takes effect once. So use a new key to pause a second time. Writes have their own field for this.
-func WithIdempotencyKey(ctx context.Context, key string) context.Context {
-	return context.WithValue(ctx, idempotencyKey{}, key)
-}
-
 // anyNode is a gRPC connection to the cluster as a whole.
 type anyNode struct{ client *Client }
 
@@ -72,7 +63,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		return err
 	}
 	if mutating[method] {
-		key, _ := ctx.Value(idempotencyKey{}).(string)
+		key := contextKey(ctx)
 		if key == "" {
 			key = rand.Text()
 		}

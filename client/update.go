@@ -23,7 +23,10 @@ var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this o
 // a node dies. Its result or error is then dropped and it runs again, for up to RetryFor. It must be
 // quick, have no other effects, leave its argument as it is, and not call Update.
 func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) ([]byte, error)) (Version, error) {
-	if w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
+	if err := refuseContextKey(ctx, "an update"); err != nil {
+		return 0, err
+	}
+	if cmp.Or(w.Op, OpPut) != OpPut || w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
 		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason and Actor")
 	}
 	// The write can outlive this call, so it shares no memory with the caller.

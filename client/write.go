@@ -33,7 +33,7 @@ func (c *Client) Delete(ctx context.Context, w Write) (Version, error) {
 }
 
 func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) {
-	w.Op = op
+	w.Op, w.IdempotencyKey = op, cmp.Or(w.IdempotencyKey, contextKey(ctx))
 	result := c.Write(ctx, []Write{w})[0]
 	return result.Version, result.Err
 }
@@ -96,6 +96,7 @@ type item struct {
 	transaction *recantpb.TransactRequest
 	result      *recantpb.WriteResult // of a transaction
 	bytes       int
+	keyed       bool   // the caller chose its idempotency key
 	last        *Error // why the latest attempt failed, or nil if it was applied
 	unsure      bool   // some attempt may have been applied, or may yet be
 }
@@ -118,7 +119,7 @@ func itemsOf(writes []Write, actor string) []item {
 		w, m := &writes[i], &items[i].message
 		w.fill(m, actor, &refs)
 		m.IdempotencyKey = keys.at(i, w.IdempotencyKey)
-		items[i].bytes = m.SizeVT()
+		items[i].bytes, items[i].keyed = m.SizeVT(), w.IdempotencyKey != ""
 	}
 	return items
 }
@@ -227,8 +228,9 @@ func (b *batch) inRuns(wave []int) []int {
 // nextSlice takes from a wave as much as may be in flight at once. It reuses the wave's memory.
 func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
 	slice, bytes, count := wave[:0], 0, 0
+	needsKeys := contextKey(ctx) != ""
 	for n, i := range wave {
-		if e := b.refuse(i); e != nil {
+		if e := b.refuse(i, needsKeys); e != nil {
 			b.fail(ctx, i, e)
 			continue
 		}
@@ -242,8 +244,11 @@ func (b *batch) nextSlice(ctx context.Context, wave []int) (slice, rest []int) {
 }
 
 // refuse returns the reason, if any, not to send an item at all.
-func (b *batch) refuse(i int) *Error {
+func (b *batch) refuse(i int, needsKey bool) *Error {
 	it := &b.items[i]
+	if needsKey && !it.keyed {
+		return errNeedsOwnKey
+	}
 	if it.bytes > recantpb.MaxBatchBytes {
 		return recantpb.Errorf(CodeTooLarge, "the write has %d bytes; a value may have %d", it.bytes, recantpb.MaxValueBytes)
 	}

@@ -34,7 +34,7 @@ func unittest(t *testing.T, class string) (*nodetest.Cluster, *exec.Cmd) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("there is no python3")
 	}
-	for _, source := range []string{"recant.py", "test_recant.py"} {
+	for _, source := range []string{"recant.py", "test_recant.py", "test_runs.py"} {
 		_, err := os.ReadFile(source) // so that a change to it voids the cached result
 		check(t, err)
 	}
@@ -46,7 +46,7 @@ func unittest(t *testing.T, class string) (*nodetest.Cluster, *exec.Cmd) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	// -S leaves out everything but the standard library.
-	cmd := exec.CommandContext(ctx, "python3", "-B", "-S", "-m", "unittest", "test_recant."+class)
+	cmd := exec.CommandContext(ctx, "python3", "-B", "-S", "-m", "unittest", class)
 	cmd.Env = append(os.Environ(), "RECANT_ADDR="+strings.Join(urls, ","), "RECANT_TOKEN="+cluster.Token)
 	cmd.Stderr = t.Output()
 	return cluster, cmd
@@ -54,7 +54,7 @@ func unittest(t *testing.T, class string) (*nodetest.Cluster, *exec.Cmd) {
 
 func TestTheClient(t *testing.T) {
 	slow.Test(t)
-	cluster, cmd := unittest(t, "Calm")
+	cluster, cmd := unittest(t, "test_recant.Calm")
 	// A node on loopback does not serve TLS itself.
 	node, err := url.Parse(cluster.Layout.Nodes[0].URL())
 	check(t, err)
@@ -78,24 +78,29 @@ func TestRouting(t *testing.T) {
 	}
 	text, err := json.Marshal(map[string]any{"shards": shards, "partitions": partitions, "keys": keys})
 	check(t, err)
-	_, cmd := unittest(t, "Routing")
+	_, cmd := unittest(t, "test_recant.Routing")
 	cmd.Env = append(cmd.Env, "RECANT_SHARDS="+string(text))
 	check(t, cmd.Run())
 }
 
 func TestRecovering(t *testing.T) {
-	_, cmd := unittest(t, "Recovering")
+	_, cmd := unittest(t, "test_recant.Recovering")
 	check(t, cmd.Run())
 }
 
 func TestTransactions(t *testing.T) {
 	slow.Test(t)
-	_, cmd := unittest(t, "Transactions")
+	_, cmd := unittest(t, "test_recant.Transactions")
+	check(t, cmd.Run())
+}
+
+func TestRuns(t *testing.T) {
+	_, cmd := unittest(t, "test_runs.Runs")
 	check(t, cmd.Run())
 }
 
 func TestEditsWhileNodesCrash(t *testing.T) {
-	cluster, cmd := unittest(t, "WhileNodesCrash")
+	cluster, cmd := unittest(t, "test_recant.WhileNodesCrash")
 	stdin, err := cmd.StdinPipe()
 	check(t, err)
 	stdout, err := cmd.StdoutPipe()

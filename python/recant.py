@@ -10,9 +10,11 @@ import bisect
 import contextlib
 import copy
 import copyreg
+import functools
 import http.client
 import ipaddress
 import json
+import operator
 import os
 import random
 import re
@@ -163,6 +165,14 @@ class _Part(dict):
     """Some fields of the record that key names. To put them back would drop its others."""
 
     key: str | None = None
+
+    def copy(self) -> _Part:
+        return copy.copy(self)
+
+    def __or__(self, other: dict) -> _Part:
+        joined = self.copy()
+        joined.update(other)
+        return joined
 
 
 @dataclass(frozen=True)
@@ -571,7 +581,10 @@ class Client:
         index = self.call("PUT", _index_path(name), {"prefix": prefix, "field": field, "since": since, "reason": reason})
         while wait and index["state"] != "ready":
             time.sleep(0.5)
-            index = self.index(name)
+            try:
+                index = self.index(name)
+            except Error as error:  # its own code would say that nothing was applied
+                raise Error("outcome_unknown", f"the index {name} was created, but the wait for it failed: {error}") from error
         return index
 
     def index(self, name: str) -> dict:
@@ -876,6 +889,131 @@ def _in_range(key: str, prefix: str, after: str | None, through: str | None) -> 
     return key.startswith(prefix) and (after or "") < key <= (through or key)
 
 
+def _absent(key: str, version: str | None = None) -> Record:
+    return Record(key, version, None, None, False)
+
+
+def _changed(key: str, when: str) -> Error:
+    error = Error("version_mismatch", f"{key!r} changed {when}")
+    error.key = key
+    return error
+
+
+def _path(name: str) -> list[str]:
+    """Return the members in a field's name. An awkward one is written as a JSON string, and "." is the whole value."""
+    return [json.loads(part) if part.startswith('"') else part for part in re.findall(r'"(?:[^"\\]|\\.)*"|[^."]+', name)]
+
+
+def _sort_key(value: Any) -> tuple[str, Any] | None:
+    """Return a value's type, and what orders it within that. An index has no arrays or objects."""
+    value = _decode(_encode(value).encode())
+    if isinstance(value, RawNumber):  # it is farther from one, in either direction, than any bound may be
+        digits, _, exponent = value.text.lower().partition("e")
+        value = Decimal(f"{digits}e{'-' if exponent.startswith('-') else ''}{10**12}")
+    if isinstance(value, (dict, list)):
+        return None
+    return "number" if type(value) in (int, Decimal) else type(value).__name__, value
+
+
+class _Lookup:
+    """Tells which records a query is for, as a node would."""
+
+    def __init__(self, client: Client, index: str, options: dict):
+        self._client, self._name = client, index
+        self._options = {name: value for name, value in _fields(options).items() if value is not None or name == "equals"}
+
+    @functools.cached_property
+    def index(self) -> dict:
+        return self._client.index(self._name)
+
+    def holds(self, record: Record) -> bool:
+        if not record.exists or not record.key.startswith(self.index["prefix"]):
+            return False
+        value = record.value
+        for name in _path(self.index["field"]):
+            if not isinstance(value, dict) or name not in value:
+                return False
+            value = value[name]
+        place = _sort_key(value)
+        tests = {"equals": operator.eq, "from": operator.ge, "to": operator.lt}
+        bounds = [(test, _sort_key(self._options[name])) for name, test in tests.items() if name in self._options]
+        return place is not None and all(place[0] == bound[0] and test(place, bound) for test, bound in bounds)
+
+
+@dataclass
+class _KeyState:
+    """A key as a run first read it, or as an edit's last save left it."""
+
+    version: str | None = None
+    exists: bool = False
+    saved: bool = False  # the version is the edit's own
+    assumed: bool = False  # a transaction created the key unread, and so only takes it to be absent
+    contradicted: bool = False  # another read gave another state
+
+    def matches(self, record: Record) -> bool:
+        """Take all absences for one, as a scan does not tell a deletion's version."""
+        return self.exists == record.exists and (not self.exists or self.version == record.version)
+
+
+class _View:
+    """What one run has read. It holds one state of each key, and a save of the key is conditional on that.
+
+    A run that has been shown two cannot save the key, as nothing tells which it built on.
+    """
+
+    def __init__(self) -> None:
+        self.reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
+        self.scans: list[dict] = []
+        self.read_sets: list[str] = []
+        # These come from reads of the present. A save on a read of the past could fail however often the function ran.
+        self.keys: dict[str, _KeyState] = {}
+        self.whole: dict[str, bool] = {}  # whether it has seen all of some value of each record that it found
+        self.moments: set[str] = set()  # of the snapshots that this run took of the present
+        self._listed: set[tuple[str, str]] = set()  # each key of a list, with the list's moment
+
+    def add_record(self, record: Record, present: bool) -> None:
+        self.add_read(record.key, record.version)
+        self._note_extent(record)
+        if present:
+            self.note_state(record)
+
+    def add_row(self, row: Record, moment: str) -> None:
+        self._note_extent(row)
+        if moment in self.moments:
+            self.note_state(row)
+            self._listed.add((row.key, moment))
+
+    def add_read(self, key: str, version: str | None) -> None:
+        if version:
+            self.reads[key, version] = None
+
+    def note_state(self, record: Record) -> None:
+        state = self.keys.setdefault(record.key, _KeyState(record.version, record.exists))
+        state.contradicted |= not state.assumed and not state.matches(record)
+
+    def _note_extent(self, record: Record) -> None:
+        if record.exists:
+            self.whole[record.key] = self.whole.get(record.key) or not record.partial
+
+    def state(self, key: str) -> _KeyState:
+        """Return what a save of a key must find."""
+        return self.keys.get(key) or _KeyState(assumed=not self._passed_over(key))
+
+    def _passed_over(self, key: str) -> bool:
+        """Tell whether a scan of the present has shown a key to be absent. Scans leave out system records."""
+        return not key.startswith("_") and any(
+            scan["as_of"] in self.moments and (key, scan["as_of"]) not in self._listed
+            and _in_range(key, scan["prefix"], scan["after"], scan["through"]) for scan in self.scans)
+
+    def has_two_states(self, key: str) -> bool:
+        state = self.state(key)
+        return state.contradicted or state.exists and not state.saved and self._passed_over(key)
+
+
+#: Notes a row of a list of some moment, and returns what the function gets for it, if anything.
+_Show = Callable[[Record, str], "Record | None"]
+
+
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
@@ -885,15 +1023,7 @@ class Editor:
             self._labels["resolves"] = resolves
         # A run takes one turn at most, so that no two wait for each other. _began is when it started, or got that.
         self._turn_s, self._turn_at, self._began = turn_s, None, time.monotonic()
-        self._reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
-        self._scans: list[dict] = []
-        self._read_sets: list[str] = []
-        self._moments: set[str] = set()  # of the snapshots that this run took of the present
-        # What a save of each key must find: its first read of the present, or this edit's last save.
-        # A read of the past is no base, as a save on it could fail however often the edit ran.
-        self._base: dict[str, str | None] = {}
-        self._appeared: set[str] = set()  # absent at their first read, and there at a later one
-        self._whole: dict[str, bool] = {}  # whether it has seen all of some value of each record that it found
+        self._view = _View()
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
         self._unknown: list[str] = []  # the keys of saves that may have been applied
@@ -903,23 +1033,23 @@ class Editor:
 
         Any read with as_of is declared too, but to replace a record the edit must also read its present version.
         """
-        present = not as_of or as_of in self._moments
+        present = not as_of or as_of in self._view.moments
         try:
             record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._needs_turn(key) else self._take_turn(key, _names(fields))
         except Error as error:
             if error.code == "not_found":
-                self._note(Record(key, error.version, None, None, False), present)
+                self._view.add_record(_absent(key, error.version), present)
             raise
-        self._note(record, present)
+        self._view.add_record(record, present)
         return record
 
     def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
         """Do as Client.read does."""
         snapshot = self._client.read(keys, as_of=as_of, fields=fields, values=values)
         if not as_of:
-            self._moments.add(snapshot.as_of)
+            self._view.moments.add(snapshot.as_of)
         for record in snapshot:
-            self._note(record, snapshot.as_of in self._moments)
+            self._view.add_record(record, snapshot.as_of in self._view.moments)
         return snapshot
 
     def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
@@ -927,41 +1057,67 @@ class Editor:
         """Do as Client.scan does. However long the scan is, it counts as one read.
 
         That read is of every key up to the last one yielded, deletions included, and of the whole range once it has ended.
+        The records show the edit's own saves.
         """
+        fields = _names(fields)
+        return self._scan(self._showing(as_of, fields, lambda record: record.exists), prefix, after, through, as_of, fields)
+
+    def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Iterator[Record]:
+        """Do as Client.query does. It counts as one read, of all the pages that it has fetched. The records show the edit's own saves."""
+        fields = _names(fields)
+        return self._query(self._showing(options.get("as_of"), fields, _Lookup(self._client, index, options).holds), index, fields=fields, **options)
+
+    def _scan(self, show: _Show, prefix: str, after: str | None, through: str | None, as_of: str | None = None,
+              fields: list[str] | None = None) -> Iterator[Record]:
         scan: dict = {}
 
         def reach(page: Snapshot, end: str | None) -> None:
             if not scan:
-                self._scans.append(scan)
+                self._view.scans.append(scan)
             scan.update(prefix=prefix, after=after or None, through=end or None, as_of=page.as_of)
 
-        for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, fields=_names(fields)):
+        for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, fields=fields):
             if not as_of:
-                self._moments.add(page.as_of)
-            for record in page:
-                self._note_listed(record, page)
-                reach(page, record.key)
-                yield record
+                self._view.moments.add(page.as_of)
+            for row in page:
+                record = show(row, page.as_of)
+                reach(page, row.key)
+                if record:
+                    yield record
             if page.cursor is None:
                 reach(page, through)
 
-    def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Iterator[Record]:
-        """Do as Client.query does. It counts as one read, of all the pages that it has fetched."""
-        for page in self._client._pages(self._client.query_page, index, fields=_names(fields), **options):
+    def _query(self, show: _Show, index: str, **options: Any) -> Iterator[Record]:
+        for page in self._client._pages(self._client.query_page, index, **options):
             if not options.get("as_of"):
-                self._moments.add(page.as_of)
+                self._view.moments.add(page.as_of)
             self.declare(page.read_set)
-            for record in page:
-                self._note_listed(record, page)
-                yield record
+            yield from filter(None, (show(row, page.as_of) for row in page))
+
+    def _showing(self, as_of: str | None, fields: list[str] | None, holds: Callable[[Record], bool]) -> _Show:
+        def show(row: Record, moment: str) -> Record | None:
+            state = self._view.keys.get(row.key)
+            if as_of or not (state and state.saved and state.version > row.version):
+                self._view.add_row(row, moment)
+                return row
+            [record] = self._client.read([row.key])  # the edit has saved it since the list began
+            self._view.add_read(record.key, record.version)
+            if not holds(record):
+                return None
+            if fields is not None:
+                [record] = self._client.read([row.key], fields=fields)
+            self._view.add_record(record, True)
+            return record if record.exists else None
+
+        return show
 
     def declare(self, *read_sets: str) -> None:
         """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
-        self._read_sets.extend(read_sets)
+        self._view.read_sets.extend(read_sets)
 
     def put(self, key: str, value: Any) -> str:
         """Replace a record that the edit has read whole, or create one."""
-        if not self._whole.get(key, True):
+        if not self._view.whole.get(key, True):
             raise _only_part(key)
         return self._save("put", key, value=value)
 
@@ -974,7 +1130,7 @@ class Editor:
         return self._save("delete", key)
 
     def _needs_turn(self, key: str) -> bool:
-        first = self._turn_at is None and not self._applied and key not in self._base
+        first = self._turn_at is None and not self._applied and key not in self._view.keys
         return first and self._client._busy.get(key, 0) > time.monotonic()
 
     def _take_turn(self, key: str, fields: list[str] | None = None) -> Record:
@@ -984,57 +1140,31 @@ class Editor:
         finally:
             self._began = time.monotonic()
 
-    def _note_extent(self, record: Record) -> None:
-        if record.exists:
-            self._whole[record.key] = self._whole.get(record.key) or not record.partial
-
-    def _note_listed(self, record: Record, page: Snapshot) -> None:
-        self._note_extent(record)
-        if page.as_of in self._moments:
-            self._note_base(record)
-
-    def _note(self, record: Record, present: bool) -> None:
-        self._note_extent(record)
-        if present:
-            self._note_base(record)
-        if record.version:
-            self._reads[record.key, record.version] = None
-
-    def _note_base(self, record: Record) -> None:
-        known = record.key in self._base or self._scanned(record.key)
-        if known and self._base.get(record.key) is None and record.exists:
-            self._appeared.add(record.key)
-        elif record.key not in self._appeared:  # a scan does not tell a deletion's version
-            self._base.setdefault(record.key, record.version)
-
-    def _scanned(self, key: str) -> bool:
-        """Tell whether a scan of the present has passed over a key."""
-        return any(scan["as_of"] in self._moments and _in_range(key, scan["prefix"], scan["after"], scan["through"]) for scan in self._scans)
-
     def _save(self, op: str, key: str, **content: Any) -> str:
-        known, base = key in self._base or self._scanned(key), self._base.get(key)
+        view = self._view
+        state = view.state(key)
+        known, base = not state.assumed, state.version
         if op != "put" and not known:
             raise Error("invalid", f"the edit must read the present version of {key!r} before it patches or deletes it")
-        if base is None and key in self._appeared:  # a creation would go through if it has been deleted again
+        if view.has_two_states(key):
             self._outrun = key
-            raise Error("version_mismatch", f"{key!r} was created after the edit found it absent")
+            raise _changed(key, "between two of the function's reads")
         if op != "put" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
-        reads = [{"key": k, "version": v} for k, v in self._reads if (k, v) != (key, base)]
+        reads = [{"key": k, "version": v} for k, v in view.reads if (k, v) != (key, base)]
         # These are left out when empty, so that an edit without them works while nodes are being upgraded.
-        more = {name: items for name, items in (("scans", self._scans), ("read_sets", self._read_sets)) if items}
+        more = {name: items for name, items in (("scans", view.scans), ("read_sets", view.read_sets)) if items}
         try:
             version = self._client._write_one(op, key, if_version=base, reads=reads, **more, **self._labels, **content)
         except Error as error:
             if error.code == "outcome_unknown":
                 self._unknown.append(key)
             elif error.code in _RACED:
-                if error.version:  # the function has learned of it, and may build on that
-                    self._reads[key, error.version] = None
+                view.add_read(key, error.version)  # the function has learned of it, and may build on that
                 if known:
                     self._outrun = key
             raise
-        self._base[key] = version
+        view.keys[key] = _KeyState(version, op != "delete", saved=True)
         self._applied.append((key, version))
         if key == self._turn_at:
             self._client._note_busy(key)
@@ -1042,13 +1172,15 @@ class Editor:
 
 
 class Transaction:
-    """One run of a transaction. Its gets show its own saves, which are applied together once the function has returned."""
+    """One run of a transaction. Its reads show its own saves, which are applied together once the function has returned."""
 
     def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None):
         self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves)
         self._seen: dict[str, Record] = {}  # the first whole read of each key at present
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}
+        self._peeks: list[Record] = []  # checked only if the run saves their keys
+        self._view, self._ended = self._reader._view, False
         self._outrun: str | None = None
         #: Once it has committed: its ID, and the version of each key that it saved.
         self.txn: str | None = None
@@ -1062,7 +1194,7 @@ class Transaction:
             except Error as error:
                 if error.code != "not_found":
                     raise
-                self._seen[key] = Record(key, error.version, None, None, False)
+                self._seen[key] = _absent(key, error.version)
         [record] = self.read([key])
         if not record.exists:
             raise Error("not_found", f"there is no record {key!r}", record.version)
@@ -1076,42 +1208,77 @@ class Transaction:
         return [copy.deepcopy(self._saved.get(key) or self._seen[key]) for key in keys]
 
     def peek(self, key: str, *, as_of: str | None = None) -> Record:
-        """Do as Client.get does. The read is declared and not checked, so its change does not make the function run again."""
+        """Do as Client.get does. The read is declared and not checked, so its change does not make the function run again.
+
+        Without as_of, it is a get if the run has read or saved the record, and is checked after all if the run goes on to save it.
+        """
+        if not as_of and (key in self._seen or key in self._saved):
+            return self.get(key)
+        peeks = [] if as_of else self._peeks
         try:
             record = self._client.get(key, as_of=as_of)
         except Error as error:
             if error.read_set:
                 self.declare(error.read_set)
+            if error.code == "not_found":
+                peeks.append(_absent(key))
             raise
         self.declare(record.read_set)
+        peeks.append(record)
         return record
 
     def scan(self, prefix: str, *, after: str | None = None, through: str | None = None) -> Iterator[Record]:
-        """Do as Editor.scan does, beginning before any save in its range.
+        """Do as Editor.scan does. The records that it yields are checked, and show the run's saves.
 
-        The records that it yields are checked, and show the saves made since.
-        One that is created in its range meanwhile does not fail the transaction.
+        One that somebody else creates in its range meanwhile does not fail the transaction.
+        It is "invalid" if it begins after a save in its range, or comes to a record that the run has created.
         """
-        self._check_unsaved(prefix, after, through)
-        yield from self._with_saves(self._reader.scan(prefix, after=after, through=through))
+        reached = ""
+
+        def missed(key: str, before: str | None) -> bool:
+            passed = reached < key and (before is None or key < before)
+            return passed and _in_range(key, prefix, after, through) and not self._view.keys[key].exists
+
+        def show(row: Record, moment: str) -> Record | None:
+            nonlocal reached
+            self._refuse_saves(lambda key: missed(key, row.key))
+            reached = row.key
+            return self._show(row, moment, lambda record: record.exists)
+
+        self._refuse_saves(lambda key: _in_range(key, prefix, after, through))
+        yield from self._reader._scan(show, prefix, after, through)
+        self._refuse_saves(lambda key: missed(key, None))
 
     def query(self, index: str, **values: Any) -> Iterator[Record]:
-        """Do as scan does, through an index, with equals, or from_ and to."""
+        """Do as scan does, through an index, with equals, or from_ and to.
+
+        It is "invalid" if it begins after a save under the index's prefix, or goes on after one that has brought a record into its range.
+        """
         if unknown := values.keys() - {"equals", "from_", "to"}:
             raise TypeError(f"a transaction's query takes no {min(unknown)}")
-        if self._saved:
-            self._check_unsaved(self._client.index(index)["prefix"], None, None)
-        yield from self._with_saves(self._reader.query(index, **values))
+        lookup = _Lookup(self._client, index, values)
 
-    def _check_unsaved(self, prefix: str, after: str | None, through: str | None) -> None:
-        for key in self._saved:
-            if _in_range(key, prefix, after, through):
-                raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
+        def missed(key: str) -> bool:
+            return lookup.holds(self._saved[key]) and not lookup.holds(self._seen.get(key) or _absent(key))
 
-    def _with_saves(self, records: Iterator[Record]) -> Iterator[Record]:
-        for record in records:
-            self._seen.setdefault(record.key, record)
-            yield from (shown for shown in self.read([record.key]) if shown.exists)
+        def show(row: Record, moment: str) -> Record | None:
+            self._refuse_saves(missed)
+            return self._show(row, moment, lookup.holds)
+
+        self._refuse_saves(lambda key: key.startswith(lookup.index["prefix"]))
+        yield from self._reader._query(show, index, **values)
+        self._refuse_saves(missed)
+
+    def _refuse_saves(self, missed: Callable[[str], bool]) -> None:
+        for key in filter(missed, self._saved):
+            raise Error("invalid", f"a scan would not show the transaction's own save of {key!r}; scan first")
+
+    def _show(self, row: Record, moment: str, holds: Callable[[Record], bool]) -> Record | None:
+        self._view.add_row(row, moment)
+        if saved := self._saved.get(row.key):
+            return copy.deepcopy(saved) if holds(saved) else None
+        self._seen.setdefault(row.key, row)
+        return copy.deepcopy(row)
 
     def declare(self, *read_sets: str) -> None:
         """Do as Editor.declare does. Those reads are not checked."""
@@ -1134,38 +1301,60 @@ class Transaction:
         self._save(key, None, {"op": "delete"})
         if key not in self._seen or not self._seen[key].exists:  # the run itself had created it
             del self._saved[key], self._writes[key]
+            if self._view.keys[key].assumed:
+                del self._view.keys[key]
             if self.read([key])[0].exists:  # no write is left to find that the key was taken
                 raise Error("exists", f"{key!r} exists, and the transaction put it without reading it")
 
     def _save(self, key: str, value: Any, write: dict) -> None:
-        base = self._reader._base.get(key)
+        if self._ended:
+            raise Error("invalid", f"the transaction's function has returned, so {key!r} would not be saved")
+        base = self._view.keys.setdefault(key, self._view.state(key)).version
         self._saved[key] = Record(key, base, None, value, write["op"] != "delete")
         self._writes[key] = {**write, "key": key, "if_version": base}
 
     def _run(self, function: Callable[[Transaction], T]) -> T:
         try:
             result = function(self)
-        except Exception:
-            with contextlib.suppress(Error):  # it may have failed on records that never stood together
-                self._commit({})
+        except Exception:  # it may have failed on records that never stood together
+            self._finish({})
             raise
-        self._commit(self._writes)
+        self._finish(self._writes)
         return result
 
+    def _finish(self, writes: dict[str, dict]) -> None:
+        self._ended = True
+        for peek in self._peeks:
+            if peek.key in writes:
+                self._view.note_state(peek)
+        for self._outrun in filter(self._view.has_two_states, self._view.keys):
+            raise _changed(self._outrun, "between two of the function's reads")
+        if writes:
+            self._commit(writes)
+        else:
+            self._confirm()
+
     def _commit(self, writes: dict[str, dict]) -> None:
-        reader = self._reader
-        if not writes and len(reader._base) <= 1:
-            return
-        for self._outrun in reader._appeared:  # a check would pass if it has been deleted again
-            raise Error("version_mismatch", f"{self._outrun!r} was created after the transaction found it absent")
+        view, reader = self._view, self._reader
         try:
             reply = self._client.commit(
-                writes.values(), scans=reader._scans, read_sets=reader._read_sets, **reader._labels,
-                checks=[{"key": key, "version": version} for key, version in reader._base.items() if key not in writes])
+                writes.values(), scans=view.scans, read_sets=view.read_sets, **reader._labels,
+                checks=[{"key": key, "version": state.version} for key, state in view.keys.items() if key not in writes])
         except Error as error:
-            if error.code in _RACED and error.key and (error.key in reader._base or reader._scanned(error.key)):
+            if error.code in _RACED and error.key and not view.state(error.key).assumed:
                 self._outrun = error.key
+            elif error.code in _RACED:  # a node names one failed condition, which may only follow from another
+                self._confirm()
             raise
         self.txn, self.versions = reply.get("txn"), {row["key"]: row["version"] for row in reply["results"]}
         if reader._turn_at in writes:
             self._client._note_busy(reader._turn_at)
+
+    def _confirm(self) -> None:
+        """Raise an Error unless what the run has read still holds."""
+        keys = [key for key, state in self._view.keys.items() if not state.assumed]
+        for start in range(0, len(keys), _PAGE_ROWS):
+            for record in self._client.read(keys[start:start + _PAGE_ROWS], values=False):
+                if not self._view.keys[record.key].matches(record):
+                    self._outrun = record.key
+                    raise _changed(record.key, "after the transaction read it")

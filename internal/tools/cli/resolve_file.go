@@ -40,6 +40,7 @@ func (a *app) resolveFile(ctx context.Context, c *client.Client, o *resolveOptio
 			failures = append(failures, lineFailure{row.Line, row.Write.Key, failure})
 		}
 	}}
+	ctx = client.WithIdempotencyKey(ctx, "") // every row has a condition, which makes the file safe to repeat
 	if err := s.Run(ctx, file.Rows); errors.Is(err, settler.ErrRefused) {
 		a.notef("Nothing was written. Correct those rows, and run it again.")
 	} else if err != nil && s.Resolved > 0 {

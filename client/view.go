@@ -1,0 +1,126 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// view is what one run of an edit or a transaction has read. It holds one state of each key, and a save of the key
+// is conditional on that. A run that has been shown two cannot save the key, as nothing tells which it built on.
+type view struct {
+	// These are declared on its saves.
+	refs   []Ref
+	hasRef map[Ref]bool
+	scans  []ScanRange
+	sets   []ReadSet
+
+	// keys come from reads of the present. A save on a read of the past could fail however often the function ran.
+	keys map[string]keyState
+	// whole has the keys that the run has found, and says whether it has been shown all of some value of each.
+	whole map[string]bool
+	// moments are those of the snapshots that this run took of the present.
+	moments map[Version]bool
+	// listed has each key of a list with the list's moment.
+	listed map[Ref]bool
+}
+
+// keyState is a key as a run first read it, or as an edit's last save left it.
+type keyState struct {
+	version Version
+	exists  bool
+	// saved says that the version is the edit's own.
+	saved bool
+	// assumed says that a transaction created the key unread, and so only takes it to be absent.
+	assumed bool
+	// contradicted says that another read gave another state.
+	contradicted bool
+}
+
+func newView() view {
+	return view{hasRef: map[Ref]bool{}, keys: map[string]keyState{}, whole: map[string]bool{}, moments: map[Version]bool{}, listed: map[Ref]bool{}}
+}
+
+// is takes all absences for one, as a scan does not tell a deletion's version.
+func (k keyState) is(record Record) bool {
+	return k.exists == record.Exists() && (!k.exists || k.version == record.Version)
+}
+
+// addRecords notes records that were read by their keys, and shown.
+func (v *view) addRecords(records []Record, present bool) {
+	for _, record := range records {
+		v.addRef(record.Ref())
+		if v.noteExtent(record); present {
+			v.noteState(record)
+		}
+	}
+}
+
+// addRow notes a record that was shown in a list of some moment.
+func (v *view) addRow(row Record, moment Version) {
+	if v.noteExtent(row); v.moments[moment] {
+		v.noteState(row)
+		v.listed[Ref{row.Key, moment}] = true
+	}
+}
+
+func (v *view) addRef(ref Ref) {
+	if ref.Version != 0 && !v.hasRef[ref] {
+		v.refs, v.hasRef[ref] = append(v.refs, ref), true
+	}
+}
+
+// addScan joins a range to the one that it goes on from. A lookup's pages are joined by the node.
+func (v *view) addScan(r ScanRange) {
+	for i, earlier := range slices.Backward(v.scans) {
+		if earlier.AsOf == r.AsOf && earlier.Prefix == r.Prefix && earlier.Through == r.After && r.After != "" && earlier.Field+r.Field == "" {
+			v.scans[i].Through = r.Through
+			return
+		}
+	}
+	v.scans = append(v.scans, r)
+}
+
+func (v *view) noteState(record Record) {
+	k, known := v.keys[record.Key]
+	if !known {
+		k = keyState{version: record.Version, exists: record.Exists()}
+	}
+	k.contradicted = k.contradicted || !k.assumed && !k.is(record)
+	v.keys[record.Key] = k
+}
+
+func (v *view) noteExtent(record Record) {
+	if record.Exists() {
+		v.whole[record.Key] = v.whole[record.Key] || !record.Partial
+	}
+}
+
+// onlyInPart reports whether all that the run has read of a record is some fields, or its version.
+func (v *view) onlyInPart(key string) bool {
+	whole, found := v.whole[key]
+	return found && !whole
+}
+
+// baseOf returns the version that a save of key must find, and whether the run has read that.
+func (v *view) baseOf(key string) (base Version, known bool) {
+	if k, noted := v.keys[key]; noted {
+		return k.version, !k.assumed
+	}
+	return 0, v.passedOver(key)
+}
+
+// passedOver reports whether a scan of the present has shown key to be absent.
+func (v *view) passedOver(key string) bool {
+	return !recantpb.IsSystemKey(key) && slices.ContainsFunc(v.scans, func(r ScanRange) bool {
+		return v.moments[r.AsOf] && r.Field == "" && r.scan().Place(key) == 0 && !v.listed[Ref{key, r.AsOf}]
+	})
+}
+
+// checkOneState fails if the run has been shown key in two states.
+func (v *view) checkOneState(key string) error {
+	if k := v.keys[key]; k.contradicted || k.exists && !k.saved && v.passedOver(key) {
+		return recantpb.Errorf(CodeVersionMismatch, "%q changed between two of the function's reads", key).ForKey(key)
+	}
+	return nil
+}
